@@ -1,0 +1,1 @@
+//! Raft-replicated membership, placement and volume catalog.

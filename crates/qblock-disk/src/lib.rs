@@ -1,0 +1,1 @@
+//! Direct file I/O through io_uring or a thread pool.

@@ -1,0 +1,1 @@
+//! NBD gateway to qblock volumes.

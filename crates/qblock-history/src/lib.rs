@@ -1,0 +1,1 @@
+//! Linearizability checker for block histories.

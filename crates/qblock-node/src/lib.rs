@@ -1,0 +1,1 @@
+//! Storage node: request handling, reclamation, repair and relocation.

@@ -1,0 +1,23 @@
+//! Identifiers, records, cluster state, wire messages and acceptor rules.
+//!
+//! This crate performs no I/O. `R1` to `R14` name the rules in `docs/protocol.md`.
+
+mod acceptor;
+mod geometry;
+mod identifier;
+mod method;
+mod pages;
+mod record;
+
+pub use acceptor::{BallotRejected, BlockState, PayloadStatus};
+pub use geometry::{
+    BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockKey, MAX_VOLUME_BYTES, PAGE_BYTES, PAGES_PER_BLOCK,
+    PageMask, STRIPE_BYTES, compute_group_id,
+};
+pub use identifier::{
+    AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,
+    Revision, StripeIndex, VolumeId,
+};
+pub use method::{Method, Role, WIRE_FORMAT_VERSION};
+pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
+pub use record::{Ballot, Content, Record, RecordKind, Version};

@@ -1,0 +1,42 @@
+//! The contract between a request type, its reply type and the roles that may send it.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Version of the frame layout and of all messages. Peers with different versions refuse each other.
+pub const WIRE_FORMAT_VERSION: u32 = 1;
+
+/// Role named in a process's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Admin,
+    Controller,
+    Node,
+    Gateway,
+}
+
+/// A request type. Requests and replies are encoded with postcard.
+///
+/// A message can be lost, duplicated, delayed or reordered, so every handler is idempotent.
+pub trait Method: Serialize + DeserializeOwned + 'static {
+    /// Identifier in the frame header, unique across all methods.
+    const ID: u16;
+    const NAME: &'static str;
+    /// Roles that may send this request.
+    const ROLES: &'static [Role];
+    type Reply: Serialize + DeserializeOwned + 'static;
+}
+
+/// Implements [`Method`] for each line of the form `ID: Request => Reply, [Role, ...];`.
+#[macro_export]
+macro_rules! define_methods {
+    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*];)*) => {$(
+        impl $crate::Method for $request {
+            const ID: u16 = $id;
+            const NAME: &'static str = stringify!($request);
+            const ROLES: &'static [$crate::Role] = &[$($crate::Role::$role),*];
+            type Reply = $reply;
+        }
+    )*};
+}

@@ -1,0 +1,93 @@
+//! Ballots, versions and records: the values of a block's Paxos register.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttachEpoch, PageMask, Pages};
+
+/// Identifier of one write. A block key and a version determine the block's content.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Version {
+    pub attach_epoch: AttachEpoch,
+    /// Starts at 1 in each attachment.
+    pub sequence: u64,
+}
+
+impl Version {
+    /// Version of every absent record.
+    pub const ZERO: Self = Self { attach_epoch: AttachEpoch::ZERO, sequence: 0 };
+
+    /// Returns the ballot under which the writer proposes this version.
+    pub const fn to_ballot(self) -> Ballot {
+        Ballot { attach_epoch: self.attach_epoch, sequence: self.sequence, round: 0, proposer: 0 }
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.attach_epoch, self.sequence)
+    }
+}
+
+/// Paxos ballot, ordered by its fields from first to last.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    pub attach_epoch: AttachEpoch,
+    pub sequence: u64,
+    /// 0 for the writer; each resolution takes a higher round.
+    pub round: u32,
+    /// 0 for the writer; a new random value for each resolution attempt.
+    pub proposer: u64,
+}
+
+impl Ballot {
+    pub const ZERO: Self = Self::from_fence(AttachEpoch::ZERO);
+
+    /// Returns the lowest ballot that `fence` permits. Only absent records are proposed under it.
+    pub const fn from_fence(fence: AttachEpoch) -> Self {
+        Self { attach_epoch: fence, sequence: 0, round: 0, proposer: 0 }
+    }
+
+    /// Returns a ballot above `self` and below the writer's next version.
+    #[must_use]
+    pub const fn to_next_round(self, proposer: u64) -> Self {
+        Self { round: self.round.saturating_add(1), proposer, ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// Falls through to a lower layer or the parent snapshot.
+    Absent,
+    /// Reads as zeros.
+    Tombstone,
+    Payload,
+}
+
+/// Value of a block's register. Resolution changes a record's ballot but never its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Record {
+    pub version: Version,
+    pub kind: RecordKind,
+}
+
+impl Record {
+    pub const ABSENT: Self = Self { version: Version::ZERO, kind: RecordKind::Absent };
+}
+
+/// Source of the payload of a proposed record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// The record has no payload, or the replica is expected to hold or have staged that version.
+    Omitted,
+    /// The whole block. Pages that are left out are zeros.
+    Block(Pages),
+    /// `base_version` of the same key with the pages in `changed` replaced. Changed pages that
+    /// `pages` leaves out become zeros. The sender knows that `base_version` is committed.
+    Patch { base_version: Version, changed: PageMask, pages: Pages },
+}

@@ -1,0 +1,1 @@
+//! Connections to nodes and controllers, quorum reads and block resolution.

@@ -1,0 +1,1 @@
+//! A node's slots, log, record table and space accounting.

@@ -1,0 +1,3 @@
+//! The `qblock` command.
+
+fn main() {}
