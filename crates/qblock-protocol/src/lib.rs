@@ -5,9 +5,11 @@
 mod acceptor;
 mod geometry;
 mod identifier;
+pub mod message;
 mod method;
 mod pages;
 mod record;
+mod state;
 
 pub use acceptor::{BallotRejected, BlockState, PayloadStatus};
 pub use geometry::{
@@ -21,3 +23,8 @@ pub use identifier::{
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
 pub use record::{Ballot, Content, Record, RecordKind, Version};
+pub use state::{
+    ChangeOutcome, ClusterState, DeletedVolumes, GroupEntry, Holder, Liveness, Member, NodeEntry,
+    NodeMode, Parent, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Settings, Snapshot,
+    StateUpdate, VolumeEntry,
+};

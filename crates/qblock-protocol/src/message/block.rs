@@ -1,0 +1,262 @@
+//! Messages that read and write blocks.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::session::{LogPosition, Witness};
+use crate::{
+    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
+    GroupId, LayerId, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version, VolumeId,
+    define_methods,
+};
+
+define_methods! {
+    10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway];
+    11: Prepare => VoteResult<Result<BlockState, BlockError>>, [Admin, Node, Gateway];
+    12: Stage => VoteResult<WriteReply>, [Admin, Gateway];
+    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway];
+    14: Release => (), [Admin, Gateway];
+    15: Commit => (), [Admin, Node, Gateway];
+    16: UpdateCredits => CreditGrant, [Admin, Gateway];
+    17: RaiseFloor => VoteResult<()>, [Admin, Node, Gateway];
+    18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
+    19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
+    20: CacheCopy => bool, [Admin, Gateway];
+}
+
+/// The state under which a request was made.
+///
+/// A node serves the request only if it votes in the group and its durable group epoch and attach
+/// epoch equal these (R3, R6). Readers that hold no attachment send the latest attach epoch they
+/// know, so every reader fences earlier writers and uses the current layer chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteHeader {
+    pub group_id: GroupId,
+    pub group_epoch: GroupEpoch,
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+}
+
+/// A member's reply, with a log position at which everything that it reports is durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote<T> {
+    pub position: LogPosition,
+    pub value: T,
+}
+
+pub type VoteResult<T> = Result<Vote<T>, VoteError>;
+
+/// Refusal of a whole request.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum VoteError {
+    /// Carries the node's entries for the group and the volume.
+    #[error("the request's epoch, layer or volume is outdated")]
+    SenderBehind(Box<StateUpdate>),
+    /// The sender pushes its entries with `PushState` and repeats the request.
+    #[error("the node has not yet seen the request's epoch")]
+    NodeBehind,
+    #[error("the node does not vote in this group at present")]
+    Abstained,
+    #[error("invalid request: {0}")]
+    Invalid(String),
+}
+
+/// Refusal of one block. It changed nothing on the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum BlockError {
+    #[error(transparent)]
+    Rejected(#[from] BallotRejected),
+    /// `is_relief_expected` is set while drops, returned credits or relocation can free space.
+    #[error("out of space: is_relief_expected={is_relief_expected}")]
+    OutOfSpace { is_relief_expected: bool },
+    /// The node lacks the patch's base or the omitted payload, or the pages failed verification.
+    #[error("the node needs the whole block")]
+    BlockRequired,
+    /// A committed record in a higher layer hides this key, so the node may have dropped its
+    /// record and must never vote on it again.
+    #[error("no snapshot or volume head can see the key")]
+    Unreachable,
+}
+
+/// Reads blocks of one stripe through the layer chain that starts at `top_layer_id`.
+///
+/// Refused with `SenderBehind` unless `top_layer_id` is the head or a snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Read {
+    pub header: VoteHeader,
+    pub top_layer_id: LayerId,
+    pub blocks: SmallVec<[BlockQuery; 1]>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockQuery {
+    pub block_index: BlockIndex,
+    /// Pages to return; empty for the records only.
+    pub pages: PageMask,
+    /// The reader has another source for this version, so the node returns no pages for it.
+    pub cached_version: Option<Version>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadReply {
+    /// The node's absence floor for this volume and group; see `BlockState::from_floor`.
+    pub floor: AttachEpoch,
+    /// One report for each requested block, in order.
+    pub blocks: Vec<BlockReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BlockReport {
+    /// The node's entries in the chain, highest layer first. The list ends after the first payload
+    /// or tombstone record that is known committed.
+    pub layers: SmallVec<[(LayerId, BlockState); 1]>,
+    /// Requested pages of the first record in `layers` that is not absent, if it has payload, the
+    /// payload is readable and its version is not `cached_version`.
+    pub pages: Option<Pages>,
+}
+
+/// Paxos phase 1 for one block. The reply is the state after the promise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub header: VoteHeader,
+    pub key: BlockKey,
+    pub ballot: Ballot,
+}
+
+/// A record proposed for one block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub key: BlockKey,
+    pub ballot: Ballot,
+    pub record: Record,
+    pub content: Content,
+    /// A ballot of this key that is known committed. The node applies this commit mark first.
+    pub committed_ballot: Option<Ballot>,
+}
+
+/// Reserves space for proposals of one stripe and holds their content, without accepting them (R2).
+///
+/// A later `Accept` of the same key and version on this connection may omit the content. Staged
+/// content is dropped by `Release`, by the end of the connection or after a timeout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stage {
+    pub header: VoteHeader,
+    pub credits: UpdateCredits,
+    pub proposals: Vec<Proposal>,
+}
+
+/// The space from which an accept may allocate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Admission {
+    /// The sender spent credits or staged the proposals on this node, or is completing a write
+    /// that was reserved on a majority. May use the recovery reserve.
+    Reserved,
+    /// The ordinary limits for new blocks and overwrites apply.
+    Unreserved,
+    /// Write-back or resolution (R4), which has its own share of the recovery reserve. If
+    /// `is_version_committed`, the node may accept without payload (R1).
+    WriteBack { is_version_committed: bool },
+}
+
+/// Paxos phase 2 for blocks of one stripe. Record and payload are durable before the reply (R1).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accept {
+    pub header: VoteHeader,
+    pub admission: Admission,
+    /// Applied before the proposals, also if the request is refused.
+    pub credits: Option<UpdateCredits>,
+    pub proposals: Vec<Proposal>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteReply {
+    pub credits: CreditGrant,
+    /// One result for each proposal, in order.
+    pub results: Vec<Result<(), BlockError>>,
+}
+
+/// A connection's use of credits. One credit reserves the space for one block.
+///
+/// Both sides count from the start of the connection and keep the highest total seen, so lost,
+/// repeated and reordered messages do no harm. The sender holds `granted_total - spent_total`
+/// credits, and returns them by counting them as spent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct UpdateCredits {
+    pub spent_total: u64,
+    /// Number of unspent credits that the sender asks to hold.
+    pub requested_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CreditGrant {
+    pub granted_total: u64,
+}
+
+/// Drops staged content that will not be accepted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub versions: Vec<(BlockKey, Version)>,
+}
+
+/// States that a majority accepted a record for `key` under `ballot`. True in every group epoch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CommitMark {
+    pub key: BlockKey,
+    pub ballot: Ballot,
+    /// A member that is known to have refused or not received the record.
+    pub missed_by: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Commit {
+    pub marks: Vec<CommitMark>,
+    /// Latest positions of the other members of the marked groups.
+    pub witnesses: Vec<Witness>,
+}
+
+/// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).
+///
+/// The member first lists the keys of another fenced member in the same group epoch, and obtains
+/// an entry of its own for each one. Every key that it then lacks is unwritten on a fenced
+/// majority, so the absent record is a valid Paxos proposal for it under the fence's ballot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseFloor {
+    pub header: VoteHeader,
+}
+
+/// Lists the blocks of a volume for which the node holds a payload record, committed or pending,
+/// in any layer, or holds any pending record. Serves block status and large discards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListStripes {
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+    /// Groups to list, each checked like a `VoteHeader`.
+    pub groups: Vec<(GroupId, GroupEpoch)>,
+    pub stripe_indexes: Range<StripeIndex>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StripeList {
+    /// Stripes in ascending order. Bit `i` of a mask stands for block `i` of the stripe.
+    pub block_masks: Vec<(StripeIndex, u16)>,
+    /// The list is complete below this index, which can be lower than the requested end.
+    pub end_index: StripeIndex,
+}
+
+/// Reads pages of one version from a copy of any class. It is not a vote.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCopy {
+    pub key: BlockKey,
+    pub version: Version,
+    pub pages: PageMask,
+}
+
+/// Offers a whole committed block as a cached copy. The reply says whether the node holds it now.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CacheCopy {
+    pub key: BlockKey,
+    pub version: Version,
+    pub pages: Pages,
+}

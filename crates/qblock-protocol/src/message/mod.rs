@@ -1,0 +1,4 @@
+//! Requests and replies, one module per subject.
+
+pub mod block;
+pub mod session;

@@ -1,0 +1,70 @@
+//! Messages that open a connection to a node and exchange cluster state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, Revision, StateUpdate, define_methods};
+
+define_methods! {
+    1: Hello => HelloReply, [Admin, Controller, Node, Gateway];
+    2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway];
+    3: PushState => (), [Admin, Controller, Node, Gateway];
+    4: ReportWitnesses => (), [Admin, Node, Gateway];
+}
+
+/// A durable position of a node's log. Positions of one disk history only increase.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// Number of times that the node has started on this disk.
+    pub boot_count: u32,
+    pub sequence: u64,
+    /// Random value of that start. It distinguishes the histories before and after a rollback.
+    pub boot_id: u32,
+}
+
+/// Evidence that `member` once had its log durable up to `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub member: Member,
+    pub position: LogPosition,
+}
+
+/// First call on every connection to a node. The node compares `witness` with its own history
+/// before it replies, and stops voting if its disk was rolled back (R9).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The caller's latest witness of this node.
+    pub witness: Option<Witness>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HelloReply {
+    /// The node's current position; `None` until the node has an incarnation.
+    pub witness: Option<Witness>,
+}
+
+/// Asks a node or any controller for the entries changed after `known_revision`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchState {
+    pub known_revision: Revision,
+}
+
+/// Gives a node entries that it may lack. They are durable when it replies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PushState {
+    pub update: StateUpdate,
+}
+
+/// Tells a controller the last positions seen on connections that have ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportWitnesses {
+    pub witnesses: Vec<Witness>,
+}
+
+/// Reply of a method that only the controllers' leader serves.
+pub type LeaderReply<T> = Result<T, NotLeader>;
+
+/// The controller cannot serve the request now. The request may or may not have taken effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotLeader {
+    pub leader_address: Option<String>,
+}

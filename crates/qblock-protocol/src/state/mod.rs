@@ -1,0 +1,268 @@
+//! The cluster map, volume catalog and settings.
+//!
+//! Every entry carries the revision of its last change, and merging keeps the newer of two entries.
+//! Any process can therefore pass any entries to any other, in any order.
+
+mod deleted;
+mod group;
+mod node;
+mod settings;
+mod volume;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::deleted::DeletedVolumes;
+pub use self::group::{
+    ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+};
+pub use self::node::{Liveness, NodeEntry, NodeMode};
+pub use self::settings::Settings;
+pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry};
+use crate::{GroupId, NodeId, Revision, VolumeId};
+
+/// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
+const GROUPS_PER_CHUNK: usize = 64;
+
+/// A value with the revision at which the controllers last changed it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Revised<T> {
+    pub revision: Revision,
+    pub value: T,
+}
+
+/// A set of entries. It includes every entry changed after `base_revision` up to `revision`; both
+/// are zero in an update that carries only selected entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateUpdate {
+    pub base_revision: Revision,
+    pub revision: Revision,
+    pub settings: Option<Revised<Settings>>,
+    pub nodes: Vec<NodeEntry>,
+    /// Number of groups in the cluster. Read only by a state that has no groups yet, which takes
+    /// `groups` only if it lists all of them in order.
+    pub group_count: u32,
+    pub groups: Vec<(GroupId, GroupEntry)>,
+    pub volumes: Vec<Arc<VolumeEntry>>,
+    pub deleted_volumes: Option<Revised<DeletedVolumes>>,
+}
+
+impl StateUpdate {
+    /// Returns whether the update carries no entry and no revision.
+    pub fn is_empty(&self) -> bool {
+        self.revision <= self.base_revision
+            && self.settings.is_none()
+            && self.nodes.is_empty()
+            && self.groups.is_empty()
+            && self.volumes.is_empty()
+            && self.deleted_volumes.is_none()
+    }
+}
+
+/// One process's copy of the cluster state. It changes only through [`Self::merge`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StateUpdate", into = "StateUpdate")]
+pub struct ClusterState {
+    revision: Revision,
+    settings: Revised<Settings>,
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    groups: Vec<GroupEntry>,
+    /// Highest revision in each chunk of `groups`, so that an update skips unchanged chunks.
+    chunk_revisions: Vec<Revision>,
+    volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
+    deleted_volumes: Revised<DeletedVolumes>,
+}
+
+impl ClusterState {
+    /// Revision up to which this copy is complete. Single entries can be newer.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings.value
+    }
+
+    /// Zero until the controllers have placed the groups.
+    pub fn group_count(&self) -> u32 {
+        self.groups.len() as u32
+    }
+
+    pub fn get_node(&self, node_id: NodeId) -> Option<&NodeEntry> {
+        self.nodes.get(&node_id)
+    }
+
+    pub fn get_group(&self, group_id: GroupId) -> Option<&GroupEntry> {
+        self.groups.get(group_id.get() as usize)
+    }
+
+    pub fn get_volume(&self, volume_id: VolumeId) -> Option<&Arc<VolumeEntry>> {
+        self.volumes.get(&volume_id)
+    }
+
+    /// Returns the newest node called `name`. A removed node's name can be reused.
+    pub fn find_node(&self, name: &str) -> Option<&NodeEntry> {
+        self.nodes.values().rfind(|node| node.name == name)
+    }
+
+    /// Returns the newest volume called `name`. An incomplete copy can also list a deleted one.
+    pub fn find_volume(&self, name: &str) -> Option<&Arc<VolumeEntry>> {
+        self.volumes.values().rfind(|volume| volume.name == name)
+    }
+
+    pub fn is_volume_deleted(&self, volume_id: VolumeId) -> bool {
+        self.deleted_volumes.value.contains(volume_id)
+    }
+
+    pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.values()
+    }
+
+    pub fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
+        (0..).map(GroupId::new).zip(&self.groups)
+    }
+
+    pub fn iter_volumes(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
+        self.volumes.values()
+    }
+
+    /// Returns the entries changed after `base_revision`; all entries if it is zero.
+    pub fn create_update(&self, base_revision: Revision) -> StateUpdate {
+        let is_changed = |revision| revision > base_revision || base_revision == Revision::ZERO;
+        let groups = (self.groups.chunks(GROUPS_PER_CHUNK).enumerate())
+            .filter(|&(chunk_index, _)| is_changed(self.chunk_revisions[chunk_index]))
+            .flat_map(|(chunk_index, chunk)| {
+                ((chunk_index * GROUPS_PER_CHUNK) as u32..)
+                    .map(GroupId::new)
+                    .zip(chunk.iter().copied())
+            })
+            .filter(|(_, group)| is_changed(group.revision));
+        StateUpdate {
+            base_revision,
+            revision: self.revision,
+            settings: is_changed(self.settings.revision).then(|| self.settings.clone()),
+            nodes: self.iter_nodes().filter(|node| is_changed(node.revision)).cloned().collect(),
+            group_count: self.group_count(),
+            groups: groups.collect(),
+            volumes: self
+                .iter_volumes()
+                .filter(|volume| is_changed(volume.revision))
+                .cloned()
+                .collect(),
+            deleted_volumes: is_changed(self.deleted_volumes.revision)
+                .then(|| self.deleted_volumes.clone()),
+        }
+    }
+
+    /// Returns the given groups with their members' node entries, and the given volumes with their
+    /// parents or the evidence of their deletion.
+    pub fn select_entries(
+        &self,
+        group_ids: impl IntoIterator<Item = GroupId>,
+        volume_ids: impl IntoIterator<Item = VolumeId>,
+    ) -> StateUpdate {
+        let mut update = StateUpdate::default();
+        let mut nodes = BTreeMap::new();
+        for group_id in group_ids {
+            let Some(&group) = self.get_group(group_id) else { continue };
+            update.groups.push((group_id, group));
+            let members =
+                group.members.into_iter().chain(group.change.map(|change| change.joining));
+            nodes.extend(members.filter_map(|member| self.nodes.get_key_value(&member.node_id)));
+        }
+        update.nodes = nodes.into_values().cloned().collect();
+        for volume_id in volume_ids {
+            let ancestors = std::iter::successors(self.get_volume(volume_id), |volume| {
+                let parent = volume.parent.filter(|parent| parent.volume_id < volume.volume_id)?;
+                self.get_volume(parent.volume_id)
+            });
+            update.volumes.extend(ancestors.cloned());
+            if self.is_volume_deleted(volume_id) {
+                update.deleted_volumes = Some(self.deleted_volumes.clone());
+            }
+        }
+        update
+    }
+
+    /// Applies the entries of `update` that are newer than this copy's, and returns exactly those.
+    /// Merging the result into the previous state gives the same state.
+    pub fn merge(&mut self, mut update: StateUpdate) -> StateUpdate {
+        update.settings.take_if(|settings| settings.revision <= self.settings.revision);
+        if let Some(settings) = &update.settings {
+            self.settings = settings.clone();
+        }
+        update.nodes.retain(|node| {
+            let is_newer =
+                self.get_node(node.node_id).is_none_or(|old| old.revision < node.revision);
+            if is_newer {
+                self.nodes.insert(node.node_id, node.clone());
+            }
+            is_newer
+        });
+        self.merge_groups(&mut update);
+        self.merge_volumes(&mut update);
+        let previous_revision = self.revision;
+        if update.base_revision <= self.revision {
+            self.revision = self.revision.max(update.revision);
+        }
+        StateUpdate { base_revision: previous_revision, revision: self.revision, ..update }
+    }
+
+    fn merge_groups(&mut self, update: &mut StateUpdate) {
+        if self.groups.is_empty()
+            && update.groups.iter().map(|(group_id, _)| group_id.get()).eq(0..update.group_count)
+        {
+            self.groups = update.groups.iter().map(|&(_, group)| group).collect();
+            self.chunk_revisions =
+                vec![Revision::ZERO; self.groups.len().div_ceil(GROUPS_PER_CHUNK)];
+        } else {
+            update.groups.retain(|(group_id, group)| {
+                let old = self.groups.get_mut(group_id.get() as usize);
+                let old =
+                    old.filter(|old| (old.epoch, old.revision) < (group.epoch, group.revision));
+                old.map(|old| *old = *group).is_some()
+            });
+        }
+        for (group_id, group) in &update.groups {
+            let revision = &mut self.chunk_revisions[group_id.get() as usize / GROUPS_PER_CHUNK];
+            *revision = group.revision.max(*revision);
+        }
+    }
+
+    fn merge_volumes(&mut self, update: &mut StateUpdate) {
+        update.deleted_volumes.take_if(|deleted| {
+            let is_changed = self.deleted_volumes.value.merge(&deleted.value);
+            !is_changed && deleted.revision <= self.deleted_volumes.revision
+        });
+        if let Some(deleted) = &update.deleted_volumes {
+            self.deleted_volumes.revision = self.deleted_volumes.revision.max(deleted.revision);
+            self.volumes.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+        }
+        update.volumes.retain(|volume| {
+            let is_newer = !self.is_volume_deleted(volume.volume_id)
+                && self
+                    .get_volume(volume.volume_id)
+                    .is_none_or(|old| old.revision < volume.revision);
+            if is_newer {
+                self.volumes.insert(volume.volume_id, Arc::clone(volume));
+            }
+            is_newer
+        });
+    }
+}
+
+impl From<StateUpdate> for ClusterState {
+    fn from(update: StateUpdate) -> Self {
+        let mut state = Self::default();
+        state.merge(update);
+        state
+    }
+}
+
+impl From<ClusterState> for StateUpdate {
+    fn from(state: ClusterState) -> Self {
+        state.create_update(Revision::ZERO)
+    }
+}

@@ -1,0 +1,51 @@
+//! A node's entry in the cluster map.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Member, NodeId, Revision};
+
+/// What the operator has requested for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeMode {
+    Active,
+    /// The node relocates all its groups and admits no others.
+    Draining,
+    /// The node is replaced in all its groups and is refused if it returns.
+    Removed,
+}
+
+/// What the controllers have observed. No safety rule depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Liveness {
+    Up,
+    /// Silent, within the grace period. Replaced only under R7's exception.
+    Down,
+    /// Silent, and a maintenance hold or an outage of several racks forbids replacement.
+    Held,
+    /// Silent beyond the grace period: its partners replace it.
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// Revision at which the controllers last changed this entry.
+    pub revision: Revision,
+    pub node_id: NodeId,
+    pub incarnation: Incarnation,
+    pub name: String,
+    /// `host:port` of the node's listener.
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    pub quota_bytes: u64,
+    pub mode: NodeMode,
+    pub liveness: Liveness,
+}
+
+impl NodeEntry {
+    pub fn to_member(&self) -> Member {
+        Member { node_id: self.node_id, incarnation: self.incarnation }
+    }
+}

@@ -1,0 +1,100 @@
+//! A volume's catalog entry, and reachability across its layers.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttachEpoch, Ballot, LayerId, Revision, VolumeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub name: String,
+    /// The layer that the snapshot sealed.
+    pub layer_id: LayerId,
+    pub size_bytes: u64,
+    pub created_unix_seconds: u64,
+}
+
+/// The snapshot to which a clone's absent blocks fall through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parent {
+    pub volume_id: VolumeId,
+    pub layer_id: LayerId,
+}
+
+/// The client that may write under a volume's current attach epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// Name of the gateway or other client. A restarted gateway keeps it.
+    pub name: String,
+    /// Random value that distinguishes the client instances of one name.
+    pub session_id: u64,
+}
+
+/// Every change of `head_layer_id` or `branches`, and every unclean detach, raises `attach_epoch`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeEntry {
+    /// Revision at which the controllers last changed this entry.
+    pub revision: Revision,
+    pub volume_id: VolumeId,
+    pub name: String,
+    pub size_bytes: u64,
+    pub is_multi_attach: bool,
+    /// Set while an import is unfinished. Such a volume is not exported.
+    pub is_incomplete: bool,
+    /// A node's durable value of this field is its fence for the volume (R3).
+    pub attach_epoch: AttachEpoch,
+    /// Latest attach epoch that ended uncleanly and is not yet resolved; below `attach_epoch`.
+    pub unclean_epoch: Option<AttachEpoch>,
+    pub holder: Option<Holder>,
+    pub head_layer_id: LayerId,
+    /// Maps each layer that a revert started to the layer below it. Any other layer lies on the
+    /// layer with the preceding identifier.
+    pub branches: BTreeMap<LayerId, LayerId>,
+    pub snapshots: Vec<Snapshot>,
+    pub parent: Option<Parent>,
+}
+
+impl VolumeEntry {
+    pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+    }
+
+    /// Iterates over the layers at which a read can start: the head and each snapshot.
+    pub fn iter_top_layers(&self) -> impl Iterator<Item = LayerId> {
+        [self.head_layer_id]
+            .into_iter()
+            .chain(self.snapshots.iter().map(|snapshot| snapshot.layer_id))
+    }
+
+    /// Returns whether a read that starts at `top_layer_id` can fall through to `layer_id`.
+    pub fn is_in_chain(&self, layer_id: LayerId, mut top_layer_id: LayerId) -> bool {
+        while layer_id <= top_layer_id {
+            match self.branches.range(..=top_layer_id).next_back() {
+                Some((&start, &base)) if layer_id < start && base < start => top_layer_id = base,
+                _ => return true,
+            }
+        }
+        false
+    }
+
+    /// Returns whether the head or a snapshot can see a block's record in `layer_id` (R11).
+    ///
+    /// `hiding_layer_ids` lists the layers in which this replica holds a payload or tombstone
+    /// record of the block that it knows is committed. A layer above the head is reachable, since
+    /// this entry predates it.
+    pub fn is_reachable(&self, layer_id: LayerId, hiding_layer_ids: &[LayerId]) -> bool {
+        layer_id > self.head_layer_id
+            || self.iter_top_layers().any(|top_layer_id| {
+                self.is_in_chain(layer_id, top_layer_id)
+                    && !hiding_layer_ids
+                        .iter()
+                        .any(|&hiding| hiding > layer_id && self.is_in_chain(hiding, top_layer_id))
+            })
+    }
+
+    /// Returns whether no write of an uncleanly detached writer can outrank `ballot` (R5).
+    pub fn is_stable(&self, ballot: Ballot) -> bool {
+        self.unclean_epoch.is_none_or(|unclean_epoch| ballot.attach_epoch > unclean_epoch)
+    }
+}
