@@ -1,0 +1,66 @@
+//! The interface between typed calls and a transport.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use futures::future::LocalBoxFuture;
+use qblock_protocol::Role;
+
+use crate::{Frame, RpcError};
+
+/// What the certificate of a process says about it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerIdentity {
+    pub role: Role,
+    pub name: String,
+    pub certificate_serial: u64,
+}
+
+/// One process's access to the network. It presents that process's identity to every peer.
+pub trait Network {
+    /// Connects to `address` (`host:port`). Fails unless the peer has `expected_role`.
+    fn connect(
+        &self,
+        address: &str,
+        expected_role: Role,
+    ) -> LocalBoxFuture<'static, Result<Rc<dyn Link>, RpcError>>;
+
+    /// Listens on `address` (`host:port`) until the listener is dropped.
+    fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError>;
+}
+
+pub trait Listener {
+    /// Returns the bound address, with the port that was chosen if port 0 was requested.
+    fn local_address(&self) -> &str;
+
+    /// Returns the next authenticated connection. Failed handshakes are not reported.
+    fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Rc<dyn Link>>;
+}
+
+/// One end of an authenticated connection. Dropping it closes the connection.
+///
+/// A link may lose, duplicate, delay or reorder frames, but never alters one.
+pub trait Link {
+    fn peer(&self) -> &PeerIdentity;
+
+    /// Queues `frame`, or discards it if the link is closed. The caller bounds the queue.
+    fn send(&self, frame: Frame);
+
+    /// Returns the next frame, or an error once the peer has closed the link or it has failed.
+    ///
+    /// One task at a time polls a link, and none does after [`Self::close`].
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>>;
+
+    /// Closes the link. Frames that are already queued may still arrive. Idempotent.
+    fn close(&self);
+
+    /// Returns the size of the frames that have not left this process.
+    fn queued_bytes(&self) -> usize {
+        0
+    }
+
+    /// Is ready when at most `limit_bytes` are queued or the link has failed.
+    fn poll_queue_drained(&self, _context: &mut Context<'_>, _limit_bytes: usize) -> Poll<()> {
+        Poll::Ready(())
+    }
+}

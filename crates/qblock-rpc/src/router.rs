@@ -1,0 +1,238 @@
+//! The serving side: authorizes requests and runs their handlers.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use qblock_protocol::{Method, Role};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::task::{JoinSet, spawn_local};
+
+use crate::frame::{decode_body, encode_body};
+use crate::{Frame, FrameKind, Link, Listener, MAX_BODY_BYTES, PeerIdentity, Refusal};
+
+/// A connection is not read while its unfinished requests cost this much.
+const MAX_UNFINISHED_BYTES: usize = 96 << 20;
+/// Cost of an unfinished request in addition to its body. It bounds the number of handlers.
+const HANDLER_COST_BYTES: usize = 4096;
+/// A connection is not read while more than this much of its replies is unsent.
+const MAX_UNSENT_BYTES: usize = 8 << 20;
+
+/// Decodes a request from a peer with the given role, and returns the future encoded reply.
+type Route<S> = Box<dyn Fn(Rc<S>, Role, Bytes) -> Result<LocalBoxFuture<'static, Bytes>, Refusal>>;
+
+/// Maps methods to handlers. `S` is the session: the state of one connection.
+pub struct Router<S> {
+    create_session: Box<dyn Fn(ServerConnection) -> S>,
+    is_revoked: Box<dyn Fn(&PeerIdentity) -> bool>,
+    routes: FxHashMap<u16, Route<S>>,
+}
+
+impl<S: 'static> Router<S> {
+    /// `create_session` runs once for each accepted connection. The session is dropped when the
+    /// connection has ended and its last handler has released it.
+    pub fn new(create_session: impl Fn(ServerConnection) -> S + 'static) -> Self {
+        Self {
+            create_session: Box::new(create_session),
+            is_revoked: Box::new(|_| false),
+            routes: FxHashMap::default(),
+        }
+    }
+
+    /// Serves `M` to the roles in `M::ROLES`.
+    ///
+    /// Handlers start in arrival order, run concurrently, and run to completion even if the
+    /// connection closes.
+    #[must_use]
+    pub fn route<M: Method>(
+        mut self,
+        handler: impl AsyncFn(Rc<S>, M) -> M::Reply + 'static,
+    ) -> Self {
+        let handler = Rc::new(handler);
+        let route: Route<S> = Box::new(move |session, role, body| {
+            if !M::ROLES.contains(&role) {
+                return Err(Refusal::PermissionDenied { method: M::NAME.into(), role });
+            }
+            let request = decode_body::<M>(&body)
+                .ok_or_else(|| Refusal::MalformedRequest { method: M::NAME.into() })?;
+            let handler = handler.clone();
+            Ok(Box::pin(async move { encode_body(&handler(session, request).await) }))
+        });
+        let is_new = self.routes.insert(M::ID, route).is_none();
+        assert!(is_new, "method_id={} of {} is routed twice", M::ID, M::NAME);
+        self
+    }
+
+    /// Evaluates `is_revoked` before every request, and refuses the request if it returns true.
+    #[must_use]
+    pub fn refuse_revoked_peers(
+        mut self,
+        is_revoked: impl Fn(&PeerIdentity) -> bool + 'static,
+    ) -> Self {
+        self.is_revoked = Box::new(is_revoked);
+        self
+    }
+
+    /// Serves `listener` and never returns. Dropping the future closes all its connections.
+    pub async fn serve(self, mut listener: Box<dyn Listener>) {
+        let router = Rc::new(self);
+        let mut connections = JoinSet::new();
+        loop {
+            let link = poll_fn(|context| listener.poll_accept(context)).await;
+            while connections.try_join_next().is_some() {}
+            connections.spawn_local(router.clone().serve_link(link));
+        }
+    }
+
+    async fn serve_link(self: Rc<Self>, link: Rc<dyn Link>) {
+        let CloseOnDrop(connection) = &CloseOnDrop(ServerConnection::new(link));
+        let session = Rc::new((self.create_session)(connection.clone()));
+        while let Some(frame) = poll_fn(|context| connection.poll_request(context)).await {
+            self.dispatch_request(connection, &session, frame);
+        }
+    }
+
+    fn dispatch_request(&self, connection: &ServerConnection, session: &Rc<S>, frame: Frame) {
+        let request = UnfinishedRequest::new(connection, &frame);
+        let peer = connection.peer();
+        let handler = match self.routes.get(&frame.method_id) {
+            _ if (self.is_revoked)(peer) => {
+                Err(Refusal::CertificateRevoked { name: peer.name.clone() })
+            }
+            Some(route) => route(session.clone(), peer.role, frame.body),
+            None => Err(Refusal::UnknownMethod { method_id: frame.method_id }),
+        };
+        match handler {
+            // A handler that does not wait needs no task.
+            Ok(mut handler) => match handler.as_mut().now_or_never() {
+                Some(reply) => request.send_reply(reply),
+                None => drop(spawn_local(async move { request.send_reply(handler.await) })),
+            },
+            Err(refusal) => request.send_refusal(&refusal),
+        }
+    }
+}
+
+/// The server's handle to an accepted connection.
+#[derive(Clone)]
+pub struct ServerConnection(Rc<ServerState>);
+
+struct ServerState {
+    link: Rc<dyn Link>,
+    is_closed: Cell<bool>,
+    closed: Notify,
+    unfinished_bytes: Cell<usize>,
+    receive_waker: RefCell<Waker>,
+}
+
+impl ServerConnection {
+    fn new(link: Rc<dyn Link>) -> Self {
+        Self(Rc::new(ServerState {
+            link,
+            is_closed: Cell::new(false),
+            closed: Notify::new(),
+            unfinished_bytes: Cell::new(0),
+            receive_waker: RefCell::new(Waker::noop().clone()),
+        }))
+    }
+
+    pub fn peer(&self) -> &PeerIdentity {
+        self.0.link.peer()
+    }
+
+    /// Closes the connection. No further handler starts, and later replies are discarded.
+    pub fn close(&self) {
+        if !self.0.is_closed.replace(true) {
+            self.0.link.close();
+            self.0.receive_waker.borrow().wake_by_ref();
+            self.0.closed.notify_waiters();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed.get()
+    }
+
+    pub async fn wait_until_closed(&self) {
+        if !self.is_closed() {
+            self.0.closed.notified().await;
+        }
+    }
+
+    /// Returns the next request once there is room for it, or `None` if the connection has ended.
+    fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame>> {
+        if self.is_closed() {
+            return Poll::Ready(None);
+        }
+        self.0.receive_waker.borrow_mut().clone_from(context.waker());
+        if self.0.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
+            return Poll::Pending;
+        }
+        ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
+        let frame = ready!(self.0.link.poll_receive(context)).ok();
+        Poll::Ready(
+            frame
+                .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),
+        )
+    }
+}
+
+struct CloseOnDrop(ServerConnection);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+/// Counts against [`MAX_UNFINISHED_BYTES`] until it is dropped.
+struct UnfinishedRequest {
+    connection: ServerConnection,
+    method_id: u16,
+    /// `None` for a notification.
+    call_id: Option<u64>,
+    cost_bytes: usize,
+}
+
+impl UnfinishedRequest {
+    fn new(connection: &ServerConnection, frame: &Frame) -> Self {
+        let cost_bytes = frame.body.len() + HANDLER_COST_BYTES;
+        connection.0.unfinished_bytes.update(|total_bytes| total_bytes + cost_bytes);
+        let call_id = (frame.kind == FrameKind::Request).then_some(frame.call_id);
+        Self { connection: connection.clone(), method_id: frame.method_id, call_id, cost_bytes }
+    }
+
+    fn send_reply(self, body: Bytes) {
+        if body.len() > MAX_BODY_BYTES {
+            self.send_refusal(&Refusal::ReplyTooLarge { body_bytes: body.len() });
+        } else {
+            self.send_frame(FrameKind::Reply, body);
+        }
+    }
+
+    fn send_refusal(self, refusal: &Refusal) {
+        tracing::debug!(peer = ?self.connection.peer().name, %refusal, "refused a request");
+        self.send_frame(FrameKind::Refusal, encode_body(refusal));
+    }
+
+    fn send_frame(self, kind: FrameKind, body: Bytes) {
+        if let Some(call_id) = self.call_id {
+            self.connection.0.link.send(Frame { kind, method_id: self.method_id, call_id, body });
+        }
+    }
+}
+
+impl Drop for UnfinishedRequest {
+    fn drop(&mut self) {
+        let state = &self.connection.0;
+        if state.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
+            state.receive_waker.borrow().wake_by_ref();
+        }
+        state.unfinished_bytes.update(|total_bytes| total_bytes - self.cost_bytes);
+    }
+}
