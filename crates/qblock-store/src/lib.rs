@@ -1,1 +1,25 @@
-//! A node's slots, log, record table and space accounting.
+//! A node's slots, log, record table and space accounting. See [`Store`].
+//!
+//! `format` defines the bytes on disk, `index` and `state` hold everything that is in memory and
+//! make all decisions without I/O, and `engine` performs the I/O. `docs/disk-format.md` describes
+//! the files and the crash ordering.
+
+#![allow(unused, clippy::todo)]
+
+mod config;
+mod copy;
+mod error;
+mod report;
+mod reservation;
+mod scope;
+mod store;
+
+pub use config::StoreConfig;
+pub use copy::{CopyClass, DropCandidate, DropEvidence};
+pub use error::{DropError, JournalError, OpenError, ReadError, StoreFailed, WriteError};
+pub use report::{
+    DropCounts, EntryCounts, LogSequence, Recovery, RecoveryOutcome, SpaceUsage, StoreCounters,
+};
+pub use reservation::{Reservation, SpaceClass, StagedContent};
+pub use scope::{DIGEST_BUCKET_COUNT, Scope};
+pub use store::Store;

@@ -1,0 +1,87 @@
+//! Parameters of a store.
+
+use std::time::Duration;
+
+use qblock_protocol::{BLOCK_BYTES, ClusterId};
+
+const KIB: u64 = 1 << 10;
+const MIB: u64 = 1 << 20;
+
+/// Parameters of [`Store::open`](crate::Store::open).
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    pub cluster_id: ClusterId,
+    pub group_count: u32,
+    /// Upper bound of the total length of the store's files. It is not stored on disk.
+    pub quota_bytes: u64,
+    /// Random value that salts a new store's checksums, so payload cannot pass as a log frame.
+    pub seed: u64,
+    /// Length of a new store's log: a multiple of 4 KiB, at least 256 KiB.
+    pub log_bytes: u64,
+    /// Length of each of a new store's two journal snapshot areas: a multiple of 4 KiB.
+    pub snapshot_area_bytes: u64,
+    /// Minimum size of the overwrite share and of the write-back share of the recovery reserve.
+    pub reserve_share_slots: u32,
+    /// Number of slots by which the data file grows at once.
+    pub growth_step_slots: u32,
+    /// Length of a key's chain of pending versions at which only resolution is still accepted.
+    pub max_pending_versions: usize,
+    /// Memory for staged content.
+    pub max_staged_bytes: u64,
+    /// Memory for record table pages.
+    pub table_cache_bytes: u64,
+    /// Memory for recently read payload.
+    pub payload_cache_bytes: u64,
+    /// Delay after which log entries that nobody waits for, such as commit marks, are synced.
+    pub lazy_sync_delay: Duration,
+}
+
+impl StoreConfig {
+    /// Returns the production defaults for `quota_bytes`.
+    pub fn new(cluster_id: ClusterId, group_count: u32, quota_bytes: u64, seed: u64) -> Self {
+        // Log, snapshot areas and record table take under 10 MiB of 256 MiB and 1% from 4 GiB up.
+        let small_log_bytes = (quota_bytes / 64).clamp(MIB, 15 * MIB);
+        let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 64 * MIB) / MIB * MIB;
+        let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB);
+        Self {
+            cluster_id,
+            group_count,
+            quota_bytes,
+            seed,
+            log_bytes,
+            snapshot_area_bytes: (quota_bytes / 4096).clamp(small_area_bytes, 64 * MIB) / MIB * MIB,
+            reserve_share_slots: 32,
+            growth_step_slots: (quota_bytes / 128 / BLOCK_BYTES as u64).clamp(16, 1024) as u32,
+            max_pending_versions: 16,
+            max_staged_bytes: 256 * MIB,
+            table_cache_bytes: (quota_bytes / 256).min(32 * MIB),
+            payload_cache_bytes: (quota_bytes / 8).min(256 * MIB),
+            lazy_sync_delay: Duration::from_millis(200),
+        }
+    }
+
+    /// Returns the smallest log and reserve, with a quota that holds `slot_count` slots. New blocks
+    /// can take all but 12 of them. For tests and the simulator.
+    pub fn with_slot_count(
+        cluster_id: ClusterId,
+        group_count: u32,
+        slot_count: u32,
+        seed: u64,
+    ) -> Self {
+        let config = Self {
+            log_bytes: 256 * KIB,
+            snapshot_area_bytes: 64 * KIB,
+            reserve_share_slots: 4,
+            growth_step_slots: 8,
+            table_cache_bytes: 8 * KIB,
+            payload_cache_bytes: 64 * KIB,
+            ..Self::new(cluster_id, group_count, 0, seed)
+        };
+        Self { quota_bytes: config.compute_quota_bytes(slot_count), ..config }
+    }
+
+    /// Returns the smallest quota that gives a new store a capacity of `slot_count` slots.
+    pub fn compute_quota_bytes(&self, slot_count: u32) -> u64 {
+        todo!()
+    }
+}

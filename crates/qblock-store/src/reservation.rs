@@ -1,0 +1,131 @@
+//! Reserved slots and staged content, both released by `Drop`.
+
+use std::cell::Cell;
+use std::mem;
+use std::rc::Rc;
+
+use qblock_protocol::Content;
+
+/// Purpose of a reservation, which selects its limit on required and reserved slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpaceClass {
+    /// Up to `high_water`.
+    Cached,
+    /// Up to `write_limit`. Also the class of credits.
+    NewBlock,
+    /// Up to `write_limit`.
+    Relocation,
+    /// Up to `repair_limit`.
+    Repair,
+    /// Everything but the overwrite and write-back shares.
+    LastCopyRepair,
+    /// Everything but the overwrite and write-back shares.
+    AdmittedWrite,
+    /// Everything but the write-back share, also while use exceeds a lowered quota.
+    Overwrite,
+    /// Everything but the overwrite share, also while use exceeds a lowered quota.
+    WriteBack,
+}
+
+/// Totals that the handles update. They are cells, so a handle can be dropped at any time.
+#[derive(Debug, Default)]
+pub(crate) struct ReservationTotals {
+    pub reserved_slots: Cell<u32>,
+    pub overwrite_slots: Cell<u32>,
+    pub staged_bytes: Cell<u64>,
+    pub abandoned_count: Cell<u64>,
+}
+
+/// Slots that are admitted and physically free. `Reservation::default()` holds none.
+#[derive(Debug, Default)]
+pub struct Reservation {
+    origin: Option<(Rc<ReservationTotals>, SpaceClass)>,
+    slot_count: u32,
+}
+
+impl Reservation {
+    pub(crate) fn new(totals: &Rc<ReservationTotals>, class: SpaceClass, slot_count: u32) -> Self {
+        let mut reservation = Self { origin: Some((Rc::clone(totals), class)), slot_count: 0 };
+        reservation.set_slot_count(slot_count);
+        reservation
+    }
+
+    pub fn slot_count(&self) -> u32 {
+        self.slot_count
+    }
+
+    /// Moves `slot_count` slots, or all if there are fewer, into a new reservation.
+    #[must_use]
+    pub fn split_off(&mut self, slot_count: u32) -> Self {
+        let slot_count = slot_count.min(self.slot_count);
+        self.slot_count -= slot_count;
+        Self { origin: self.origin.clone(), slot_count }
+    }
+
+    /// Adds the slots of `other`, which must come from the same store.
+    pub fn merge(&mut self, other: Self) {
+        if self.slot_count == 0 {
+            *self = other;
+        } else {
+            self.set_slot_count(self.slot_count + other.slot_count);
+        }
+    }
+
+    fn set_slot_count(&mut self, slot_count: u32) {
+        let previous_count = mem::replace(&mut self.slot_count, slot_count);
+        if let Some((totals, class)) = &self.origin {
+            totals.reserved_slots.update(|total| total + slot_count - previous_count);
+            if *class == SpaceClass::Overwrite {
+                totals.overwrite_slots.update(|total| total + slot_count - previous_count);
+            }
+        }
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.set_slot_count(0);
+    }
+}
+
+/// Content that is held in memory with its reservation until the accept. Dropping it counts the
+/// content as abandoned.
+#[derive(Debug)]
+pub struct StagedContent {
+    totals: Rc<ReservationTotals>,
+    content_bytes: u64,
+    parts: Option<(Content, Reservation)>,
+}
+
+impl StagedContent {
+    /// Returns `None` if the total of staged bytes would exceed `limit_bytes`.
+    pub(crate) fn new(
+        totals: &Rc<ReservationTotals>,
+        limit_bytes: u64,
+        content: Content,
+        reservation: Reservation,
+    ) -> Option<Self> {
+        let page_bytes = match &content {
+            Content::Omitted => 0,
+            Content::Block(pages) | Content::Patch { pages, .. } => pages.data().len(),
+        };
+        let content_bytes = (size_of::<Self>() + page_bytes) as u64;
+        let staged_bytes = totals.staged_bytes.get() + content_bytes;
+        (staged_bytes <= limit_bytes).then(|| {
+            totals.staged_bytes.set(staged_bytes);
+            Self { totals: Rc::clone(totals), content_bytes, parts: Some((content, reservation)) }
+        })
+    }
+
+    /// Returns the arguments for [`Store::accept`](crate::Store::accept).
+    pub fn into_parts(mut self) -> (Content, Reservation) {
+        self.parts.take().expect("only into_parts takes the parts")
+    }
+}
+
+impl Drop for StagedContent {
+    fn drop(&mut self) {
+        self.totals.staged_bytes.update(|total| total - self.content_bytes);
+        self.totals.abandoned_count.update(|count| count + u64::from(self.parts.is_some()));
+    }
+}

@@ -1,0 +1,120 @@
+//! Operations on one block.
+//!
+//! The caller checks epochs, fences and ballots, and verifies the checksums of `Pages`, first.
+//! A mutation takes a slot from its `reservation` only if it stores a whole block.
+
+use qblock_protocol::{Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version};
+
+use crate::{LogSequence, ReadError, Reservation, Store, WriteError};
+
+impl Store {
+    /// Raises the key's prepared ballot to `ballot`. A key without an entry gets one with
+    /// `initial_state`, which is `BlockState::from_floor` of the node's absence floor.
+    pub fn prepare(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+        initial_state: BlockState,
+    ) -> Result<LogSequence, WriteError> {
+        todo!()
+    }
+
+    /// Accepts `record` under `ballot` as pending. Earlier versions stay until a commit (R11).
+    ///
+    /// `content` is ignored if the record has no payload or the store holds the version intact.
+    /// Otherwise `Content::Omitted` gives `BlockRequired`. Repeating an accept changes nothing, but
+    /// refills a missing or damaged payload. Only a whole block needs a slot, and a key that has an
+    /// entry needs no other space (R14).
+    ///
+    /// Panics if `ballot` is below the key's accepted ballot.
+    pub fn accept(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+        content: &Content,
+        reservation: &mut Reservation,
+    ) -> Result<LogSequence, WriteError> {
+        todo!()
+    }
+
+    /// Accepts a version that is known committed, under `ballot`. Unless the store holds that
+    /// version, the entry then reports `PayloadStatus::Missing` (R1's exception).
+    pub fn accept_without_payload(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+    ) -> Result<LogSequence, WriteError> {
+        todo!()
+    }
+
+    /// Applies a commit mark, and drops the versions that it supersedes. Returns whether the store
+    /// holds a record accepted under exactly `ballot`. Starts no sync unless space is awaited.
+    pub fn commit(&self, key: BlockKey, ballot: Ballot) -> Result<bool, WriteError> {
+        todo!()
+    }
+
+    /// Installs a record that is committed under `ballot`, whatever the promise, which stays in
+    /// force (R3's exception). A higher accepted ballot stays too.
+    ///
+    /// An intact payload of the same version is reused. Otherwise `block` is stored, which also
+    /// refills a missing or damaged payload; without `block` the payload is missing.
+    pub fn install_committed(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<LogSequence, WriteError> {
+        todo!()
+    }
+
+    /// Overwrites the key's entry with `new_state`, even with a lower ballot or a pending record,
+    /// and drops its other versions. Only for a node that does not vote in the group (R8).
+    ///
+    /// Payload is handled as in [`Self::install_committed`]; `new_state.payload_status` is ignored.
+    pub fn replace_state(
+        &self,
+        key: BlockKey,
+        new_state: BlockState,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<LogSequence, WriteError> {
+        todo!()
+    }
+
+    /// Stores or renews a cached copy of a committed version. A key has at most one; a higher
+    /// version replaces a lower one. Returns whether the store now holds `version`. Starts no sync.
+    pub fn insert_cached_copy(
+        &self,
+        key: BlockKey,
+        version: Version,
+        block: &Pages,
+        reservation: &mut Reservation,
+    ) -> Result<bool, WriteError> {
+        todo!()
+    }
+
+    /// Returns the verified, nonzero pages in `selection` of `version`, from a pending, required,
+    /// surplus or cached copy, and renews that copy. It does not wait for durability.
+    pub async fn read_pages(
+        &self,
+        key: BlockKey,
+        version: Version,
+        selection: PageMask,
+    ) -> Result<Pages, ReadError> {
+        todo!()
+    }
+
+    /// Reads and verifies a whole block without using the payload cache or renewing the copy. For
+    /// scrub, repair and relocation.
+    pub async fn read_block_uncached(
+        &self,
+        key: BlockKey,
+        version: Version,
+    ) -> Result<Pages, ReadError> {
+        todo!()
+    }
+}

@@ -1,0 +1,97 @@
+//! The public handle of a store: life cycle, durability and the metadata journal.
+
+mod block;
+mod query;
+mod space;
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use qblock_disk::Disk;
+use qblock_protocol::BlockKey;
+
+use crate::{JournalError, LogSequence, OpenError, Recovery, StoreConfig, StoreFailed};
+
+/// A node's storage. Clones share it, and dropping the last one stops it as a crash would.
+///
+/// Mutations are synchronous: they take effect in call order, and return the [`LogSequence`] to
+/// wait for before the result is reported to anyone (R1). A crash keeps a prefix of all mutations,
+/// journal updates included, and keeps or loses those of one synchronous step together. Call
+/// [`Self::wait_for_log_space`] last before such a step, or it can fail with `WriteError::Busy`.
+#[derive(Clone)]
+pub struct Store {}
+
+impl Store {
+    /// Recovers the store on `disk`, or formats one, and spawns its tasks on the `LocalSet`.
+    /// Every group starts as required.
+    pub async fn open(
+        disk: Rc<dyn Disk>,
+        config: StoreConfig,
+    ) -> Result<(Self, Recovery), OpenError> {
+        todo!()
+    }
+
+    /// Makes all mutations durable, then stops later opens from reporting the damage that this one
+    /// found. Call it after recording the need for a new incarnation in the journal.
+    pub async fn acknowledge_damage(&self) -> Result<(), StoreFailed> {
+        todo!()
+    }
+
+    /// Returns the failure that took the store out of service, if any.
+    pub fn get_failure(&self) -> Option<StoreFailed> {
+        todo!()
+    }
+
+    pub async fn wait_for_failure(&self) -> StoreFailed {
+        todo!()
+    }
+
+    /// Waits until the log has room for `mutation_count` mutations that carry `data_bytes` of patch
+    /// pages and journal records. The room lasts until the caller's next `await`. At most a quarter
+    /// of the log is granted: 128 mutations in the smallest log, 2,048 with a 256 MiB quota.
+    pub async fn wait_for_log_space(
+        &self,
+        mutation_count: usize,
+        data_bytes: usize,
+    ) -> Result<(), StoreFailed> {
+        todo!()
+    }
+
+    /// Waits until all mutations up to `sequence` are durable, starting a sync if none covers them.
+    /// Returns without yielding if they already are.
+    pub async fn wait_until_durable(&self, sequence: LogSequence) -> Result<(), StoreFailed> {
+        todo!()
+    }
+
+    /// Returns a sequence that covers the present state of every layer of `key`'s block. It leaves
+    /// out commit marks, which are true whether or not they are durable.
+    pub fn get_block_sequence(&self, key: BlockKey) -> LogSequence {
+        todo!()
+    }
+
+    /// Returns a sequence that covers all mutations so far, except commit marks and cached copies.
+    pub fn get_latest_sequence(&self) -> LogSequence {
+        todo!()
+    }
+
+    /// Returns the durable end of the log. No later open of an intact disk recovers less.
+    pub fn get_durable_sequence(&self) -> LogSequence {
+        todo!()
+    }
+
+    /// Makes everything durable, commit marks included, with a proof of the sync. For shutdown.
+    pub async fn flush(&self) -> Result<(), StoreFailed> {
+        todo!()
+    }
+
+    /// Appends an opaque record to the metadata journal. It needs no free space. Records may total
+    /// a sixteenth of the log; beyond that the result is `JournalError::SnapshotRequired`.
+    pub fn append_journal(&self, record: Bytes) -> Result<LogSequence, JournalError> {
+        todo!()
+    }
+
+    /// Atomically replaces the journal's snapshot and all its records. It needs no free space.
+    pub fn replace_journal(&self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
+        todo!()
+    }
+}

@@ -1,0 +1,102 @@
+//! Reserving and freeing space.
+
+use qblock_protocol::{BlockKey, Content, GroupId, Settings, VolumeId};
+
+use crate::{
+    DropCandidate, DropError, DropEvidence, LogSequence, Reservation, SpaceClass, SpaceUsage,
+    StagedContent, Store, WriteError,
+};
+
+impl Store {
+    /// Reserves `slot_count` slots, or none. Only required and reserved slots count against the
+    /// class's limit. Waits for file growth, for drops to become durable, and for the demotion of
+    /// surplus and cached copies that occupy the slots, but never for another reservation.
+    pub async fn reserve(
+        &self,
+        class: SpaceClass,
+        slot_count: u32,
+    ) -> Result<Reservation, WriteError> {
+        todo!()
+    }
+
+    /// Like [`Self::reserve`], but gives `WriteError::Busy` instead of waiting. The store then
+    /// prepares the slots in the background.
+    pub fn try_reserve(
+        &self,
+        class: SpaceClass,
+        slot_count: u32,
+    ) -> Result<Reservation, WriteError> {
+        todo!()
+    }
+
+    /// Returns the largest `slot_count` that [`Self::reserve`] would admit for `class`.
+    pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
+        todo!()
+    }
+
+    /// Holds `content` and its reservation for a later accept. Gives `WriteError::Busy` at
+    /// `max_staged_bytes`.
+    pub fn stage(
+        &self,
+        content: Content,
+        reservation: Reservation,
+    ) -> Result<StagedContent, WriteError> {
+        todo!()
+    }
+
+    pub fn get_usage(&self) -> SpaceUsage {
+        todo!()
+    }
+
+    /// Applies `high_water`, `write_limit` and `repair_limit` to later reservations.
+    pub fn set_limits(&self, settings: &Settings) {
+        todo!()
+    }
+
+    /// Changes the capacity at once. Files above the quota shrink in the background, as far as the
+    /// caller's demotion and relocation allow. The capacity never falls below the recovery reserve.
+    pub fn set_quota(&self, quota_bytes: u64) {
+        todo!()
+    }
+
+    /// Makes all entries of a group surplus, once an activated replica set excludes this node, or
+    /// required again. This is not stored: the node repeats it after each open.
+    pub fn set_group_surplus(&self, group_id: GroupId, is_surplus: bool) {
+        todo!()
+    }
+
+    pub fn is_group_surplus(&self, group_id: GroupId) -> bool {
+        todo!()
+    }
+
+    /// Selects the key's required or surplus entry.
+    pub fn select_entry(&self, key: BlockKey) -> Option<DropCandidate> {
+        todo!()
+    }
+
+    pub fn select_cached_copy(&self, key: BlockKey) -> Option<DropCandidate> {
+        todo!()
+    }
+
+    /// Selects up to `limit` entries and cached copies of a volume. Drop them to get the next ones.
+    pub fn select_volume_copies(&self, volume_id: VolumeId, limit: usize) -> Vec<DropCandidate> {
+        todo!()
+    }
+
+    /// Selects up to `limit` surplus entries and cached copies, longest since renewal first. A
+    /// surplus entry counts as renewed when its group became surplus.
+    pub fn select_oldest_copies(&self, limit: usize) -> Vec<DropCandidate> {
+        todo!()
+    }
+
+    /// Removes the selected entry with all its versions and its promise, or the selected cached
+    /// copy, if it is unchanged (R12) and `evidence` applies to it (R11). It needs no free space
+    /// (R14), and starts no sync unless space is awaited.
+    pub fn drop_copy(
+        &self,
+        candidate: DropCandidate,
+        evidence: DropEvidence,
+    ) -> Result<LogSequence, DropError> {
+        todo!()
+    }
+}
