@@ -24,7 +24,7 @@ pub use method::{Method, Role, WIRE_FORMAT_VERSION};
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    ChangeOutcome, ClusterState, DeletedVolumes, GroupEntry, Holder, Liveness, Member, NodeEntry,
-    NodeMode, Parent, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Settings, Snapshot,
-    StateUpdate, VolumeEntry,
+    ChangeOutcome, ClusterState, DeletedVolumes, FailureDomains, GroupEntry, Holder, Liveness,
+    Member, NodeEntry, NodeMode, Parent, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised,
+    Settings, Snapshot, StateUpdate, VolumeEntry,
 };

@@ -1,4 +1,5 @@
 //! Requests and replies, one module per subject.
 
 pub mod block;
+pub mod control;
 pub mod session;

@@ -4,6 +4,7 @@
 //! Any process can therefore pass any entries to any other, in any order.
 
 mod deleted;
+mod failure_domain;
 mod group;
 mod node;
 mod settings;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::deleted::DeletedVolumes;
+pub use self::failure_domain::FailureDomains;
 pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };

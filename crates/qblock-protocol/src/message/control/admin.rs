@@ -1,0 +1,148 @@
+//! Operator commands.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeEntry, StateUpdate, VolumeId};
+
+/// Runs `command` at most once. A repetition gets the first result.
+///
+/// A command that needs a volume's holder waits for it like `Attach`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Administer {
+    /// Random value, new for each command and the same in each repetition.
+    pub request_id: u64,
+    pub command: AdminCommand,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdminReply {
+    /// The volume that the command created, or else the one that it named.
+    pub volume_id: Option<VolumeId>,
+    /// Current entries of that volume and its parents, of the named node, or of the settings.
+    pub update: StateUpdate,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// An import sets `is_incomplete`, and ends with `CompleteVolume`.
+    CreateVolume {
+        name: String,
+        size_bytes: u64,
+        is_multi_attach: bool,
+        is_incomplete: bool,
+    },
+    CompleteVolume {
+        volume_id: VolumeId,
+    },
+    Volume {
+        name: String,
+        command: VolumeCommand,
+    },
+    Node {
+        name: String,
+        command: NodeCommand,
+    },
+    ChangeSetting(Setting),
+    /// Forbids replacing the silent nodes in `scope` for `duration`. Replaces the scope's hold.
+    CreateHold {
+        scope: HoldScope,
+        duration: Duration,
+    },
+    ReleaseHold {
+        scope: HoldScope,
+    },
+}
+
+/// `is_forced` detaches a holder that has the volume open, instead of failing with `VolumeInUse`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeCommand {
+    /// Deletes the volume with its snapshots. Refused while it has clones.
+    Delete {
+        is_forced: bool,
+    },
+    /// A volume can only grow.
+    Resize {
+        size_bytes: u64,
+    },
+    /// Permits one hand-over to `gateway_name`. Naming the holder withdraws the permission.
+    Transfer {
+        gateway_name: String,
+    },
+    /// Ends the current attachment uncleanly.
+    ForceDetach,
+    CreateSnapshot {
+        snapshot_name: String,
+    },
+    /// Refused while the snapshot has clones.
+    DeleteSnapshot {
+        snapshot_name: String,
+    },
+    /// Starts a new head layer on the snapshot. The volume keeps its size and all its snapshots.
+    Revert {
+        snapshot_name: String,
+        is_forced: bool,
+    },
+    Clone {
+        snapshot_name: String,
+        clone_name: String,
+        is_multi_attach: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeCommand {
+    SetQuota {
+        quota_bytes: u64,
+    },
+    Drain,
+    CancelDrain,
+    /// Unless `is_forced`, refused if the node is up and still belongs to a group, or if one of
+    /// its groups has another member that is not up.
+    Remove {
+        is_forced: bool,
+    },
+}
+
+/// A new value for the field of `Settings` with the same name.
+///
+/// The four space limits stay in ascending order: lowering one also lowers those that must be
+/// below it, and raising one above the next is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Setting {
+    LowWater(f64),
+    HighWater(f64),
+    WriteLimit(f64),
+    RepairLimit(f64),
+    ReplacementGracePeriod(Duration),
+    ScrubInterval(Duration),
+    ReadCopies(bool),
+}
+
+/// The nodes that a maintenance hold covers.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldScope {
+    Host(String),
+    Rack(String),
+}
+
+impl HoldScope {
+    pub fn contains(&self, node: &NodeEntry) -> bool {
+        match self {
+            Self::Host(host) => node.host == *host,
+            Self::Rack(rack) => node.rack == *rack,
+        }
+    }
+}
+
+impl fmt::Display for HoldScope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Host(host) => write!(formatter, "host {host:?}"),
+            Self::Rack(rack) => write!(formatter, "rack {rack:?}"),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Attachments and client sessions. A gateway's `Holder::name` is the name in its certificate.
+//!
+//! Once a client has sent `Detach` or `RenewAttachment` for an attach epoch, it must never write
+//! under that epoch again, even if the call fails: the request can still take effect.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttachEpoch, Holder, Revision, StateUpdate, VolumeId};
+
+/// A client session's long poll and liveness signal. The client sends the next one as soon as it
+/// has the reply. The attachments of a session that is silent for a few seconds can be taken over.
+///
+/// The leader replies when it has a new request for the session, when the state has changed, or
+/// after `MAX_CONTROL_WAIT`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollSession {
+    pub holder: Holder,
+    pub known_revision: Revision,
+    /// `request_id` of each request in the previous reply.
+    pub known_request_ids: Vec<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PollReply {
+    pub update: StateUpdate,
+    /// All open requests, known ones included. An action can recur under a new `request_id`.
+    pub requests: Vec<HolderRequest>,
+}
+
+/// A request can arrive before the reply to the `Attach` that created `attach_epoch`, or concern
+/// an attachment whose reply the client never received.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HolderRequest {
+    pub request_id: u64,
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+    pub action: HolderAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderAction {
+    /// Drain and send `Detach`. The writes that waited for this attachment must complete first, or
+    /// two writers could exchange the volume without progress.
+    Release,
+    /// Send `DeclineRelease` if the volume is open, else act as for `Release`.
+    ReleaseIfClosed,
+    /// Drain and send `RenewAttachment`, or `Detach` if the volume is closed.
+    Seal,
+}
+
+/// Takes the next attach epoch, by compare-and-swap on `expected_epoch`.
+///
+/// If another session holds the volume, the call waits until that session releases it, declines
+/// (`VolumeInUse`) or has been silent for a few seconds, which is an unclean detach. A gateway
+/// replaces a disconnected session of its own name at once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attach {
+    pub volume_id: VolumeId,
+    pub holder: Holder,
+    /// Latest attach epoch that the client knows, and at least each one that it has held.
+    pub expected_epoch: AttachEpoch,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachReply {
+    /// The epoch under which the session may now write. `None` means that the request's epoch was
+    /// outdated: the client merges `update` and sends a new `Attach`.
+    pub attach_epoch: Option<AttachEpoch>,
+    /// Current entries of the volume and its parents.
+    pub update: StateUpdate,
+}
+
+/// Ends an attachment if it is still current. The reply has the volume's current entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detach {
+    pub volume_id: VolumeId,
+    pub holder: Holder,
+    pub attach_epoch: AttachEpoch,
+    /// Whether every write that sent an accept is committed or resolved (R5).
+    pub is_clean: bool,
+}
+
+/// Ends an attachment, takes the snapshots that wait for it, and attaches the same session again,
+/// in one step. The new attachment can have a new head layer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewAttachment {
+    pub detach: Detach,
+}
+
+/// Answers `HolderAction::ReleaseIfClosed` for a volume that is open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeclineRelease {
+    pub holder: Holder,
+    pub request_id: u64,
+}

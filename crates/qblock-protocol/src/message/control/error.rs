@@ -1,0 +1,83 @@
+//! Refusals by the controllers.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupEpoch, GroupId, Member, NodeId, VolumeId};
+
+/// A refused request changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ControlError {
+    #[error("{0}")]
+    InvalidArgument(String),
+    #[error("the certificate of {certificate_name:?} may not act for {subject}")]
+    PermissionDenied { certificate_name: String, subject: String },
+    #[error("the cluster is not ready: {reason}")]
+    NotReady { reason: String },
+    /// The controllers serve nothing until they are rebuilt. Nodes and gateways carry on as if the
+    /// controllers were down.
+    #[error(
+        "the controllers have lost state that the cluster still uses ({evidence}); \
+         run `qblock controller rebuild`"
+    )]
+    StateLost { evidence: String },
+
+    #[error("no node is named {name:?}; see `qblock node list`")]
+    NodeNotFound { name: String },
+    #[error("node {name:?} was removed; it can return only with an empty data directory")]
+    NodeRemoved { name: String },
+    #[error(
+        "node_id={} is at incarnation={}", current.node_id, current.incarnation
+    )]
+    IncarnationMismatch { current: Member },
+    #[error("node {name:?} is still needed: {reason}")]
+    NodeRequired { name: String, reason: String },
+
+    #[error("no volume is named {name:?}; see `qblock volume list`")]
+    VolumeNotFound { name: String },
+    #[error("the volume with volume_id={volume_id} was deleted")]
+    VolumeDeleted { volume_id: VolumeId },
+    #[error("volume {name:?} already exists")]
+    VolumeExists { name: String },
+    #[error("the import of volume {name:?} is unfinished; wait for it, or delete the volume")]
+    VolumeIncomplete { name: String },
+    #[error(
+        "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there, \
+         or run `qblock volume detach --force`"
+    )]
+    VolumeInUse { name: String, holder_name: String },
+    #[error("volume {name:?} has no snapshot {snapshot_name:?}; see `qblock snapshot list`")]
+    SnapshotNotFound { name: String, snapshot_name: String },
+    #[error("volume {name:?} already has a snapshot {snapshot_name:?}")]
+    SnapshotExists { name: String, snapshot_name: String },
+    /// `clone_names` has the first of the `clone_count` names.
+    #[error("{name:?} has {clone_count} clone(s), which must be deleted first: {clone_names:?}")]
+    HasClones { name: String, clone_count: u32, clone_names: Vec<String> },
+    #[error("no running gateway is named {name:?}; the gateways are {gateway_names:?}")]
+    GatewayNotFound { name: String, gateway_names: Vec<String> },
+}
+
+/// Why one replica set change did not start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChangeRefusal {
+    #[error("group_id={0} does not exist")]
+    UnknownGroup(GroupId),
+    /// If `actual_epoch` is the lower one, the previous change's outcome must be recorded first.
+    #[error("the group is at epoch={actual_epoch}")]
+    EpochMismatch { actual_epoch: GroupEpoch },
+    #[error("another change of the group is in progress")]
+    ChangeInProgress,
+    #[error("the sender neither belongs to the group nor joins it")]
+    SenderNotInvolved,
+    #[error("the leaving member does not belong to the group")]
+    NotAMember,
+    #[error("the joining member is not the current incarnation of a node that is active and up")]
+    TargetUnavailable,
+    #[error("the joining node shares a host or rack with a remaining member")]
+    FailureDomainConflict,
+    /// A remaining member has lost its disk (R8), or the change is voluntary and a remaining
+    /// member is not up (R7).
+    #[error("the remaining member node_id={0} is not healthy")]
+    MemberUnhealthy(NodeId),
+    #[error("a maintenance hold or an outage of several racks forbids replacing the member")]
+    ReplacementHeld,
+}

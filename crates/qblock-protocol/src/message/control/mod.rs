@@ -1,0 +1,73 @@
+//! Messages served by the controllers. They also serve `FetchState` and `ReportWitnesses`.
+//!
+//! Every request is safe to repeat, and a delayed duplicate has no further effect.
+
+mod admin;
+mod attachment;
+mod error;
+mod group;
+mod node;
+mod status;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::admin::{
+    AdminCommand, AdminReply, Administer, HoldScope, NodeCommand, Setting, VolumeCommand,
+};
+pub use self::attachment::{
+    Attach, AttachReply, DeclineRelease, Detach, HolderAction, HolderRequest, PollReply,
+    PollSession, RenewAttachment,
+};
+pub use self::error::{ChangeRefusal, ControlError};
+pub use self::group::{
+    BeginChanges, BeginChangesReply, Candidate, ChangeRequest, DecidedChange, ListCandidates,
+    RaiseEpochs, RecordOutcomes, ReportResolved,
+};
+pub use self::node::{
+    FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
+    SpaceReport, SpaceSummary,
+};
+pub use self::status::{
+    ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
+};
+use super::session::{LeaderReply, Witness};
+use crate::{Member, Revision, StateUpdate, define_methods};
+
+define_methods! {
+    100: FetchLatestState => ControlReply<StateUpdate>, [Admin, Node, Gateway];
+    101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway];
+    102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway];
+    103: Administer => ControlReply<AdminReply>, [Admin];
+
+    110: RegisterNode => ControlReply<Member>, [Node];
+    111: Heartbeat => ControlReply<HeartbeatReply>, [Node];
+    112: FetchWitnesses => Vec<Witness>, [Node];
+
+    120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
+    121: BeginChanges => ControlReply<BeginChangesReply>, [Admin, Node];
+    122: RecordOutcomes => ControlReply<StateUpdate>, [Node];
+    123: RaiseEpochs => ControlReply<StateUpdate>, [Admin, Node];
+    124: ReportResolved => ControlReply<()>, [Node];
+
+    130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
+    131: Attach => ControlReply<AttachReply>, [Admin, Gateway];
+    132: Detach => ControlReply<StateUpdate>, [Admin, Gateway];
+    133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
+    134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
+}
+
+/// Longest time for which the leader lets a request wait for another process, excluding the time
+/// to commit. A request that is still waiting then gets `NotLeader` with the leader's own address,
+/// and the caller repeats it. The timeout of one attempt must be well above this.
+pub const MAX_CONTROL_WAIT: Duration = Duration::from_secs(1);
+
+/// Reply of a leader-only method that can be refused.
+pub type ControlReply<T> = LeaderReply<Result<T, ControlError>>;
+
+/// Like `FetchState`, but the reply includes every command that completed before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchLatestState {
+    pub known_revision: Revision,
+}

@@ -1,0 +1,116 @@
+//! Node registration and heartbeats. A node acts under the name in its certificate.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::session::Witness;
+use crate::{Member, Revision, StateUpdate};
+
+/// A node's own configuration.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDescription {
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    /// The configured quota. The node enforces `NodeEntry::quota_bytes`, which takes this value at
+    /// registration and whenever it changes, and otherwise follows `NodeCommand::SetQuota`.
+    pub quota_bytes: u64,
+}
+
+/// Takes a new incarnation after a start with an empty, damaged or rolled-back disk (R9). A node
+/// with an intact disk only sends heartbeats.
+///
+/// If `replaces` is not the name's current member, the reply is `IncarnationMismatch`, and the node
+/// repeats the request with the member given there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegisterNode {
+    /// Random value, the same in each repetition.
+    pub request_id: u64,
+    /// `None` if the node knows of no earlier incarnation.
+    pub replaces: Option<Member>,
+    pub description: NodeDescription,
+}
+
+/// Sent about once a second. Until the groups are placed, the reply waits for their placement.
+///
+/// After `IncarnationMismatch` the node must register again; after `NodeRemoved` it must stop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The node's member and its current durable position.
+    pub witness: Witness,
+    pub description: NodeDescription,
+    pub known_revision: Revision,
+    pub report: NodeReport,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    pub update: StateUpdate,
+    /// As in the reply to [`FetchWitnesses`].
+    pub witnesses: Vec<Witness>,
+    pub space: SpaceSummary,
+}
+
+/// Asks any controller for the highest position that it has seen in each of `member`'s latest
+/// boots. A later boot does not replace an earlier one, which could be the evidence of a rollback.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchWitnesses {
+    pub member: Member,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub space: SpaceReport,
+    /// Blocks that the node has yet to repair.
+    pub repair_backlog_count: u64,
+    /// Groups that the node has yet to relocate, join or find a replacement member for.
+    pub change_backlog_count: u64,
+    /// Groups of which the node is a member and in which it does not vote at present.
+    pub abstaining_group_count: u64,
+    /// Sentences for the operator that say what the node is waiting for.
+    pub wait_reasons: Vec<String>,
+    /// Totals since the node started, by name.
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpaceReport {
+    /// Size of the slots that the quota and the filesystem allow. The limits are fractions of it.
+    pub capacity_bytes: u64,
+    /// Size of the node's files.
+    pub file_bytes: u64,
+    pub required_bytes: u64,
+    pub reserved_bytes: u64,
+    pub surplus_bytes: u64,
+    pub cached_bytes: u64,
+    pub unreferenced_bytes: u64,
+    /// Size of the new blocks that the node would still admit.
+    pub available_bytes: u64,
+}
+
+impl SpaceReport {
+    /// Returns the size of the copies of all classes.
+    pub fn get_used_bytes(&self) -> u64 {
+        [self.surplus_bytes, self.cached_bytes, self.unreferenced_bytes]
+            .into_iter()
+            .fold(self.required_bytes, u64::saturating_add)
+    }
+
+    /// Returns required and reserved space as a fraction of the capacity. It exceeds 1 after the
+    /// quota was lowered below the required copies.
+    pub fn get_fill(&self) -> f64 {
+        (self.required_bytes as f64 + self.reserved_bytes as f64)
+            / self.capacity_bytes.max(1) as f64
+    }
+}
+
+/// Space of the nodes that are active and up, at most about a second old.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SpaceSummary {
+    /// Mean of `SpaceReport::get_fill`, weighted by capacity.
+    pub mean_fill: f64,
+    pub min_fill: f64,
+    /// Whether any node admits a stripe of new blocks, or has yet to report to this leader.
+    pub has_room: bool,
+}

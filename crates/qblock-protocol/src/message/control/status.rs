@@ -1,0 +1,66 @@
+//! What the controllers know about the cluster and about themselves.
+
+use serde::{Deserialize, Serialize};
+
+use super::{HoldScope, NodeReport, SpaceSummary};
+use crate::{NodeId, Revision, StateUpdate, VolumeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus {
+    pub known_revision: Revision,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub update: StateUpdate,
+    /// Why the groups are not placed yet.
+    pub placement_wait_reason: Option<String>,
+    /// All nodes except removed ones that belong to no group, in the order of their identifiers.
+    pub nodes: Vec<NodeStatus>,
+    pub space: SpaceSummary,
+    pub holds: Vec<Hold>,
+    /// Racks in which most nodes are silent. Two or more pause replacement.
+    pub failed_racks: Vec<String>,
+    /// Each permitted hand-over, with the name of its target gateway.
+    pub transfers: Vec<(VolumeId, String)>,
+    /// Gateways that have polled in the last few seconds.
+    pub gateway_names: Vec<String>,
+    pub controllers: ControllerList,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node_id: NodeId,
+    /// Groups that any incarnation of the node belongs to or joins. Zero once a drain is complete.
+    pub group_count: u32,
+    /// Time since the node's last heartbeat, or since this leader's election.
+    pub silent_milliseconds: u64,
+    /// The latest report; `None` if this leader has received none.
+    pub report: Option<NodeReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    pub scope: HoldScope,
+    pub expires_unix_seconds: u64,
+}
+
+/// Asks any controller for its view of the controllers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListControllers;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerList {
+    pub controllers: Vec<ControllerInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControllerInfo {
+    pub name: String,
+    pub address: String,
+    pub is_leader: bool,
+    /// False while the controller catches up as a learner.
+    pub is_voter: bool,
+    /// Whether it has answered the leader in the last few seconds. Only the leader knows.
+    pub is_reachable: Option<bool>,
+}
