@@ -8,6 +8,7 @@ mod identifier;
 pub mod message;
 mod method;
 mod pages;
+pub mod proposer;
 mod record;
 mod state;
 

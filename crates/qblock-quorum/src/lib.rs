@@ -1,1 +1,23 @@
 //! Connections to nodes and controllers, quorum reads and block resolution.
+//!
+//! Clients and nodes each hold one [`Cluster`] per thread. Its futures need a tokio `LocalSet`.
+
+mod backoff;
+mod cluster;
+mod commit;
+mod controller_pool;
+mod error;
+mod node_connection;
+mod node_pool;
+mod read;
+mod refresh;
+mod resolve;
+mod vote;
+
+pub use backoff::Backoff;
+pub use cluster::{Cluster, ClusterConfig};
+pub use error::{CallError, ControllersUnavailable, QuorumError};
+pub use node_connection::NodeConnection;
+pub use read::{BlockValue, ReadTarget, StripeValue};
+pub use resolve::Resolution;
+pub use vote::{VoteContext, Votes};

@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use super::session::{LogPosition, Witness};
 use crate::{
     AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
-    GroupId, LayerId, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version, VolumeId,
-    define_methods,
+    GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version,
+    VolumeId, define_methods,
 };
 
 define_methods! {
@@ -37,6 +37,33 @@ pub struct VoteHeader {
     pub group_epoch: GroupEpoch,
     pub volume_id: VolumeId,
     pub attach_epoch: AttachEpoch,
+}
+
+/// A request that a member answers with a [`Vote`].
+pub trait VoteRequest: Method<Reply = VoteResult<Self::Value>> {
+    type Value;
+
+    fn header(&self) -> VoteHeader;
+}
+
+macro_rules! implement_vote_requests {
+    ($($request:ty => $value:ty),*) => {$(
+        impl VoteRequest for $request {
+            type Value = $value;
+
+            fn header(&self) -> VoteHeader {
+                self.header
+            }
+        }
+    )*};
+}
+
+implement_vote_requests! {
+    Read => ReadReply,
+    Prepare => Result<BlockState, BlockError>,
+    Stage => WriteReply,
+    Accept => WriteReply,
+    RaiseFloor => ()
 }
 
 /// A member's reply, with a log position at which everything that it reports is durable.

@@ -67,6 +67,11 @@ impl VolumeEntry {
             .chain(self.snapshots.iter().map(|snapshot| snapshot.layer_id))
     }
 
+    /// Returns the layer to which a read of `layer_id` falls through.
+    pub fn get_lower_layer(&self, layer_id: LayerId) -> Option<LayerId> {
+        self.branches.get(&layer_id).copied().or(layer_id.get().checked_sub(1).map(LayerId::new))
+    }
+
     /// Returns whether a read that starts at `top_layer_id` can fall through to `layer_id`.
     pub fn is_in_chain(&self, layer_id: LayerId, mut top_layer_id: LayerId) -> bool {
         while layer_id <= top_layer_id {

@@ -1,0 +1,35 @@
+//! Randomized exponential delays between attempts, up to a deadline.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep_until};
+
+const INITIAL_DELAY: Duration = Duration::from_millis(1);
+const MAX_DELAY: Duration = Duration::from_millis(250);
+
+pub struct Backoff {
+    deadline: Instant,
+    delay: Duration,
+    random: SmallRng,
+}
+
+impl Backoff {
+    pub fn new(timeout: Duration, seed: u64) -> Self {
+        let random = SmallRng::seed_from_u64(seed);
+        Self { deadline: Instant::now() + timeout, delay: INITIAL_DELAY, random }
+    }
+
+    pub fn get_remaining_time(&self) -> Duration {
+        self.deadline.saturating_duration_since(Instant::now())
+    }
+
+    /// Sleeps before the next attempt. Returns `false` if the deadline has passed.
+    pub async fn wait_for_retry(&mut self) -> bool {
+        let delay = self.delay.mul_f64(self.random.random_range(0.5..1.0));
+        self.delay = (self.delay * 2).min(MAX_DELAY);
+        sleep_until(self.deadline.min(Instant::now() + delay)).await;
+        Instant::now() < self.deadline
+    }
+}

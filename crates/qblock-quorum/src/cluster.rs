@@ -1,0 +1,125 @@
+//! One thread's view of the cluster: its configuration and cached state.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::{ClusterState, StateUpdate};
+use qblock_rpc::Network;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
+
+use crate::Backoff;
+use crate::commit::CommitQueue;
+use crate::controller_pool::ControllerPool;
+use crate::node_pool::NodePool;
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub controller_addresses: Vec<String>,
+    /// Nodes from which the first state is fetched if no controller replies.
+    pub node_addresses: Vec<String>,
+    /// Rack of this process. Reads prefer its members.
+    pub rack: Option<String>,
+    /// Time after which an unanswered call fails and its connection is closed.
+    pub call_timeout: Duration,
+    /// Time for which a read is retried while it has no quorum.
+    pub quorum_timeout: Duration,
+    /// Time for which a call to the controllers is retried while they have no leader.
+    pub controller_timeout: Duration,
+    /// Lower bound of the delay after which a read also asks the third member.
+    pub min_hedge_delay: Duration,
+    /// Time for which commit marks are collected before they are sent.
+    pub commit_delay: Duration,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            controller_addresses: Vec::new(),
+            node_addresses: Vec::new(),
+            rack: None,
+            call_timeout: Duration::from_secs(5),
+            quorum_timeout: Duration::from_secs(60),
+            controller_timeout: Duration::from_secs(15),
+            min_hedge_delay: Duration::from_millis(3),
+            commit_delay: Duration::from_millis(2),
+        }
+    }
+}
+
+type StateObserver = Box<dyn Fn(&StateUpdate)>;
+
+/// Cached cluster state, and connections to nodes and controllers that open on first use.
+pub struct Cluster {
+    pub(crate) network: Rc<dyn Network>,
+    pub(crate) config: ClusterConfig,
+    pub(crate) nodes: RefCell<NodePool>,
+    pub(crate) controllers: RefCell<ControllerPool>,
+    pub(crate) commits: RefCell<CommitQueue>,
+    /// Moving average of the time until a majority has answered a read.
+    pub(crate) read_latency: Cell<Duration>,
+    state: RefCell<ClusterState>,
+    state_observers: RefCell<Vec<StateObserver>>,
+    state_changed: Notify,
+    random: RefCell<SmallRng>,
+}
+
+impl Cluster {
+    /// `seed` must differ between instances, because proposer identifiers derive from it.
+    pub fn new(network: Rc<dyn Network>, config: ClusterConfig, seed: u64) -> Rc<Self> {
+        Rc::new(Self {
+            network,
+            nodes: RefCell::default(),
+            controllers: RefCell::new(ControllerPool::new(&config.controller_addresses)),
+            commits: RefCell::default(),
+            read_latency: Cell::default(),
+            config,
+            state: RefCell::default(),
+            state_observers: RefCell::default(),
+            state_changed: Notify::new(),
+            random: RefCell::new(SmallRng::seed_from_u64(seed)),
+        })
+    }
+
+    pub fn config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// The borrow must end before the next `await` or merge.
+    pub fn state(&self) -> Ref<'_, ClusterState> {
+        self.state.borrow()
+    }
+
+    /// Merges `update` into the cached state and returns whether that changed it.
+    pub fn merge_state(&self, update: StateUpdate) -> bool {
+        let applied = self.state.borrow_mut().merge(update);
+        if applied.is_empty() {
+            return false;
+        }
+        self.state_observers.borrow().iter().for_each(|observe| observe(&applied));
+        self.state_changed.notify_waiters();
+        true
+    }
+
+    /// Calls `observer` with the applied entries of each merge, before any other task sees them.
+    /// It must not hold a strong reference to this cluster.
+    pub fn add_state_observer(&self, observer: impl Fn(&StateUpdate) + 'static) {
+        self.state_observers.borrow_mut().push(Box::new(observer));
+    }
+
+    /// Completes at the first state change after this call, even if it is polled later.
+    pub fn wait_for_state_change(&self) -> Notified<'_> {
+        self.state_changed.notified()
+    }
+
+    pub fn generate_random(&self) -> u64 {
+        self.random.borrow_mut().random()
+    }
+
+    pub fn create_backoff(&self, timeout: Duration) -> Backoff {
+        Backoff::new(timeout, self.generate_random())
+    }
+}

@@ -1,0 +1,120 @@
+//! Connections to the controllers, and calls that follow their leader.
+
+use std::time::Duration;
+
+use qblock_protocol::message::session::{LeaderReply, NotLeader};
+use qblock_protocol::{Method, Role};
+use qblock_rpc::Connection;
+use tokio::time::timeout;
+
+use crate::{Cluster, ControllersUnavailable};
+
+/// Time after which a call tries another controller if the connection is not yet established.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct ControllerPool {
+    controllers: Vec<(String, Option<Connection>)>,
+    leader_index: usize,
+}
+
+impl ControllerPool {
+    pub(crate) fn new(addresses: &[String]) -> Self {
+        let controllers = addresses.iter().map(|address| (address.clone(), None)).collect();
+        Self { controllers, leader_index: 0 }
+    }
+
+    fn add_address(&mut self, address: &str) -> usize {
+        self.controllers.iter().position(|(known, _)| known == address).unwrap_or_else(|| {
+            self.controllers.push((address.to_owned(), None));
+            self.controllers.len() - 1
+        })
+    }
+}
+
+impl Cluster {
+    /// Adds a controller that the configuration does not list.
+    pub fn add_controller_address(&self, address: &str) {
+        self.controllers.borrow_mut().add_address(address);
+    }
+
+    /// Sends `request` to the leader, repeating it for up to `controller_timeout`.
+    pub async fn call_controller<M, T>(&self, request: &M) -> Result<T, ControllersUnavailable>
+    where
+        M: Method<Reply = LeaderReply<T>>,
+    {
+        self.poll_controller(request, Duration::ZERO).await
+    }
+
+    /// Like [`Self::call_controller`], for a request that the leader may hold for `hold_time`.
+    pub async fn poll_controller<M, T>(
+        &self,
+        request: &M,
+        hold_time: Duration,
+    ) -> Result<T, ControllersUnavailable>
+    where
+        M: Method<Reply = LeaderReply<T>>,
+    {
+        let total_timeout = self.config.controller_timeout + hold_time;
+        let mut backoff = self.create_backoff(total_timeout);
+        let mut reason = "no controller address is configured".to_owned();
+        while !self.controllers.borrow().controllers.is_empty() {
+            let index = self.controllers.borrow().leader_index;
+            let call_timeout = self.config.call_timeout + hold_time;
+            let mut leader_address = None;
+            match call_once(&self.connect_controller(index), request, call_timeout).await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(NotLeader { leader_address: address })) => {
+                    reason = "the reachable controllers have no leader".to_owned();
+                    leader_address = address;
+                }
+                Err(error) => reason = error,
+            }
+            self.replace_leader(index, leader_address);
+            if !backoff.wait_for_retry().await {
+                break;
+            }
+        }
+        Err(ControllersUnavailable { timeout: total_timeout, reason })
+    }
+
+    /// Returns a connection to each known controller, leader or not.
+    pub fn connect_controllers(&self) -> Vec<Connection> {
+        let controller_count = self.controllers.borrow().controllers.len();
+        (0..controller_count).map(|index| self.connect_controller(index)).collect()
+    }
+
+    fn connect_controller(&self, index: usize) -> Connection {
+        let (address, connection) = &mut self.controllers.borrow_mut().controllers[index];
+        connection.take_if(|connection| connection.is_closed());
+        connection
+            .get_or_insert_with(|| Connection::connect(&self.network, address, Role::Controller))
+            .clone()
+    }
+
+    /// Has no effect if a concurrent call has already moved past `failed_index`.
+    fn replace_leader(&self, failed_index: usize, leader_address: Option<String>) {
+        let mut pool = self.controllers.borrow_mut();
+        if pool.leader_index == failed_index {
+            pool.leader_index = match leader_address {
+                Some(address) => pool.add_address(&address),
+                None => (failed_index + 1) % pool.controllers.len(),
+            };
+        }
+    }
+}
+
+/// Returns the reply, or the reason why there is none.
+async fn call_once<M: Method>(
+    connection: &Connection,
+    request: &M,
+    call_timeout: Duration,
+) -> Result<M::Reply, String> {
+    if timeout(CONNECT_TIMEOUT, connection.wait_until_connected()).await.is_err() {
+        return Err(format!("no connection within {CONNECT_TIMEOUT:?}"));
+    }
+    let reply = timeout(call_timeout, connection.call(request)).await.map_err(|_| {
+        connection.close();
+        format!("no reply within {call_timeout:?}")
+    })?;
+    reply.map_err(|error| error.to_string())
+}

@@ -1,0 +1,124 @@
+//! One connection to a node, which carries no request before the node has answered `Hello`.
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::session::{Hello, Witness};
+use qblock_protocol::{Method, NodeId};
+use qblock_rpc::{Connection, RpcError};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+
+use crate::CallError;
+
+/// Calls beyond this count fail while the handshake is unfinished, as it is with a paused node.
+const MAX_CALLS_DURING_HANDSHAKE: usize = 1024;
+
+/// Clones share the connection. It never reconnects, so credits and staged content end with it.
+#[derive(Clone)]
+pub struct NodeConnection(Rc<Shared>);
+
+struct Shared {
+    node_id: NodeId,
+    connection_id: u64,
+    connection: Connection,
+    handshake_result: OnceCell<Result<(), CallError>>,
+    handshake_ended: Notify,
+    pending_call_count: Cell<usize>,
+}
+
+/// Counts one pending call until it is dropped.
+struct PendingCall<'a>(&'a Cell<usize>);
+
+impl Drop for PendingCall<'_> {
+    fn drop(&mut self) {
+        self.0.update(|count| count - 1);
+    }
+}
+
+impl NodeConnection {
+    pub(crate) fn new(node_id: NodeId, connection_id: u64, connection: Connection) -> Self {
+        Self(Rc::new(Shared {
+            node_id,
+            connection_id,
+            connection,
+            handshake_result: OnceCell::new(),
+            handshake_ended: Notify::new(),
+            pending_call_count: Cell::new(0),
+        }))
+    }
+
+    pub fn node_id(&self) -> NodeId {
+        self.0.node_id
+    }
+
+    /// Unique and increasing within one [`Cluster`](crate::Cluster).
+    pub fn connection_id(&self) -> u64 {
+        self.0.connection_id
+    }
+
+    pub fn pending_call_count(&self) -> usize {
+        self.0.pending_call_count.get()
+    }
+
+    /// The underlying connection, for notifications, closing and the queue size.
+    pub fn rpc(&self) -> &Connection {
+        &self.0.connection
+    }
+
+    /// Returns whether the handshake has succeeded and the connection is still open.
+    pub fn is_ready(&self) -> bool {
+        matches!(self.0.handshake_result.get(), Some(Ok(()))) && !self.rpc().is_closed()
+    }
+
+    /// Sends `request` when first polled. Closes the connection if `call_timeout` expires.
+    pub async fn call<M: Method>(
+        &self,
+        request: &M,
+        call_timeout: Duration,
+    ) -> Result<M::Reply, CallError> {
+        self.0.pending_call_count.update(|count| count + 1);
+        let _pending_call = PendingCall(&self.0.pending_call_count);
+        loop {
+            match self.0.handshake_result.get() {
+                Some(result) => break result.clone()?,
+                None if self.pending_call_count() > MAX_CALLS_DURING_HANDSHAKE => {
+                    return Err(RpcError::QueueFull.into());
+                }
+                None => self.0.handshake_ended.notified().await,
+            }
+        }
+        let reply = timeout(call_timeout, self.rpc().call(request)).await.map_err(|_| {
+            self.rpc().close();
+            CallError::TimedOut(call_timeout)
+        })?;
+        Ok(reply?)
+    }
+
+    /// Checks the node's name and gives it `witness` to compare with its log (R9).
+    pub(crate) async fn perform_handshake(
+        &self,
+        expected_name: String,
+        witness: Option<Witness>,
+        call_timeout: Duration,
+    ) -> Result<(), CallError> {
+        let handshake = async {
+            let actual_name = self.rpc().wait_until_connected().await?.name;
+            if actual_name != expected_name {
+                return Err(CallError::WrongNode { expected_name, actual_name });
+            }
+            self.rpc().call(&Hello { witness }).await?;
+            Ok(())
+        };
+        let result = timeout(call_timeout, handshake)
+            .await
+            .unwrap_or(Err(CallError::TimedOut(call_timeout)));
+        if result.is_err() {
+            self.rpc().close();
+        }
+        self.0.handshake_result.get_or_init(|| result.clone());
+        self.0.handshake_ended.notify_waiters();
+        result
+    }
+}

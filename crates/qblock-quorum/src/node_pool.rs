@@ -1,0 +1,176 @@
+//! The current connection to each node, its responsiveness and its latest witness.
+
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::session::{ReportWitnesses, Witness};
+use qblock_protocol::{Method, NodeId, Role};
+use qblock_rpc::Connection;
+use tokio::task::spawn_local;
+use tokio::time::{Instant, timeout};
+
+use crate::{CallError, Cluster, NodeConnection};
+
+const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(10);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// Time for which reads avoid a node after it was slow to answer one.
+const SLOW_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct NodePool {
+    peers: BTreeMap<NodeId, Peer>,
+    last_connection_id: u64,
+}
+
+#[derive(Default)]
+struct Peer {
+    connection: Option<NodeConnection>,
+    /// Set from the end of a connection until the next successful handshake.
+    failure: Option<Failure>,
+    slow_until: Option<Instant>,
+    witness: Option<Witness>,
+}
+
+struct Failure {
+    error: CallError,
+    reconnect_delay: Duration,
+    reconnect_time: Instant,
+}
+
+impl Drop for Peer {
+    fn drop(&mut self) {
+        if let Some(connection) = &self.connection {
+            connection.rpc().close();
+        }
+    }
+}
+
+impl Cluster {
+    /// Returns the open connection to `node_id`, or starts one. Fails at once during the short
+    /// delay after a failed attempt.
+    pub fn connect_node(self: &Rc<Self>, node_id: NodeId) -> Result<NodeConnection, CallError> {
+        let pool = &mut *self.nodes.borrow_mut();
+        let peer = pool.peers.entry(node_id).or_default();
+        if let Some(connection) =
+            peer.connection.as_ref().filter(|connection| !connection.rpc().is_closed())
+        {
+            return Ok(connection.clone());
+        }
+        if let Some(failure) =
+            peer.failure.as_ref().filter(|failure| Instant::now() < failure.reconnect_time)
+        {
+            return Err(failure.error.clone());
+        }
+        let state = self.state();
+        let node = state.get_node(node_id).ok_or(CallError::UnknownNode(node_id))?;
+        pool.last_connection_id += 1;
+        let connection = Connection::connect(&self.network, &node.address, Role::Node);
+        let connection = NodeConnection::new(node_id, pool.last_connection_id, connection);
+        spawn_local(monitor_connection(Rc::downgrade(self), connection.clone(), node.name.clone()));
+        Ok(peer.connection.insert(connection).clone())
+    }
+
+    /// Calls a node once, with the configured `call_timeout`.
+    pub async fn call_node<M: Method>(
+        self: &Rc<Self>,
+        node_id: NodeId,
+        request: &M,
+    ) -> Result<M::Reply, CallError> {
+        self.connect_node(node_id)?.call(request, self.config.call_timeout).await
+    }
+
+    /// Returns whether the last connection to `node_id` failed or the node was recently slow.
+    pub fn is_node_suspected(&self, node_id: NodeId) -> bool {
+        self.nodes.borrow().peers.get(&node_id).is_some_and(|peer| {
+            peer.failure.is_some() || peer.slow_until.is_some_and(|time| Instant::now() < time)
+        })
+    }
+
+    /// Makes reads avoid `node_id` until it casts a vote or a short period has passed.
+    pub fn mark_node_slow(&self, node_id: NodeId) {
+        self.update_peer(node_id, |peer| peer.slow_until = Some(Instant::now() + SLOW_PERIOD));
+    }
+
+    pub fn count_pending_calls(&self, node_id: NodeId) -> usize {
+        let pool = self.nodes.borrow();
+        let connection = pool.peers.get(&node_id).and_then(|peer| peer.connection.as_ref());
+        connection.map_or(0, NodeConnection::pending_call_count)
+    }
+
+    pub fn get_witness(&self, node_id: NodeId) -> Option<Witness> {
+        self.nodes.borrow().peers.get(&node_id)?.witness
+    }
+
+    /// Keeps `witness` if it is later than the known one. `Hello` and commit marks pass it on.
+    pub fn record_witness(&self, witness: Witness) {
+        self.update_peer(witness.member.node_id, |peer| peer.record_witness(witness));
+    }
+
+    pub(crate) fn record_vote(&self, witness: Witness) {
+        self.update_peer(witness.member.node_id, |peer| {
+            peer.record_witness(witness);
+            peer.slow_until = None;
+        });
+    }
+
+    fn update_peer(&self, node_id: NodeId, update: impl FnOnce(&mut Peer)) {
+        update(self.nodes.borrow_mut().peers.entry(node_id).or_default());
+    }
+}
+
+impl Peer {
+    fn record_witness(&mut self, witness: Witness) {
+        if self
+            .witness
+            .is_none_or(|old| (old.member, old.position) < (witness.member, witness.position))
+        {
+            self.witness = Some(witness);
+        }
+    }
+
+    fn record_failure(&mut self, connection_id: u64, error: CallError) {
+        if self.connection.take_if(|current| current.connection_id() == connection_id).is_some() {
+            let reconnect_delay = self.failure.as_ref().map_or(Duration::ZERO, |failure| {
+                (failure.reconnect_delay + RECONNECT_DELAY_STEP).min(MAX_RECONNECT_DELAY)
+            });
+            self.failure = Some(Failure {
+                error,
+                reconnect_delay,
+                reconnect_time: Instant::now() + reconnect_delay,
+            });
+        }
+    }
+}
+
+/// Performs the handshake, waits for the connection to end, and reports the node's last position
+/// to every controller, because the node may return with a rolled-back disk.
+async fn monitor_connection(
+    cluster: Weak<Cluster>,
+    connection: NodeConnection,
+    node_name: String,
+) -> Option<()> {
+    let node_id = connection.node_id();
+    let call_timeout = cluster.upgrade()?.config.call_timeout;
+    let initial_witness = cluster.upgrade()?.get_witness(node_id);
+    let error = match connection.perform_handshake(node_name, initial_witness, call_timeout).await {
+        Ok(()) => {
+            cluster.upgrade()?.update_peer(node_id, |peer| peer.failure = None);
+            connection.rpc().wait_until_closed().await.into()
+        }
+        Err(error) => error,
+    };
+    tracing::debug!(%node_id, %error, "connection to node ended");
+    cluster
+        .upgrade()?
+        .update_peer(node_id, |peer| peer.record_failure(connection.connection_id(), error));
+    let witness = cluster
+        .upgrade()?
+        .get_witness(node_id)
+        .filter(|&witness| Some(witness) != initial_witness)?;
+    let report = ReportWitnesses { witnesses: vec![witness] };
+    let controllers = cluster.upgrade()?.connect_controllers();
+    let calls = controllers.iter().map(|controller| controller.call(&report));
+    timeout(call_timeout, join_all(calls)).await.ok().map(drop)
+}

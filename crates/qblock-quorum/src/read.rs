@@ -1,0 +1,385 @@
+//! Quorum reads of the blocks of one stripe (R4, R5).
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use qblock_protocol::message::block::{BlockError, BlockQuery, RaiseFloor, Read, ReadReply};
+use qblock_protocol::proposer::{ReadStep, decide_read_step, get_layer_state};
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages, QUORUM_SIZE,
+    REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId,
+};
+use qblock_rpc::RpcError;
+use smallvec::SmallVec;
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Cluster, QuorumError, Resolution, VoteContext, Votes};
+
+/// The hedge delay as a multiple of the mean read latency.
+const HEDGE_LATENCY_FACTOR: u32 = 4;
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// A member in another rack counts as having this many additional pending calls.
+const REMOTE_RACK_CALL_COUNT: usize = 4;
+
+/// The layer at which a read starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadTarget {
+    /// The current head, even if the cached entry predates a seal or revert.
+    Head,
+    Snapshot(LayerId),
+}
+
+#[derive(Clone, Debug)]
+pub struct StripeValue {
+    /// The entry whose attach epoch a majority confirmed.
+    pub volume: Arc<VolumeEntry>,
+    /// One value for each query, in order.
+    pub blocks: Vec<BlockValue>,
+}
+
+/// The highest committed, stable record of a block that is not absent, or `Record::ABSENT`.
+#[derive(Clone, Debug)]
+pub struct BlockValue {
+    /// Has the record's layer, or the top layer if the record is absent.
+    pub key: BlockKey,
+    /// A ballot under which `record` is committed; zero if it is absent.
+    pub ballot: Ballot,
+    pub record: Record,
+    /// The requested pages, verified. `None` if the record has no payload, or the query asked for
+    /// no pages or named this version as cached.
+    pub pages: Option<Pages>,
+    /// The member that sent `pages` with its vote.
+    pub source: Option<NodeId>,
+}
+
+/// The replies to one round of `Read` requests.
+struct ReadRound<'a> {
+    cluster: &'a Rc<Cluster>,
+    context: &'a VoteContext,
+    top_layer_id: LayerId,
+    queries: &'a [BlockQuery],
+    replies: SmallVec<[(Member, ReadReply); REPLICA_COUNT]>,
+    /// Members that were asked for pages. Omitted pages mean zeros only in their replies.
+    page_sources: SmallVec<[Member; REPLICA_COUNT]>,
+}
+
+impl Cluster {
+    /// Reads blocks of one stripe, retrying for up to `quorum_timeout`. Does not read the parent.
+    ///
+    /// Panics if `queries` is empty.
+    pub async fn read_blocks(
+        self: &Rc<Self>,
+        volume_id: VolumeId,
+        target: ReadTarget,
+        queries: &[BlockQuery],
+    ) -> Result<StripeValue, QuorumError> {
+        let stripe_index = queries[0].block_index.to_stripe_index();
+        let mut backoff = None;
+        loop {
+            let context = self.create_vote_context(volume_id, stripe_index)?;
+            let top_layer_id = match target {
+                ReadTarget::Head => context.volume.head_layer_id,
+                ReadTarget::Snapshot(layer_id)
+                    if context
+                        .volume
+                        .snapshots
+                        .iter()
+                        .any(|snapshot| snapshot.layer_id == layer_id) =>
+                {
+                    layer_id
+                }
+                ReadTarget::Snapshot(_) => return Err(QuorumError::NotFound(volume_id)),
+            };
+            match self.read_in_context(&context, top_layer_id, queries).await {
+                Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
+                Err(QuorumError::StateChanged) => {}
+                Err(error) => {
+                    let backoff = backoff
+                        .get_or_insert_with(|| self.create_backoff(self.config.quorum_timeout));
+                    if !backoff.wait_for_retry().await {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the time after which a reply counts as late.
+    pub fn get_hedge_delay(&self) -> Duration {
+        (self.read_latency.get() * HEDGE_LATENCY_FACTOR)
+            .min(MAX_HEDGE_DELAY)
+            .max(self.config.min_hedge_delay)
+    }
+
+    async fn read_in_context(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        top_layer_id: LayerId,
+        queries: &[BlockQuery],
+    ) -> Result<Vec<BlockValue>, QuorumError> {
+        let mut round = ReadRound {
+            cluster: self,
+            context,
+            top_layer_id,
+            queries,
+            replies: SmallVec::new(),
+            page_sources: SmallVec::new(),
+        };
+        round.collect_replies().await?;
+        let indexes = 0..queries.len();
+        match indexes.clone().map(|index| round.get_value(index)).collect() {
+            Some(values) => Ok(values),
+            // Boxed to keep the future of the common case small.
+            None => {
+                Box::pin(async {
+                    if indexes.clone().any(|index| round.decide_step(index) == ReadStep::RaiseFloor)
+                    {
+                        round.raise_floors().await?;
+                        round.collect_replies().await?;
+                    }
+                    try_join_all(indexes.map(|index| round.complete_block(index))).await
+                })
+                .await
+            }
+        }
+    }
+
+    /// Returns the voters from most to least suitable for a read.
+    fn rank_voters(&self, context: &VoteContext) -> SmallVec<[Member; REPLICA_COUNT]> {
+        let state = self.state();
+        let mut voters: SmallVec<[_; REPLICA_COUNT]> = (context.group.iter_voters())
+            .map(|voter| {
+                let rack = state.get_node(voter.node_id).map(|node| &node.rack);
+                let distance =
+                    if rack == self.config.rack.as_ref() { 0 } else { REMOTE_RACK_CALL_COUNT };
+                let load = self.count_pending_calls(voter.node_id) + distance;
+                ((self.is_node_suspected(voter.node_id), load, self.generate_random()), voter)
+            })
+            .collect();
+        voters.sort_unstable();
+        voters.into_iter().map(|(_, voter)| voter).collect()
+    }
+}
+
+impl ReadRound<'_> {
+    /// Asks one member for records and pages and another for the records. Asks the third if one of
+    /// them fails or is late, or if its reply may save a write-back or resolution.
+    async fn collect_replies(&mut self) -> Result<(), QuorumError> {
+        self.replies.clear();
+        self.page_sources.clear();
+        let cluster = self.cluster;
+        let voters = cluster.rank_voters(self.context);
+        let mut votes = Votes::new(cluster, self.context.to_header());
+        self.add_request(&mut votes, voters[0], true);
+        self.add_request(&mut votes, voters[1], false);
+        let mut third_voter = voters.get(QUORUM_SIZE).copied();
+        let is_responsive = |voter: &mut Member| !cluster.is_node_suspected(voter.node_id);
+        if self.context.volume.unclean_epoch.is_some()
+            && let Some(voter) = third_voter.take_if(is_responsive)
+        {
+            self.add_request(&mut votes, voter, false);
+        }
+
+        let start_time = Instant::now();
+        let hedge_delay = cluster.get_hedge_delay();
+        while self.replies.len() < QUORUM_SIZE {
+            let vote = match third_voter {
+                Some(_) => {
+                    timeout_at(start_time + hedge_delay, votes.receive_vote()).await.unwrap_or(None)
+                }
+                None => votes.receive_vote().await,
+            };
+            if !self.add_reply(vote)? {
+                if let Some(voter) = third_voter.take() {
+                    self.add_request(&mut votes, voter, !self.has_replied(voters[0]));
+                }
+                votes.check_quorum_possible(self.replies.len())?;
+            }
+        }
+        cluster
+            .read_latency
+            .update(|mean| (mean * 15 + start_time.elapsed().min(MAX_HEDGE_DELAY)) / 16);
+
+        let mut awaited_count = QUORUM_SIZE;
+        if !(0..self.queries.len()).all(|index| self.decide_step(index).is_final()) {
+            if let Some(voter) = third_voter.take_if(is_responsive) {
+                self.add_request(&mut votes, voter, false);
+            }
+            if third_voter.is_none() {
+                awaited_count = voters.len();
+            }
+            self.add_reply(
+                timeout_at(Instant::now() + hedge_delay, votes.receive_vote())
+                    .await
+                    .unwrap_or(None),
+            )?;
+        }
+        for voter in voters[..awaited_count].iter().filter(|&&voter| !self.has_replied(voter)) {
+            cluster.mark_node_slow(voter.node_id);
+        }
+        Ok(())
+    }
+
+    fn add_request(&mut self, votes: &mut Votes<ReadReply>, voter: Member, includes_pages: bool) {
+        let mut blocks = SmallVec::from_slice(self.queries);
+        if includes_pages {
+            self.page_sources.push(voter);
+        } else {
+            blocks.iter_mut().for_each(|query: &mut BlockQuery| query.pages = PageMask::EMPTY);
+        }
+        votes.add_request(
+            voter,
+            Read { header: self.context.to_header(), top_layer_id: self.top_layer_id, blocks },
+        );
+    }
+
+    /// Returns whether there was a reply to add.
+    fn add_reply(&mut self, vote: Option<(Member, ReadReply)>) -> Result<bool, QuorumError> {
+        let Some((member, reply)) = vote else { return Ok(false) };
+        if reply.blocks.len() != self.queries.len() {
+            let source = RpcError::MalformedReply { method: "Read" }.into();
+            return Err(QuorumError::NoQuorum { group_id: self.context.group_id, source });
+        }
+        self.replies.push((member, reply));
+        Ok(true)
+    }
+
+    fn has_replied(&self, voter: Member) -> bool {
+        self.replies.iter().any(|&(member, _)| member == voter)
+    }
+
+    fn decide_step(&self, index: usize) -> ReadStep {
+        let reports: SmallVec<[_; REPLICA_COUNT]> =
+            self.replies.iter().map(|(_, reply)| (reply.floor, &reply.blocks[index])).collect();
+        decide_read_step(&self.context.volume, self.top_layer_id, &reports)
+    }
+
+    fn get_key(&self, index: usize, layer_id: LayerId) -> BlockKey {
+        BlockKey {
+            volume_id: self.context.volume.volume_id,
+            block_index: self.queries[index].block_index,
+            layer_id,
+        }
+    }
+
+    fn get_states(&self, index: usize, layer_id: LayerId) -> Vec<(Member, BlockState)> {
+        let get_state =
+            |reply: &ReadReply| get_layer_state(reply.floor, &reply.blocks[index], layer_id);
+        self.replies.iter().map(|(member, reply)| (*member, get_state(reply))).collect()
+    }
+
+    fn needs_pages(&self, index: usize, record: Record) -> bool {
+        let query = &self.queries[index];
+        record.kind == RecordKind::Payload
+            && !query.pages.is_empty()
+            && query.cached_version != Some(record.version)
+    }
+
+    /// Returns the block's value if the replies suffice.
+    fn get_value(&self, index: usize) -> Option<BlockValue> {
+        let value = match self.decide_step(index) {
+            ReadStep::ReturnAbsent => {
+                self.create_value(index, self.top_layer_id, Ballot::ZERO, Record::ABSENT)
+            }
+            ReadStep::Return(layer_id, state) => {
+                self.create_value(index, layer_id, state.ballot, state.record)
+            }
+            _ => return None,
+        };
+        (value.pages.is_some() || !self.needs_pages(index, value.record)).then_some(value)
+    }
+
+    /// Returns the value of a committed record, with its pages if a reply has them.
+    fn create_value(
+        &self,
+        index: usize,
+        layer_id: LayerId,
+        ballot: Ballot,
+        record: Record,
+    ) -> BlockValue {
+        let key = self.get_key(index, layer_id);
+        let replies = self.replies.iter().filter(|(member, _)| {
+            self.needs_pages(index, record) && self.page_sources.contains(member)
+        });
+        let mut supplies = replies.filter_map(|(member, reply)| {
+            let report = &reply.blocks[index];
+            let pages = report.pages.as_ref()?;
+            let (pages_layer_id, state) =
+                report.layers.iter().find(|(_, state)| state.record.kind != RecordKind::Absent)?;
+            let is_usable =
+                *pages_layer_id == layer_id && state.record == record && pages.verify(key).is_ok();
+            is_usable.then(|| (member.node_id, pages.clone()))
+        });
+        let (source, pages) = supplies.next().unzip();
+        BlockValue { key, ballot, record, pages, source }
+    }
+
+    /// Performs the write-back, resolution or payload fetch that the block needs.
+    async fn complete_block(&self, index: usize) -> Result<BlockValue, QuorumError> {
+        let Self { cluster, context, top_layer_id, .. } = *self;
+        let (layer_id, Resolution { ballot, record, pages }) = match self.decide_step(index) {
+            ReadStep::ReturnAbsent => {
+                return Ok(self.create_value(index, top_layer_id, Ballot::ZERO, Record::ABSENT));
+            }
+            ReadStep::RaiseFloor => {
+                return Err(QuorumError::Undecided(self.get_key(index, top_layer_id)));
+            }
+            ReadStep::Return(layer_id, BlockState { ballot, record, .. }) => {
+                (layer_id, Resolution { ballot, record, pages: None })
+            }
+            ReadStep::WriteBack(layer_id, tally) => {
+                let (key, states) =
+                    (self.get_key(index, layer_id), self.get_states(index, layer_id));
+                (
+                    layer_id,
+                    cluster
+                        .commit_highest_record(context, key, tally.highest.ballot, &states)
+                        .await?,
+                )
+            }
+            ReadStep::Resolve(layer_id, tally) => (
+                layer_id,
+                cluster
+                    .resolve_in_context(context, self.get_key(index, layer_id), tally.promise)
+                    .await?,
+            ),
+        };
+        let mut value = self.create_value(index, layer_id, ballot, record);
+        if record.kind == RecordKind::Absent {
+            // The next attempt sees this layer as committed and proceeds to the layers below it.
+            return Err(QuorumError::Undecided(value.key));
+        }
+        if value.pages.is_none() && self.needs_pages(index, record) {
+            let mask = self.queries[index].pages;
+            value.pages = Some(match pages {
+                Some(pages) => pages.select_pages(mask),
+                None => {
+                    cluster
+                        .fetch_payload(
+                            context,
+                            value.key,
+                            record,
+                            mask,
+                            &self.get_states(index, layer_id),
+                        )
+                        .await?
+                }
+            });
+        }
+        Ok(value)
+    }
+
+    async fn raise_floors(&self) -> Result<(), QuorumError> {
+        let header = self.context.to_header();
+        let mut votes = Votes::new(self.cluster, header);
+        for voter in self.context.group.iter_voters() {
+            votes.add_request(voter, RaiseFloor { header });
+        }
+        votes
+            .collect_majority(self.get_key(0, self.top_layer_id), Ok::<(), BlockError>)
+            .await
+            .map(drop)
+    }
+}

@@ -1,0 +1,85 @@
+//! Fetching the cluster state from the controllers or, without them, from the nodes.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::session::FetchState;
+use qblock_protocol::{NodeMode, Role, StateUpdate};
+use qblock_rpc::{Connection, RpcError};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::{CallError, Cluster};
+
+/// Time without a controller's reply after which the nodes are asked as well.
+const NODE_FALLBACK_DELAY: Duration = Duration::from_secs(2);
+/// Time after the latest reply for which further replies are awaited.
+const REPLY_GAP_TIMEOUT: Duration = Duration::from_millis(250);
+/// Number of configured node addresses that are asked for the whole state at once.
+const BOOTSTRAP_BATCH_SIZE: usize = 3;
+
+impl Cluster {
+    /// Merges the state of every reachable controller, or of every reachable node if no controller
+    /// replies. A follower can lag, so the result can lack the latest changes.
+    pub async fn refresh_state(self: &Rc<Self>) -> Result<(), CallError> {
+        let mut from_controllers = pin!(self.fetch_state(self.connect_controllers()));
+        match timeout(NODE_FALLBACK_DELAY, &mut from_controllers).await {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(error)) => self.refresh_state_from_nodes().await.or(Err(error)),
+            Err(_) if self.refresh_state_from_nodes().await.is_ok() => Ok(()),
+            Err(_) => from_controllers.await,
+        }
+    }
+
+    /// Merges the state of every reachable node. A node stores a volume's entry before any of its
+    /// blocks, so this finds each volume that has a readable block.
+    pub async fn refresh_state_from_nodes(self: &Rc<Self>) -> Result<(), CallError> {
+        for addresses in self.config.node_addresses.chunks(BOOTSTRAP_BATCH_SIZE) {
+            if self.state().group_count() > 0 {
+                break;
+            }
+            let connect =
+                |address: &String| Connection::connect(&self.network, address, Role::Node);
+            if let Err(error) = self.fetch_state(addresses.iter().map(connect).collect()).await {
+                tracing::debug!(?addresses, %error, "no state from these nodes");
+            }
+        }
+        let request = FetchState { known_revision: self.state().revision() };
+        let calls = (self.state().iter_nodes())
+            .filter(|node| node.mode != NodeMode::Removed)
+            .map(|node| self.call_node(node.node_id, &request))
+            .collect();
+        self.merge_replies(calls).await
+    }
+
+    async fn fetch_state(&self, connections: Vec<Connection>) -> Result<(), CallError> {
+        let request = FetchState { known_revision: self.state().revision() };
+        self.merge_replies(connections.iter().map(|connection| connection.call(&request)).collect())
+            .await
+    }
+
+    /// Succeeds if at least one call does.
+    async fn merge_replies<E: Into<CallError>>(
+        &self,
+        mut calls: FuturesUnordered<impl Future<Output = Result<StateUpdate, E>>>,
+    ) -> Result<(), CallError> {
+        if calls.is_empty() {
+            return Err(RpcError::from_close_reason("no address is known").into());
+        }
+        let mut deadline = Instant::now() + self.config.call_timeout;
+        let mut result = Err(CallError::TimedOut(self.config.call_timeout));
+        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+            match reply {
+                Ok(update) => {
+                    self.merge_state(update);
+                    deadline = Instant::now() + REPLY_GAP_TIMEOUT;
+                    result = Ok(());
+                }
+                Err(error) => result = result.or(Err(error.into())),
+            }
+        }
+        result
+    }
+}

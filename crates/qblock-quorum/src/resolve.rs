@@ -1,0 +1,168 @@
+//! Write-back and resolution of one block (R4), and fetching of the payload that they need.
+
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::block::{
+    Accept, Admission, BlockError, CommitMark, Prepare, Proposal, ReadCopy, WriteReply,
+};
+use qblock_protocol::proposer::Tally;
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, Content, Member, NodeId, PageMask, Pages, PayloadStatus,
+    QUORUM_SIZE, Record, RecordKind,
+};
+use tokio::time::timeout;
+
+use crate::{Cluster, QuorumError, VoteContext, Votes};
+
+/// A record that is committed under `ballot`.
+#[derive(Clone, Debug)]
+pub struct Resolution {
+    pub ballot: Ballot,
+    pub record: Record,
+    /// The whole block, if it had to be fetched.
+    pub pages: Option<Pages>,
+}
+
+fn has_payload(state: &BlockState, record: Record) -> bool {
+    state.record == record && state.payload_status == PayloadStatus::Present
+}
+
+impl Cluster {
+    /// Makes one attempt to commit the highest accepted record of `key` under a new ballot above
+    /// `lower_bound`. No proposal at or below `lower_bound` can commit another record afterwards.
+    pub async fn resolve_block(
+        self: &Rc<Self>,
+        key: BlockKey,
+        lower_bound: Ballot,
+    ) -> Result<Resolution, QuorumError> {
+        let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
+        match self.resolve_in_context(&context, key, lower_bound).await {
+            // The caller did not know the members' promises, so this is not yet contention.
+            Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) => {
+                self.resolve_in_context(&context, key, rejected.promise).await
+            }
+            result => result,
+        }
+    }
+
+    /// Runs both Paxos phases once, under the epochs of `context`.
+    pub async fn resolve_in_context(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        key: BlockKey,
+        lower_bound: Ballot,
+    ) -> Result<Resolution, QuorumError> {
+        let header = context.to_header();
+        let ballot = lower_bound
+            .max(Ballot::from_fence(header.attach_epoch))
+            .to_next_round(self.generate_random());
+        let mut votes = Votes::new(self, header);
+        for voter in context.group.iter_voters() {
+            votes.add_request(voter, Prepare { header, key, ballot });
+        }
+        let mut states = votes.collect_majority(key, |result| result).await?;
+        let result = self.commit_highest_record(context, key, ballot, &states).await;
+        // A pending record whose only payload is damaged would block the register forever. The
+        // other two members are also a majority, and they hold any record that was committed.
+        if let Err(QuorumError::PayloadUnavailable(_)) = result
+            && let Some((member, Ok(state))) = votes.receive_vote().await
+        {
+            states.push((member, state));
+            states.sort_by_key(|(_, state)| state.ballot);
+            return self.commit_highest_record(context, key, ballot, &states[..QUORUM_SIZE]).await;
+        }
+        result
+    }
+
+    /// Has a majority accept the highest record in `states` under `ballot`, which is either that
+    /// record's own ballot or one that the members in `states` have promised.
+    pub(crate) async fn commit_highest_record(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        key: BlockKey,
+        ballot: Ballot,
+        states: &[(Member, BlockState)],
+    ) -> Result<Resolution, QuorumError> {
+        let header = context.to_header();
+        let block_states: Vec<BlockState> = states.iter().map(|&(_, state)| state).collect();
+        let Tally { highest: BlockState { record, .. }, is_version_committed, .. } =
+            Tally::new(&block_states, header.attach_epoch);
+        let is_holder = |voter| {
+            states.iter().any(|(member, state)| *member == voter && has_payload(state, record))
+        };
+        let holder_count = context.group.iter_voters().filter(|&voter| is_holder(voter)).count();
+        let mut pages = None;
+        if record.kind == RecordKind::Payload && holder_count < QUORUM_SIZE {
+            pages = match self.fetch_payload(context, key, record, PageMask::ALL, states).await {
+                Err(_) if is_version_committed => None,
+                result => Some(result?),
+            };
+        }
+
+        let mut votes = Votes::new(self, header);
+        for voter in context.group.iter_voters() {
+            let content = pages
+                .clone()
+                .filter(|_| !is_holder(voter))
+                .map_or(Content::Omitted, Content::Block);
+            let proposals = vec![Proposal { key, ballot, record, content, committed_ballot: None }];
+            let admission = Admission::WriteBack { is_version_committed };
+            votes.add_request(voter, Accept { header, admission, credits: None, proposals });
+        }
+        let get_result =
+            |mut reply: WriteReply| reply.results.pop().unwrap_or(Err(BlockError::BlockRequired));
+        votes.collect_majority(key, get_result).await?;
+        self.queue_commit_mark(&context.group, CommitMark { key, ballot, missed_by: None });
+        Ok(Resolution { ballot, record, pages })
+    }
+
+    /// Reads `pages` of `record` from the group's members, first those that hold it in `states`.
+    pub(crate) async fn fetch_payload(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        key: BlockKey,
+        record: Record,
+        pages: PageMask,
+        states: &[(Member, BlockState)],
+    ) -> Result<Pages, QuorumError> {
+        let mut members = context.group.members;
+        members.sort_by_key(|candidate| {
+            match states.iter().find(|(member, _)| member == candidate) {
+                Some((_, state)) if has_payload(state, record) => 0,
+                None => 1,
+                Some(_) => 2,
+            }
+        });
+        let request = ReadCopy { key, version: record.version, pages };
+        let node_ids = members.map(|member| member.node_id);
+        self.read_copy(&node_ids, &request).await.ok_or(QuorumError::PayloadUnavailable(key))
+    }
+
+    /// Returns verified pages from the first of `node_ids` that supplies them. Asks the next node
+    /// when one fails or exceeds the hedge delay.
+    pub async fn read_copy(
+        self: &Rc<Self>,
+        node_ids: &[NodeId],
+        request: &ReadCopy,
+    ) -> Option<Pages> {
+        let mut remaining_ids = node_ids.iter();
+        let mut calls = FuturesUnordered::new();
+        loop {
+            calls.extend(remaining_ids.next().map(|&node_id| self.call_node(node_id, request)));
+            let reply = if remaining_ids.len() == 0 {
+                calls.next().await?
+            } else if let Ok(reply) = timeout(self.get_hedge_delay(), calls.next()).await {
+                reply?
+            } else {
+                continue;
+            };
+            if let Ok(Some(pages)) = reply
+                && pages.verify(request.key).is_ok()
+            {
+                return Some(pages);
+            }
+        }
+    }
+}
