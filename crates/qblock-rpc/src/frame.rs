@@ -1,6 +1,15 @@
 //! The unit that a network transfers, and the encoding of its body.
+//!
+//! On a byte stream, each body follows a 16-byte little-endian header:
+//!
+//! | Offset | Size | Field |
+//! | --- | --- | --- |
+//! | 0 | 4 | Body length in bytes |
+//! | 4 | 2 | [`FrameKind`] |
+//! | 6 | 2 | `method_id` |
+//! | 8 | 8 | `call_id` |
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -34,6 +43,70 @@ impl Frame {
     pub fn get_wire_bytes(&self) -> usize {
         HEADER_BYTES + self.body.len()
     }
+
+    pub fn encode_header(&self) -> [u8; HEADER_BYTES] {
+        let mut header = [0; HEADER_BYTES];
+        let mut fields = header.as_mut_slice();
+        fields.put_u32_le(self.body.len() as u32);
+        fields.put_u16_le(self.kind as u16);
+        fields.put_u16_le(self.method_id);
+        fields.put_u64_le(self.call_id);
+        header
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    #[error("frame body of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
+    TooLarge { body_bytes: usize },
+    #[error("unknown frame kind {kind}")]
+    UnknownKind { kind: u16 },
+}
+
+/// Reassembles frames from a byte stream. It holds no heap memory between frames.
+#[derive(Default)]
+pub struct FrameDecoder {
+    header: [u8; HEADER_BYTES],
+    header_bytes: usize,
+    body: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Consumes `input` up to the end of the next frame. Returns `None` if `input` ends first.
+    pub fn decode_frame(&mut self, input: &mut &[u8]) -> Result<Option<Frame>, FrameError> {
+        let header_part = take_prefix(input, HEADER_BYTES - self.header_bytes);
+        self.header[self.header_bytes..][..header_part.len()].copy_from_slice(header_part);
+        self.header_bytes += header_part.len();
+        if self.header_bytes < HEADER_BYTES {
+            return Ok(None);
+        }
+        let mut fields = self.header.as_slice();
+        let body_bytes = fields.get_u32_le() as usize;
+        if body_bytes > MAX_BODY_BYTES {
+            return Err(FrameError::TooLarge { body_bytes });
+        }
+        let kind = match fields.get_u16_le() {
+            1 => FrameKind::Request,
+            2 => FrameKind::Notification,
+            3 => FrameKind::Reply,
+            4 => FrameKind::Refusal,
+            kind => return Err(FrameError::UnknownKind { kind }),
+        };
+        let missing_bytes = body_bytes - self.body.len();
+        self.body.reserve_exact(missing_bytes);
+        self.body.extend_from_slice(take_prefix(input, missing_bytes));
+        if self.body.len() < body_bytes {
+            return Ok(None);
+        }
+        let (method_id, call_id) = (fields.get_u16_le(), fields.get_u64_le());
+        Ok(Some(Frame { kind, method_id, call_id, body: std::mem::take(self).body.into() }))
+    }
+}
+
+fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
+    let (prefix, remainder) = input.split_at(input.len().min(max_bytes));
+    *input = remainder;
+    prefix
 }
 
 pub(crate) fn encode_body(message: &impl Serialize) -> Bytes {
@@ -48,4 +121,51 @@ pub(crate) fn encode_body(message: &impl Serialize) -> Bytes {
 pub(crate) fn decode_body<T: DeserializeOwned>(body: &Bytes) -> Option<T> {
     let (message, remainder) = postcard::take_from_bytes(body).ok()?;
     remainder.is_empty().then_some(message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
+
+    const GOLDEN_FRAME: &[u8] = b"\x03\0\0\0\x01\0\x02\x01\x08\x07\x06\x05\x04\x03\x02\x01abc";
+
+    fn create_frame(body: &'static [u8]) -> Frame {
+        let call_id = 0x0102_0304_0506_0708;
+        Frame { kind: FrameKind::Request, method_id: 0x0102, call_id, body: body.into() }
+    }
+
+    #[test]
+    fn encodes_header_in_version_1_layout() {
+        assert_eq!(create_frame(b"abc").encode_header(), GOLDEN_FRAME[..16]);
+    }
+
+    #[test]
+    fn decodes_same_frames_for_every_chunk_size() {
+        let stream = [GOLDEN_FRAME, GOLDEN_FRAME, &create_frame(b"").encode_header()].concat();
+        for chunk_bytes in 1..=stream.len() {
+            let mut decoder = FrameDecoder::default();
+            let mut frames = Vec::new();
+            for mut chunk in stream.chunks(chunk_bytes) {
+                while let Some(frame) = decoder.decode_frame(&mut chunk).unwrap() {
+                    frames.push(frame);
+                }
+            }
+            let expected = [create_frame(b"abc"), create_frame(b"abc"), create_frame(b"")];
+            assert!(frames == expected, "chunk_bytes={chunk_bytes}");
+        }
+    }
+
+    #[test]
+    fn rejects_oversized_frame_from_its_header() {
+        let body_bytes = MAX_BODY_BYTES + 1;
+        let header = [&(body_bytes as u32).to_le_bytes(), &GOLDEN_FRAME[4..16]].concat();
+        let result = FrameDecoder::default().decode_frame(&mut header.as_slice());
+        assert_eq!(result.err(), Some(FrameError::TooLarge { body_bytes }));
+    }
+
+    #[test]
+    fn rejects_unknown_frame_kind() {
+        let result = FrameDecoder::default().decode_frame(&mut [0; 16].as_slice());
+        assert_eq!(result.err(), Some(FrameError::UnknownKind { kind: 0 }));
+    }
 }

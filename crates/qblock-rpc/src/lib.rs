@@ -3,16 +3,22 @@
 //! A [`Network`] moves [`Frame`]s. On top of it, a [`Connection`] makes typed calls and a
 //! [`Router`] serves them. All types are single-threaded and need a tokio `LocalSet`.
 
+mod authority;
 mod connection;
+mod credentials;
 mod error;
 mod frame;
 mod memory;
 mod network;
 mod router;
+mod tcp;
 
+pub use authority::CertificateAuthority;
 pub use connection::{Call, Connection, MAX_QUEUED_BYTES};
+pub use credentials::{CertificateInfo, Credentials, CredentialsError, write_private_file};
 pub use error::{Refusal, RpcError};
-pub use frame::{Frame, FrameKind, MAX_BODY_BYTES};
+pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
 pub use memory::MemoryNetwork;
 pub use network::{Link, Listener, Network, PeerIdentity};
 pub use router::{Router, ServerConnection};
+pub use tcp::TcpNetwork;

@@ -1,0 +1,125 @@
+//! A process's certificate and key, and the files that hold them.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use qblock_protocol::{ClusterId, Role};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::{self, PemObject};
+use tempfile::NamedTempFile;
+use x509_parser::parse_x509_certificate;
+use x509_parser::x509::X509Name;
+
+use crate::PeerIdentity;
+
+pub(crate) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+/// Holds both the certificate and its key, so that one rename replaces them together.
+const IDENTITY_FILE: &str = "identity.pem";
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot access {path:?}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("malformed PEM credentials: {0}")]
+    Pem(#[from] pem::Error),
+    #[error("the certificate does not name a qblock cluster, role and process")]
+    MalformedCertificate,
+    #[error("unusable certificate or key: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot issue a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+}
+
+/// The fields of a process's certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CertificateInfo {
+    pub cluster_id: ClusterId,
+    pub identity: PeerIdentity,
+    pub expiry_time: SystemTime,
+}
+
+impl CertificateInfo {
+    /// The subject is `O=cluster_id, OU=role, CN=name`. Does not verify the signature.
+    pub(crate) fn from_der(der: &[u8]) -> Option<Self> {
+        let (_, certificate) = parse_x509_certificate(der).ok()?;
+        let subject = certificate.subject();
+        let role_name = subject.iter_organizational_unit().next()?.as_str().ok()?;
+        let roles = [Role::Admin, Role::Controller, Role::Node, Role::Gateway];
+        let identity = PeerIdentity {
+            role: roles.into_iter().find(|&role| get_role_name(role) == role_name)?,
+            name: subject.iter_common_name().next()?.as_str().ok()?.into(),
+            certificate_serial: u64::try_from(&certificate.serial).ok()?,
+        };
+        let expiry_time = certificate.validity().not_after.to_datetime().into();
+        Some(Self { cluster_id: parse_cluster_id(subject)?, identity, expiry_time })
+    }
+}
+
+pub(crate) fn parse_cluster_id(subject: &X509Name<'_>) -> Option<ClusterId> {
+    subject.iter_organization().next()?.as_str().ok()?.parse().ok().map(ClusterId::new)
+}
+
+pub(crate) fn get_role_name(role: Role) -> &'static str {
+    match role {
+        Role::Admin => "admin",
+        Role::Controller => "controller",
+        Role::Node => "node",
+        Role::Gateway => "gateway",
+    }
+}
+
+/// Returns the TLS server name of every process with `role`. It is never resolved.
+pub(crate) fn format_server_name(role: Role) -> String {
+    format!("{}.qblock.invalid", get_role_name(role))
+}
+
+/// Everything that a process needs to authenticate itself and its peers.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Credentials {
+    /// The certificate of the cluster's certificate authority.
+    pub authority_pem: String,
+    /// The process's certificate and private key.
+    pub identity_pem: String,
+}
+
+impl Credentials {
+    /// Reads `ca.pem` and `identity.pem` from `directory`.
+    pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
+        Ok(Self {
+            authority_pem: read_pem_file(directory.join(AUTHORITY_CERTIFICATE_FILE))?,
+            identity_pem: read_pem_file(directory.join(IDENTITY_FILE))?,
+        })
+    }
+
+    /// Replaces the credentials in `directory`. A running process uses them for new connections.
+    pub fn save(&self, directory: &Path) -> Result<(), CredentialsError> {
+        write_pem_file(directory.join(AUTHORITY_CERTIFICATE_FILE), &self.authority_pem)?;
+        write_pem_file(directory.join(IDENTITY_FILE), &self.identity_pem)
+    }
+
+    pub fn parse_certificate(&self) -> Result<CertificateInfo, CredentialsError> {
+        CertificateInfo::from_der(&CertificateDer::from_pem_slice(self.identity_pem.as_bytes())?)
+            .ok_or(CredentialsError::MalformedCertificate)
+    }
+}
+
+pub(crate) fn read_pem_file(path: PathBuf) -> Result<String, CredentialsError> {
+    fs::read_to_string(&path).map_err(|error| CredentialsError::Io { path, error })
+}
+
+pub(crate) fn write_pem_file(path: PathBuf, pem: &str) -> Result<(), CredentialsError> {
+    write_private_file(&path, pem.as_bytes()).map_err(|error| CredentialsError::Io { path, error })
+}
+
+/// Atomically and durably replaces `path` with a file that only its owner can read.
+pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let mut file = NamedTempFile::new_in(directory)?;
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,171 @@
+//! The production network: TCP with mutual TLS.
+
+mod handshake;
+mod link;
+mod send_queue;
+mod tls;
+
+use std::cell::RefCell;
+use std::io;
+use std::net::ToSocketAddrs;
+use std::path::Path;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use qblock_protocol::Role;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::{AbortHandle, JoinSet, spawn_local};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsStream;
+
+use self::handshake::{describe_error, exchange_preambles};
+use self::link::{ReadBuffer, TcpLink};
+use self::tls::TlsConfigurations;
+use crate::{CredentialsError, Link, Listener, Network, RpcError};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the memory that unauthenticated peers can use.
+const MAX_CONCURRENT_HANDSHAKES: usize = 256;
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// The kernel detects a dead peer, so an idle connection never wakes the process.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
+/// A connection fails when the peer's kernel has acknowledged nothing for this long.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// One thread's access to the cluster over TCP.
+#[derive(Clone)]
+pub struct TcpNetwork {
+    tls: Rc<RefCell<TlsConfigurations>>,
+    read_buffer: ReadBuffer,
+}
+
+impl TcpNetwork {
+    /// Uses the [`crate::Credentials`] in `credentials_directory`.
+    ///
+    /// They are read again for each new connection, so renewing them needs no restart.
+    pub fn open(credentials_directory: &Path) -> Result<Rc<dyn Network>, CredentialsError> {
+        let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
+        Ok(Rc::new(Self { tls, read_buffer: ReadBuffer::default() }))
+    }
+
+    async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
+        let stream = configure_socket(TcpStream::connect(address).await?)?;
+        let handshake = self.tls.borrow_mut().start_client_handshake(stream, expected_role);
+        self.start_link(handshake.await?.into()).await
+    }
+
+    async fn accept_link(&self, stream: TcpStream) -> io::Result<Rc<dyn Link>> {
+        let handshake = self.tls.borrow_mut().start_server_handshake(configure_socket(stream)?);
+        self.start_link(handshake.await?.into()).await
+    }
+
+    async fn start_link(&self, mut stream: TlsStream<TcpStream>) -> io::Result<Rc<dyn Link>> {
+        let peer = exchange_preambles(&mut stream).await?;
+        Ok(Rc::new(TcpLink::start(stream, peer, self.read_buffer.clone())?))
+    }
+
+    async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {
+        let mut handshakes = JoinSet::new();
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                Some(_) = handshakes.join_next() => continue,
+                accepted = listener.accept(), if handshakes.len() < MAX_CONCURRENT_HANDSHAKES => {
+                    accepted
+                }
+            };
+            let (stream, address) = match accepted {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                    continue;
+                }
+            };
+            let (network, links) = (self.clone(), links.clone());
+            handshakes.spawn_local(async move {
+                match complete_handshake(network.accept_link(stream)).await {
+                    Ok(link) => drop(links.send(link)),
+                    Err(reason) => tracing::info!(%address, reason, "refused a connection"),
+                }
+            });
+        }
+    }
+}
+
+impl Network for TcpNetwork {
+    fn connect(
+        &self,
+        address: &str,
+        expected_role: Role,
+    ) -> LocalBoxFuture<'static, Result<Rc<dyn Link>, RpcError>> {
+        let (network, address) = (self.clone(), address.to_owned());
+        Box::pin(async move {
+            let result = complete_handshake(network.connect_link(&address, expected_role)).await;
+            result.map_err(|reason| RpcError::ConnectFailed { address, reason })
+        })
+    }
+
+    fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError> {
+        let (listener, local_address) = bind_listener(address).map_err(|error| {
+            RpcError::ListenFailed { address: address.into(), reason: error.to_string() }
+        })?;
+        let (sender, links) = unbounded_channel();
+        let accept_task = spawn_local(self.clone().accept_links(listener, sender)).abort_handle();
+        Ok(Box::new(TlsListener { local_address, links, accept_task }))
+    }
+}
+
+struct TlsListener {
+    local_address: String,
+    links: UnboundedReceiver<Rc<dyn Link>>,
+    accept_task: AbortHandle,
+}
+
+impl Listener for TlsListener {
+    fn local_address(&self) -> &str {
+        &self.local_address
+    }
+
+    fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Rc<dyn Link>> {
+        self.links.poll_recv(context).map(|link| link.expect("the accept task never ends"))
+    }
+}
+
+impl Drop for TlsListener {
+    fn drop(&mut self) {
+        self.accept_task.abort();
+    }
+}
+
+async fn complete_handshake(
+    handshake: impl Future<Output = io::Result<Rc<dyn Link>>>,
+) -> Result<Rc<dyn Link>, String> {
+    match timeout(HANDSHAKE_TIMEOUT, handshake).await {
+        Ok(result) => result.map_err(|error| describe_error(&error)),
+        Err(_) => Err(format!("the handshake timed out after {HANDSHAKE_TIMEOUT:?}")),
+    }
+}
+
+fn bind_listener(address: &str) -> io::Result<(TcpListener, String)> {
+    let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let local_address = socket.local_addr()?.to_string();
+    Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+}
+
+fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_keepalive(&KEEPALIVE)?;
+    socket.set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
+    Ok(stream)
+}

@@ -1,0 +1,338 @@
+//! Calls over loopback TCP with mutual TLS.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use qblock_protocol::{ClusterId, Method, Role, define_methods};
+use qblock_rpc::{
+    CertificateAuthority, Connection, Credentials, Frame, FrameKind, MAX_BODY_BYTES, Network,
+    Refusal, Router, RpcError, ServerConnection, TcpNetwork,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::time::{sleep, timeout};
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+/// Waits until the test releases the handlers.
+#[derive(Serialize, Deserialize)]
+struct Block(Bytes);
+#[derive(Serialize, Deserialize)]
+struct GetPeerName;
+#[derive(Serialize, Deserialize)]
+struct Disconnect;
+#[derive(Serialize, Deserialize)]
+struct Unrouted;
+/// Has the identifier of [`Echo`] but another encoding.
+#[derive(Serialize, Deserialize)]
+struct MalformedEcho(u8);
+
+define_methods! {
+    1: Echo => Bytes, [Admin, Gateway];
+    1: MalformedEcho => Bytes, [Gateway];
+    2: Block => (), [Gateway];
+    3: GetPeerName => String, [Admin];
+    4: Disconnect => (), [Gateway];
+    5: Unrouted => (), [Gateway];
+}
+
+const HOUR: Duration = Duration::from_hours(1);
+const PING: Echo = Echo(Bytes::from_static(b"ping"));
+
+struct ServerState {
+    /// Closed to release the handlers of [`Block`].
+    gate: Semaphore,
+    started_count: Cell<usize>,
+    finished_count: Cell<usize>,
+    dropped_session_count: Cell<usize>,
+    is_gateway_revoked: Cell<bool>,
+}
+
+struct Session {
+    connection: ServerConnection,
+    state: Rc<ServerState>,
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.state.dropped_session_count.update(|count| count + 1);
+    }
+}
+
+struct Fixture {
+    directory: TempDir,
+    authority: CertificateAuthority,
+    address: String,
+    state: Rc<ServerState>,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let state = Rc::new(ServerState {
+            gate: Semaphore::new(0),
+            started_count: Cell::new(0),
+            finished_count: Cell::new(0),
+            dropped_session_count: Cell::new(0),
+            is_gateway_revoked: Cell::new(false),
+        });
+        let mut fixture = Self {
+            directory: tempfile::tempdir().unwrap(),
+            authority: CertificateAuthority::generate(ClusterId::new(rand::random())).unwrap(),
+            address: String::new(),
+            state: state.clone(),
+        };
+        let listener = fixture.create_network(Role::Node, "server").listen("127.0.0.1:0").unwrap();
+        fixture.address = listener.local_address().into();
+        let revocation_state = state.clone();
+        let router = Router::new(move |connection| Session { connection, state: state.clone() })
+            .refuse_revoked_peers(move |peer| {
+                peer.role == Role::Gateway && revocation_state.is_gateway_revoked.get()
+            })
+            .route::<Echo>(async |_, request| request.0)
+            .route::<GetPeerName>(async |session, _| session.connection.peer().name.clone())
+            .route::<Disconnect>(async |session, _| session.connection.close())
+            .route::<Block>(async |session, _| {
+                session.state.started_count.update(|count| count + 1);
+                let _ = session.state.gate.acquire().await;
+                session.state.finished_count.update(|count| count + 1);
+            });
+        spawn_local(router.serve(listener));
+        fixture
+    }
+
+    fn save_credentials(&self, role: Role, name: &str, expiry_time: SystemTime) -> Credentials {
+        let directory = self.directory.path().join(name);
+        std::fs::create_dir_all(&directory).unwrap();
+        let credentials = self.authority.issue_credentials(role, name, expiry_time).unwrap();
+        credentials.save(&directory).unwrap();
+        credentials
+    }
+
+    fn create_network(&self, role: Role, name: &str) -> Rc<dyn Network> {
+        self.save_credentials(role, name, SystemTime::now() + HOUR);
+        TcpNetwork::open(&self.directory.path().join(name)).unwrap()
+    }
+
+    fn connect_as(&self, role: Role) -> Connection {
+        Connection::connect(&self.create_network(role, "client"), &self.address, Role::Node)
+    }
+
+    async fn assert_serving(&self) {
+        assert_eq!(self.connect_as(Role::Admin).call(&PING).await, Ok(PING.0));
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn run_test(test: impl AsyncFnOnce(Fixture)) {
+    let test = timeout(Duration::from_mins(2), async { test(Fixture::start()).await });
+    LocalSet::new().run_until(test).await.expect("the test timed out");
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+async fn assert_connect_fails(connection: Connection, expected_cause: &str) {
+    let error = connection.call(&PING).await.unwrap_err();
+    assert!(matches!(error, RpcError::ConnectFailed { .. }), "{error}");
+    assert!(error.to_string().contains(expected_cause), "{error}");
+}
+
+#[test]
+fn pairs_replies_with_concurrent_calls_of_all_sizes() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        let bodies: Vec<Bytes> = ((0..600).chain([16_383, 16_384, 300_000, 33 << 20, 5]))
+            .map(|length: usize| (0..length).map(|index| (index % 251 + length) as u8).collect())
+            .collect();
+        let calls = bodies.iter().map(|body| connection.call(&Echo(body.clone())));
+        for (reply, body) in join_all(calls).await.into_iter().zip(&bodies) {
+            assert!(reply.unwrap() == body, "length={}", body.len());
+        }
+    });
+}
+
+#[test]
+fn refuses_method_to_role_that_it_does_not_list() {
+    run_test(async |fixture| {
+        let expected = Refusal::PermissionDenied { method: "GetPeerName".into(), role: Role::Node };
+        assert_eq!(fixture.connect_as(Role::Node).call(&GetPeerName).await, Err(expected.into()));
+        assert_eq!(fixture.connect_as(Role::Admin).call(&GetPeerName).await, Ok("client".into()));
+    });
+}
+
+#[test]
+fn keeps_connection_usable_after_invalid_requests() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        let unknown = Refusal::UnknownMethod { method_id: Unrouted::ID };
+        assert_eq!(connection.call(&Unrouted).await, Err(unknown.into()));
+        let malformed = Refusal::MalformedRequest { method: "Echo".into() };
+        assert_eq!(connection.call(&MalformedEcho(9)).await, Err(malformed.into()));
+        let result = connection.notify(&Echo(vec![0; MAX_BODY_BYTES].into()));
+        assert!(matches!(result, Err(RpcError::RequestTooLarge { .. })), "{result:?}");
+        assert_eq!(connection.call(&PING).await, Ok(PING.0));
+    });
+}
+
+#[test]
+fn refuses_requests_on_open_connection_after_revocation() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        assert_eq!(connection.call(&PING).await, Ok(PING.0));
+        fixture.state.is_gateway_revoked.set(true);
+        let expected = Refusal::CertificateRevoked { name: "client".into() };
+        assert_eq!(connection.call(&PING).await, Err(expected.into()));
+    });
+}
+
+#[test]
+fn finishes_handlers_and_drops_session_after_server_closes_connection() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        let blocked_call = connection.call(&Block(Bytes::new()));
+        connection.notify(&Disconnect).unwrap();
+        assert!(matches!(blocked_call.await, Err(RpcError::Closed { .. })));
+        assert!(connection.is_closed());
+        assert_eq!(fixture.state.dropped_session_count.get(), 0);
+
+        fixture.state.gate.close();
+
+        wait_until(|| fixture.state.dropped_session_count.get() == 1).await;
+        assert_eq!(fixture.state.finished_count.get(), 1);
+    });
+}
+
+#[test]
+fn delivers_notification_sent_just_before_connection_is_dropped() {
+    run_test(async |fixture| {
+        fixture.state.gate.close();
+        let connection = fixture.connect_as(Role::Gateway);
+        connection.wait_until_connected().await.unwrap();
+        connection.notify(&Block(Bytes::new())).unwrap();
+        drop(connection);
+        wait_until(|| fixture.state.dropped_session_count.get() == 1).await;
+        assert_eq!(fixture.state.finished_count.get(), 1);
+    });
+}
+
+#[test]
+fn reports_full_queue_while_handlers_are_blocked_and_then_recovers() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        connection.wait_until_connected().await.unwrap();
+        let request = Block(vec![0; 1 << 20].into());
+        let mut sent_count = 0;
+        while connection.notify(&request) != Err(RpcError::QueueFull) {
+            sent_count += 1;
+            assert!(sent_count < 400, "neither side bounds its queue");
+            for _ in 0..20 {
+                yield_now().await;
+            }
+        }
+        assert!(fixture.state.started_count.get() <= 96);
+
+        fixture.state.gate.close();
+
+        wait_until(|| fixture.state.finished_count.get() == sent_count).await;
+        assert_eq!(connection.call(&PING).await, Ok(PING.0));
+    });
+}
+
+#[test]
+fn refuses_server_of_another_cluster_or_role() {
+    run_test(async |fixture| {
+        let network = fixture.create_network(Role::Admin, "client");
+        let other_cluster = Fixture::start();
+        let connection = Connection::connect(&network, &other_cluster.address, Role::Node);
+        assert_connect_fails(connection, "another cluster").await;
+        let connection = Connection::connect(&network, &fixture.address, Role::Controller);
+        assert_connect_fails(connection, "expected role").await;
+    });
+}
+
+#[test]
+fn refuses_client_certificate_of_another_cluster() {
+    run_test(async |fixture| {
+        let expiry_time = SystemTime::now() + HOUR;
+        let mut credentials = fixture.save_credentials(Role::Admin, "client", expiry_time);
+        credentials.identity_pem =
+            Fixture::start().save_credentials(Role::Admin, "client", expiry_time).identity_pem;
+        credentials.save(fixture.directory.path()).unwrap();
+        let network = TcpNetwork::open(fixture.directory.path()).unwrap();
+        let connection = Connection::connect(&network, &fixture.address, Role::Node);
+        assert_connect_fails(connection, "another cluster").await;
+    });
+}
+
+#[test]
+fn refuses_expired_certificates_and_accepts_renewed_ones_without_restart() {
+    run_test(async |fixture| {
+        let network = fixture.create_network(Role::Admin, "client");
+        let connect = || Connection::connect(&network, &fixture.address, Role::Node);
+        for (role, name, expected_cause) in [
+            (Role::Admin, "client", "this process's certificate has expired"),
+            (Role::Node, "server", "the peer's certificate has expired"),
+        ] {
+            fixture.save_credentials(role, name, SystemTime::now() - HOUR);
+            assert_connect_fails(connect(), expected_cause).await;
+            fixture.save_credentials(role, name, SystemTime::now() + HOUR);
+            assert_eq!(connect().call(&PING).await, Ok(PING.0));
+        }
+    });
+}
+
+#[test]
+fn refuses_client_without_certificate() {
+    run_test(async |fixture| {
+        let authority_path = fixture.directory.path().join("server/ca.pem");
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(authority_path).unwrap()).unwrap();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = rustls::ClientConfig::builder_with_provider(provider);
+        let builder = builder.with_safe_default_protocol_versions().unwrap();
+        let configuration = builder.with_root_certificates(roots).with_no_client_auth();
+        let socket = TcpStream::connect(&fixture.address).await.unwrap();
+        let handshake = tokio_rustls::TlsConnector::from(Arc::new(configuration))
+            .connect("node.qblock.invalid".try_into().unwrap(), socket);
+
+        let error = handshake.await.unwrap().read_u8().await.unwrap_err();
+
+        assert!(error.to_string().contains("CertificateRequired"), "{error}");
+    });
+}
+
+#[test]
+fn keeps_serving_after_plaintext_input() {
+    run_test(async |fixture| {
+        let mut socket = TcpStream::connect(&fixture.address).await.unwrap();
+        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        let _ = socket.read_to_end(&mut Vec::new()).await;
+        fixture.assert_serving().await;
+    });
+}
+
+#[test]
+fn closes_only_the_connection_that_sent_an_oversized_frame() {
+    run_test(async |fixture| {
+        let network = fixture.create_network(Role::Gateway, "client");
+        let link = network.connect(&fixture.address, Role::Node).await.unwrap();
+        let body = vec![0; MAX_BODY_BYTES + 1].into();
+        link.send(Frame { kind: FrameKind::Request, method_id: Echo::ID, call_id: 1, body });
+        assert!(poll_fn(|context| link.poll_receive(context)).await.is_err());
+        fixture.assert_serving().await;
+    });
+}
