@@ -1,7 +1,19 @@
 //! Direct file I/O for one thread, behind the [`Disk`] and [`File`] traits.
+//!
+//! [`open_disk`] returns a real directory served by io_uring or a thread pool. The `memory` feature
+//! adds `MemoryDisk`, which injects faults from a seed.
 
 mod buffer;
+mod directory;
 mod interface;
+#[cfg(feature = "memory")]
+mod memory;
+mod operation;
+mod ring;
+mod thread_pool;
 
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer};
+pub use directory::{Backend, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture};
+#[cfg(feature = "memory")]
+pub use memory::{DiskSnapshot, MemoryDisk};

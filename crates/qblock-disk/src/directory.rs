@@ -1,0 +1,91 @@
+//! A real directory whose files are opened for direct I/O.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{self, Path, PathBuf};
+use std::rc::Rc;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use rustix::fs::OFlags;
+use serde::de::value::{Error as ParseError, StrDeserializer};
+use serde::{Deserialize, Serialize};
+
+use crate::ring::{Ring, RingFile};
+use crate::thread_pool::ThreadPoolFile;
+use crate::{Disk, File};
+
+/// The mechanism that executes file operations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Backend {
+    /// io_uring if the kernel permits it, else the thread pool.
+    #[default]
+    Auto,
+    /// Requires Linux 5.19 and a seccomp profile that permits io_uring.
+    IoUring,
+    ThreadPool,
+}
+
+impl FromStr for Backend {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        Self::deserialize(StrDeserializer::new(&text.trim().to_lowercase().replace('-', "_")))
+    }
+}
+
+struct Directory {
+    path: PathBuf,
+    ring: Option<Rc<Ring>>,
+}
+
+/// Opens `directory`, first creating it durably and private to its owner if it does not exist.
+///
+/// Call it inside the `LocalSet` that will use the disk, on a runtime with I/O enabled.
+pub fn open_disk(directory: &Path, backend: Backend) -> io::Result<Rc<dyn Disk>> {
+    let path = path::absolute(directory)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
+    let ring = match backend {
+        Backend::ThreadPool => None,
+        Backend::IoUring => Some(Ring::start()?),
+        Backend::Auto => Ring::start()
+            .inspect_err(
+                |error| tracing::warn!(%error, "io_uring is unavailable; using the thread pool"),
+            )
+            .ok(),
+    };
+    Ok(Rc::new(Directory { path, ring }))
+}
+
+fn sync_directory(path: &Path) -> io::Result<()> {
+    fs::File::open(path)?.sync_all()
+}
+
+impl Disk for Directory {
+    fn open_file(&self, name: &str) -> io::Result<Rc<dyn File>> {
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .mode(0o600)
+            .custom_flags(OFlags::DIRECT.bits() as i32)
+            .open(self.path.join(name))?;
+        // Also for an existing file: its creator may have been killed before this sync.
+        sync_directory(&self.path)?;
+        let file = Arc::new(file);
+        Ok(match &self.ring {
+            Some(ring) => Rc::new(RingFile { ring: Rc::clone(ring), file }),
+            None => Rc::new(ThreadPoolFile { file }),
+        })
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::statvfs(&self.path)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
