@@ -1,0 +1,297 @@
+//! Exact depth-first search for a linearization of one block's operations.
+//!
+//! Unique values make it nearly linear: a value that a remaining read returns is never overwritten,
+//! all other nonzero values are equivalent, and an operation that changes nothing is never a choice.
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::{Action, Outcome, PAGES_PER_BLOCK, Request, ViolationKind};
+
+pub(crate) type BlockValues = [u64; PAGES_PER_BLOCK];
+type Indices = SmallVec<[u32; 8]>;
+
+const BASE_STATE_LIMIT: usize = 2_000_000;
+const STATE_LIMIT_PER_OPERATION: usize = 20;
+
+/// The part of a request that lies in one block.
+#[derive(Clone, Copy)]
+pub(crate) struct Operation<'a> {
+    pub(crate) request: &'a Request,
+    /// The latest time at which it can take effect.
+    pub(crate) end: u64,
+    block_page_index: u64,
+}
+
+impl<'a> Operation<'a> {
+    pub(crate) fn new(request: &'a Request, block_index: u64) -> Self {
+        Self {
+            request,
+            end: *request.interval.end(),
+            block_page_index: block_index * PAGES_PER_BLOCK as u64,
+        }
+    }
+
+    pub(crate) fn get_page_offsets(&self) -> Range<usize> {
+        let get_offset = |page_index: u64| {
+            page_index.saturating_sub(self.block_page_index).min(PAGES_PER_BLOCK as u64) as usize
+        };
+        get_offset(self.request.first_page_index)..get_offset(self.request.get_end_page_index())
+    }
+
+    pub(crate) fn get_write(&self) -> Option<(u64, Outcome)> {
+        match self.request.action {
+            Action::Write { value, outcome, .. } => Some((value, outcome)),
+            Action::Read { .. } => None,
+        }
+    }
+
+    /// Returns each page offset of a read with its value, and nothing for a write.
+    pub(crate) fn list_read_values(&self) -> impl Iterator<Item = (usize, u64)> + use<'a> {
+        let skipped_count = self.block_page_index.saturating_sub(self.request.first_page_index);
+        let values = match &self.request.action {
+            Action::Read { values } => &values[skipped_count as usize..],
+            Action::Write { .. } => &[],
+        };
+        self.get_page_offsets().zip(values.iter().copied())
+    }
+
+    /// An indeterminate discard need not take effect, and no read can prove that it did.
+    fn is_optional(&self) -> bool {
+        self.get_write() == Some((0, Outcome::Indeterminate))
+    }
+
+    /// Returns whether a linearization may need `self` before the concurrent `other`.
+    fn may_precede(&self, other: &Self) -> bool {
+        let (own_offsets, other_offsets) = (self.get_page_offsets(), other.get_page_offsets());
+        (own_offsets.start < other_offsets.end && other_offsets.start < own_offsets.end)
+            || self.request.attach_epochs.end() < other.request.attach_epochs.start()
+    }
+}
+
+/// Checks `operations`, which are ordered by start.
+pub(crate) fn check_operations(
+    initial_values: &BlockValues,
+    operations: &[Operation],
+) -> Result<(), ViolationKind> {
+    let operations = resolve_outcomes(initial_values, operations)?;
+    let mut last_readers = FxHashMap::default();
+    for (index, operation) in (0..).zip(&operations) {
+        last_readers.extend(operation.list_read_values().map(|page| (page, index)));
+    }
+    Search { operations, last_readers }.find_linearization(initial_values)
+}
+
+/// Removes the writes that were refused, or indeterminate and never read. Any other indeterminate
+/// write ends with the first read that returned it.
+fn resolve_outcomes<'a>(
+    initial_values: &BlockValues,
+    operations: &[Operation<'a>],
+) -> Result<Vec<Operation<'a>>, ViolationKind> {
+    let mut writes = FxHashMap::default();
+    for operation in operations {
+        if let Some((value @ 1.., outcome)) = operation.get_write()
+            && (writes.insert(value, (operation, outcome, None)).is_some()
+                || initial_values.contains(&value))
+        {
+            return Err(ViolationKind::DuplicateValue { value });
+        }
+    }
+    for read in operations {
+        for (page_offset, value) in read.list_read_values() {
+            match writes.get_mut(&value) {
+                Some((_, Outcome::Refused, _)) => {
+                    return Err(ViolationKind::RefusedWriteVisible { value });
+                }
+                Some((write, _, read_end)) if write.get_page_offsets().contains(&page_offset) => {
+                    *read_end = Some(read.end.min(read_end.unwrap_or(u64::MAX)));
+                }
+                _ if value == 0 || value == initial_values[page_offset] => {}
+                _ => return Err(ViolationKind::UnknownValue { value }),
+            }
+        }
+    }
+    let resolve_outcome = |operation: &Operation<'a>| match operation.get_write() {
+        Some((_, Outcome::Refused)) => None,
+        Some((value @ 1.., Outcome::Indeterminate)) => {
+            let end = writes[&value].2?.max(*operation.request.interval.start());
+            Some(Operation { end, ..*operation })
+        }
+        _ => Some(*operation),
+    };
+    Ok(operations.iter().filter_map(resolve_outcome).collect())
+}
+
+/// The register after a prefix of a linearization.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Prefix {
+    /// Operations from this index on start after an open operation has ended.
+    next_index: u32,
+    /// The mandatory operations below `next_index` that are not linearized.
+    open: Indices,
+    /// `None` is a nonzero value that no remaining read returns.
+    values: [Option<u64>; PAGES_PER_BLOCK],
+    attach_epoch: u64,
+}
+
+#[derive(Clone)]
+struct State {
+    prefix: Prefix,
+    /// The optional operations below `next_index` that can still take effect.
+    optional: Indices,
+}
+
+struct Search<'a> {
+    operations: Vec<Operation<'a>>,
+    /// Index of the last read of each page offset and value.
+    last_readers: FxHashMap<(usize, u64), u32>,
+}
+
+impl Search<'_> {
+    fn get_operation(&self, index: u32) -> &Operation<'_> {
+        &self.operations[index as usize]
+    }
+
+    fn find_linearization(&self, initial_values: &BlockValues) -> Result<(), ViolationKind> {
+        let values = initial_values.map(Some);
+        let prefix = Prefix { next_index: 0, open: Indices::new(), values, attach_epoch: 0 };
+        let mut stack = vec![(State { prefix, optional: Indices::new() }, Indices::new())];
+        let mut visited: FxHashMap<Prefix, SmallVec<[Indices; 1]>> = FxHashMap::default();
+        let state_count = BASE_STATE_LIMIT + STATE_LIMIT_PER_OPERATION * self.operations.len();
+        for _ in 0..state_count {
+            let (mut state, mut choices) = stack.pop().ok_or(ViolationKind::NotLinearizable)?;
+            if let Some(index) = choices.pop() {
+                if !choices.is_empty() {
+                    stack.push((state.clone(), choices));
+                }
+                self.apply_operation(&mut state, index);
+            }
+            self.apply_neutral_operations(&mut state);
+            if state.prefix.open.is_empty() {
+                return Ok(());
+            }
+            let choices = self.list_choices(&state);
+            if choices.is_empty() {
+                continue;
+            }
+            // The same prefix with more optional operations left permits every continuation of this one.
+            let optional_sets = visited.entry(state.prefix.clone()).or_default();
+            if !optional_sets
+                .iter()
+                .any(|set| state.optional.iter().all(|index| set.contains(index)))
+            {
+                optional_sets.push(state.optional.clone());
+                stack.push((state, choices));
+            }
+        }
+        Err(ViolationKind::SearchLimitExceeded { state_count })
+    }
+
+    /// Opens each operation that starts no later than the earliest end of the open ones.
+    fn open_operations(&self, state: &mut State) {
+        let State { prefix, optional } = state;
+        let mut deadline = prefix
+            .open
+            .iter()
+            .map(|index| self.get_operation(*index).end)
+            .min()
+            .unwrap_or(u64::MAX);
+        while let Some(operation) = self.operations.get(prefix.next_index as usize)
+            && *operation.request.interval.start() <= deadline
+        {
+            if operation.is_optional() {
+                optional.push(prefix.next_index);
+            } else {
+                prefix.open.push(prefix.next_index);
+                deadline = deadline.min(operation.end);
+            }
+            prefix.next_index += 1;
+        }
+    }
+
+    /// Linearizes the operations that leave the register unchanged, which excludes no solution.
+    fn apply_neutral_operations(&self, state: &mut State) {
+        loop {
+            self.open_operations(state);
+            let prefix = &state.prefix;
+            let is_neutral = |index: &u32| {
+                let operation = self.get_operation(*index);
+                self.is_enabled(prefix, operation)
+                    && *operation.request.attach_epochs.start() <= prefix.attach_epoch
+                    && operation.get_write().is_none_or(|(value, _)| {
+                        value != 0
+                            && operation.get_page_offsets().all(|offset| {
+                                prefix.values[offset].is_none()
+                                    && !self.has_reader(prefix, offset, value)
+                            })
+                    })
+            };
+            let Some(index) = prefix.open.iter().copied().find(is_neutral) else { return };
+            self.apply_operation(state, index);
+        }
+    }
+
+    /// Returns the operations to try next, the most promising last. They are the open operation that
+    /// ends first and those that may have to precede it; all others commute with these.
+    fn list_choices(&self, state: &State) -> Indices {
+        let mut others = state.prefix.open.clone();
+        others.sort_by_key(|index| self.get_operation(*index).end);
+        others.extend(state.optional.iter().rev().copied());
+        let mut choices = Indices::from_slice(&[others.remove(0)]);
+        let mut position = 0;
+        while let Some(chosen) = choices.get(position).map(|index| self.get_operation(*index)) {
+            others.retain(|index| {
+                let may_precede = self.get_operation(*index).may_precede(chosen);
+                choices.extend(may_precede.then_some(*index));
+                !may_precede
+            });
+            position += 1;
+        }
+        choices.retain(|index| self.is_enabled(&state.prefix, self.get_operation(*index)));
+        choices.sort_by_key(|index| self.get_operation(*index).is_optional());
+        choices.reverse();
+        choices
+    }
+
+    fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
+        if *operation.request.attach_epochs.end() < prefix.attach_epoch {
+            return false;
+        }
+        match operation.get_write() {
+            Some(_) => prefix.values[operation.get_page_offsets()]
+                .iter()
+                .all(|value| matches!(value, None | Some(0))),
+            None => operation
+                .list_read_values()
+                .all(|(offset, value)| prefix.values[offset] == Some(value)),
+        }
+    }
+
+    fn apply_operation(&self, state: &mut State, index: u32) {
+        let State { prefix, optional } = state;
+        let operation = self.get_operation(index);
+        prefix.attach_epoch = prefix.attach_epoch.max(*operation.request.attach_epochs.start());
+        prefix.open.retain(|other| *other != index);
+        optional.retain(|other| {
+            *other != index
+                && *self.get_operation(*other).request.attach_epochs.end() >= prefix.attach_epoch
+        });
+        for offset in operation.get_page_offsets() {
+            let value = operation.get_write().map(|(value, _)| value).or(prefix.values[offset]);
+            prefix.values[offset] =
+                value.filter(|value| *value == 0 || self.has_reader(prefix, offset, *value));
+        }
+    }
+
+    /// Returns whether a read that is not in `prefix` returns `value` at `page_offset`.
+    fn has_reader(&self, prefix: &Prefix, page_offset: usize, value: u64) -> bool {
+        let page = (page_offset, value);
+        let is_reader =
+            |index: &u32| self.get_operation(*index).list_read_values().any(|read| read == page);
+        self.last_readers
+            .get(&page)
+            .is_some_and(|index| *index >= prefix.next_index || prefix.open.iter().any(is_reader))
+    }
+}
