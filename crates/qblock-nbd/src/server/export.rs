@@ -1,0 +1,57 @@
+//! Exports, and the properties that negotiation fixes for a connection.
+
+use crate::wire::export_flag;
+
+/// Identifier of `base:allocation`, the only metadata context.
+pub const ALLOCATION_CONTEXT_ID: u32 = 1;
+
+/// The exports that a server offers. An `Err` is a message that is sent to the client.
+pub trait ExportCatalog {
+    /// Identifies the export to the caller of [`negotiate`](crate::negotiate).
+    type Key;
+
+    fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, String>>;
+
+    fn find_export(
+        &self,
+        name: &str,
+    ) -> impl Future<Output = Result<(Self::Key, ExportInfo), String>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ExportInfo {
+    pub size_bytes: u64,
+    pub is_read_only: bool,
+    /// A power of two of at least 512. Requests of any alignment are served.
+    pub preferred_block_bytes: u32,
+    /// Requests above it are still served, up to [`MAX_PAYLOAD_BYTES`](crate::MAX_PAYLOAD_BYTES).
+    pub advertised_max_payload_bytes: u32,
+}
+
+/// Result of negotiation that the transmission phase depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionParameters {
+    pub export: ExportInfo,
+    pub has_structured_replies: bool,
+    pub has_allocation_context: bool,
+}
+
+impl SessionParameters {
+    /// Returns the export size followed by the transmission flags.
+    pub fn encode_export(&self) -> Vec<u8> {
+        let mut flags = export_flag::HAS_FLAGS
+            | export_flag::SEND_FLUSH
+            | export_flag::SEND_FUA
+            | export_flag::CAN_MULTI_CONN
+            | export_flag::SEND_CACHE;
+        flags |= if self.export.is_read_only {
+            export_flag::READ_ONLY
+        } else {
+            export_flag::SEND_TRIM | export_flag::SEND_WRITE_ZEROES | export_flag::SEND_FAST_ZERO
+        };
+        if self.has_structured_replies {
+            flags |= export_flag::SEND_DF;
+        }
+        [&self.export.size_bytes.to_be_bytes()[..], &flags.to_be_bytes()].concat()
+    }
+}

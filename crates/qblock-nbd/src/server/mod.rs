@@ -1,0 +1,15 @@
+//! The server side: negotiation, then transmission.
+
+mod export;
+mod negotiation;
+mod reply;
+mod request;
+mod session;
+mod tls;
+mod write_tracker;
+
+pub use export::{ExportCatalog, ExportInfo};
+pub use negotiation::negotiate;
+pub use session::Session;
+pub use tls::{TlsError, load_tls_acceptor};
+pub use write_tracker::WriteTracker;

@@ -1,0 +1,135 @@
+//! Encoding of simple and structured replies.
+
+use bytes::{BufMut, BytesMut};
+
+use super::export::ALLOCATION_CONTEXT_ID;
+use crate::transport::OutputQueue;
+use crate::wire::{
+    RequestHeader, SIMPLE_REPLY_MAGIC, STATE_ZERO_HOLE, STRUCTURED_REPLY_MAGIC, chunk, command_flag,
+};
+use crate::{Extent, RequestError, Segment};
+
+const MAX_EXTENT_COUNT: usize = 1 << 20;
+/// The specification permits 4,096 bytes, but QEMU disconnects if a chunk other than data exceeds
+/// 1,000.
+const MAX_ERROR_MESSAGE_BYTES: usize = 900;
+
+pub enum Response {
+    Empty,
+    Segments(Vec<Segment>),
+    Extents(Vec<Extent>),
+}
+
+pub fn encode_reply(
+    output: &mut OutputQueue,
+    header: &RequestHeader,
+    result: Result<Response, RequestError>,
+    is_structured: bool,
+) {
+    let mut encoder = ReplyEncoder { output, header };
+    match result {
+        Ok(Response::Empty) => encoder.put_simple_header(0),
+        Ok(Response::Segments(segments)) => encoder.put_segments(segments, is_structured),
+        Ok(Response::Extents(extents)) => encoder.put_extents(extents),
+        Err(error) if is_structured => encoder.put_error_chunk(&error),
+        Err(error) => encoder.put_simple_header(error.code as u32),
+    }
+}
+
+struct ReplyEncoder<'a> {
+    output: &'a mut OutputQueue,
+    header: &'a RequestHeader,
+}
+
+impl ReplyEncoder<'_> {
+    fn put_simple_header(&mut self, error_number: u32) {
+        let buffer = self.output.reserve_header();
+        buffer.put_u32(SIMPLE_REPLY_MAGIC);
+        buffer.put_u32(error_number);
+        buffer.put_u64(self.header.cookie);
+    }
+
+    fn put_chunk_header(&mut self, chunk_type: u16, is_last: bool, length: usize) -> &mut BytesMut {
+        let buffer = self.output.reserve_header();
+        buffer.put_u32(STRUCTURED_REPLY_MAGIC);
+        buffer.put_u16(if is_last { chunk::FLAG_DONE } else { 0 });
+        buffer.put_u16(chunk_type);
+        buffer.put_u64(self.header.cookie);
+        buffer.put_u32(length as u32);
+        buffer
+    }
+
+    fn put_data_chunk_header(&mut self, offset: u64, data_bytes: usize, is_last: bool) {
+        self.put_chunk_header(chunk::OFFSET_DATA, is_last, 8 + data_bytes).put_u64(offset);
+    }
+
+    fn put_error_chunk(&mut self, RequestError { code, message }: &RequestError) {
+        let message = &message[..message.floor_char_boundary(MAX_ERROR_MESSAGE_BYTES)];
+        let buffer = self.put_chunk_header(chunk::ERROR, true, 6 + message.len());
+        buffer.put_u32(*code as u32);
+        buffer.put_u16(message.len() as u16);
+        buffer.put_slice(message.as_bytes());
+    }
+
+    fn put_segments(&mut self, segments: Vec<Segment>, is_structured: bool) {
+        let total_bytes: usize = segments.iter().map(Segment::count_bytes).sum();
+        assert_eq!(total_bytes, self.header.length as usize, "header={:?}", self.header);
+        if !is_structured {
+            self.put_simple_header(0);
+        } else if self.header.flags & command_flag::DF != 0 {
+            self.put_data_chunk_header(self.header.offset, total_bytes, true);
+        } else {
+            return self.put_sparse_chunks(segments);
+        }
+        self.put_content(&segments);
+    }
+
+    /// Sends one chunk for each run of data segments and each run of holes.
+    fn put_sparse_chunks(&mut self, mut segments: Vec<Segment>) {
+        segments.retain(|segment| segment.count_bytes() > 0);
+        let is_hole = |segment: &Segment| matches!(segment, Segment::Hole(_));
+        let mut offset = self.header.offset;
+        let end_offset = offset + u64::from(self.header.length);
+        for run in segments.chunk_by(|left, right| is_hole(left) == is_hole(right)) {
+            let run_bytes: usize = run.iter().map(Segment::count_bytes).sum();
+            let is_last = offset + run_bytes as u64 == end_offset;
+            if is_hole(&run[0]) {
+                let buffer = self.put_chunk_header(chunk::OFFSET_HOLE, is_last, 12);
+                buffer.put_u64(offset);
+                buffer.put_u32(run_bytes as u32);
+            } else {
+                self.put_data_chunk_header(offset, run_bytes, is_last);
+                self.put_content(run);
+            }
+            offset += run_bytes as u64;
+        }
+    }
+
+    fn put_content(&mut self, segments: &[Segment]) {
+        for segment in segments {
+            match segment {
+                Segment::Data(data) => self.output.push_payload(data.clone()),
+                Segment::Hole(length) => self.output.push_zeros(*length as usize),
+            }
+        }
+    }
+
+    fn put_extents(&mut self, mut extents: Vec<Extent>) {
+        extents.dedup_by(|next, previous| {
+            let is_same_state = next.is_hole == previous.is_hole;
+            if is_same_state {
+                previous.length += next.length;
+            }
+            is_same_state
+        });
+        let is_single = self.header.flags & command_flag::REQ_ONE != 0;
+        extents.truncate(if is_single { 1 } else { MAX_EXTENT_COUNT });
+        assert!(!extents.is_empty(), "header={:?}", self.header);
+        let buffer = self.put_chunk_header(chunk::BLOCK_STATUS, true, 4 + 8 * extents.len());
+        buffer.put_u32(ALLOCATION_CONTEXT_ID);
+        for extent in extents {
+            buffer.put_u32(extent.length);
+            buffer.put_u32(if extent.is_hole { STATE_ZERO_HOLE } else { 0 });
+        }
+    }
+}

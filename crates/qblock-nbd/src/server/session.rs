@@ -1,0 +1,213 @@
+//! The transmission phase of one connection.
+//!
+//! One task reads requests, polls them and writes the replies, so requests that complete in the
+//! same scheduler pass share one system call.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::BytesMut;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::io::{AsyncWriteExt, Interest};
+use tokio::task::coop::unconstrained;
+
+use super::export::SessionParameters;
+use super::reply::{Response, encode_reply};
+use super::request::{Request, RequestDecoder, has_payload, is_modification, validate_request};
+use super::tls::{Stream, get_socket};
+use super::write_tracker::WriteTracker;
+use crate::socket::{reregister_socket, wait_until_ready};
+use crate::transport::{OutputQueue, poll_input};
+use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader, command};
+use crate::{BlockDevice, RequestError};
+
+/// A connection starts no request while its requests and unsent replies hold this much memory.
+const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
+const MAX_IN_FLIGHT_REQUESTS: usize = 1024;
+
+type Completion = (RequestHeader, Result<Response, RequestError>);
+
+/// A connection that has selected an export. It can be sent to another thread.
+pub struct Session {
+    stream: Stream,
+    parameters: SessionParameters,
+    input: BytesMut,
+    input_state: InputState,
+    decoder: RequestDecoder,
+    output: OutputQueue,
+    in_flight_bytes: usize,
+}
+
+enum InputState {
+    Open,
+    /// The client has closed its side. These requests run only if `CMD_DISC` follows them.
+    Closing(Vec<Request>),
+    /// No more input is read. Holds the requests that have yet to start.
+    Ended(std::vec::IntoIter<Request>),
+}
+
+impl Session {
+    pub(super) fn new(stream: Stream, parameters: SessionParameters) -> Self {
+        Self {
+            stream,
+            parameters,
+            input: BytesMut::new(),
+            input_state: InputState::Open,
+            decoder: RequestDecoder::default(),
+            output: OutputQueue::default(),
+            in_flight_bytes: 0,
+        }
+    }
+
+    /// Serves requests until the client disconnects or `shutdown` completes. Every started request
+    /// has finished on return, also on error.
+    ///
+    /// All sessions of an export must share one thread and one `write_tracker`. A resent request
+    /// is then never overtaken by its original: a session first waits for the writes in flight,
+    /// and discards its unread input as soon as its client has closed without `CMD_DISC`.
+    ///
+    /// Requests that arrive after `shutdown` get no reply. QEMU resends those when it reconnects,
+    /// whereas it would pass `ESHUTDOWN` to the guest as an I/O error.
+    pub async fn serve(
+        mut self,
+        device: &impl BlockDevice,
+        write_tracker: &WriteTracker,
+        shutdown: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let socket = get_socket(&mut self.stream);
+        reregister_socket(socket)?;
+        // Events are delivered in order, so after this socket's first event the reactor has also
+        // seen the hangup of each connection that the client closed earlier.
+        wait_until_ready(socket, Interest::WRITABLE).await?;
+        write_tracker.drain_writes().await;
+
+        let parameters = self.parameters;
+        let start_request = |request: Request| {
+            let header = request.header;
+            let registration =
+                is_modification(header.command).then(|| write_tracker.register_write());
+            async move {
+                let _registration = registration;
+                (header, execute_request(device, request, &parameters).await)
+            }
+        };
+        let mut in_flight = FuturesUnordered::new();
+        let mut shutdown = pin!(shutdown.fuse());
+        let result = poll_fn(|context| {
+            if shutdown.as_mut().poll(context).is_ready() {
+                self.end_input(Vec::new());
+            }
+            self.poll_transmission(context, &mut in_flight, start_request)
+        })
+        .await;
+        while in_flight.next().await.is_some() {}
+        // Sends the TLS close notification if the client can still receive it.
+        let _ = self.stream.shutdown().now_or_never();
+        result
+    }
+
+    fn poll_transmission<F: Future<Output = Completion>>(
+        &mut self,
+        context: &mut Context<'_>,
+        in_flight: &mut FuturesUnordered<F>,
+        start_request: impl Fn(Request) -> F,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            // Stays `None` if a limit stops the loop before the input does.
+            let mut input_end = None;
+            while input_end.is_none() && self.has_capacity(in_flight.len()) {
+                match self.poll_request(context)? {
+                    Poll::Ready(Some(request)) => {
+                        self.in_flight_bytes += count_payload_bytes(&request.header);
+                        in_flight.push(start_request(request));
+                    }
+                    other => input_end = Some(other.map(drop)),
+                }
+            }
+            while let Poll::Ready(Some((header, result))) = in_flight.poll_next_unpin(context) {
+                self.in_flight_bytes -= count_payload_bytes(&header);
+                let is_structured = self.parameters.has_structured_replies;
+                encode_reply(&mut self.output, &header, result, is_structured);
+            }
+            let flush = self.output.poll_flush(&mut self.stream, context)?;
+            match input_end {
+                Some(Poll::Ready(())) if in_flight.is_empty() => return flush.map(Ok),
+                None if self.has_capacity(in_flight.len()) => {}
+                _ => return Poll::Pending,
+            }
+        }
+    }
+
+    fn has_capacity(&self, in_flight_count: usize) -> bool {
+        in_flight_count < MAX_IN_FLIGHT_REQUESTS
+            && self.in_flight_bytes + self.output.count_bytes() < MAX_IN_FLIGHT_BYTES
+    }
+
+    /// Returns the next request to start, or `None` if there will be no more.
+    fn poll_request(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Request>>> {
+        loop {
+            if let InputState::Ended(requests) = &mut self.input_state {
+                return Poll::Ready(Ok(requests.next()));
+            }
+            let Some(request) = self.decoder.decode(&mut self.input)? else {
+                let frame_bytes = self.decoder.get_payload_bytes();
+                if ready!(poll_input(&mut self.stream, context, &mut self.input, frame_bytes))? == 0
+                {
+                    self.end_input(Vec::new());
+                }
+                continue;
+            };
+            let is_disconnect = request.header.command == command::DISC;
+            match &mut self.input_state {
+                InputState::Closing(requests) if is_disconnect => {
+                    let requests = std::mem::take(requests);
+                    self.end_input(requests);
+                }
+                // The socket's receive buffer bounds the size of `requests`.
+                InputState::Closing(requests) => requests.push(request),
+                _ if is_disconnect => self.end_input(Vec::new()),
+                _ if is_modification(request.header.command) && has_hangup(&mut self.stream) => {
+                    self.input_state = InputState::Closing(vec![request]);
+                }
+                _ => return Poll::Ready(Ok(Some(request))),
+            }
+        }
+    }
+
+    fn end_input(&mut self, remaining_requests: Vec<Request>) {
+        self.input_state = InputState::Ended(remaining_requests.into_iter());
+    }
+}
+
+/// Returns whether the reactor has seen the client close its side. Makes no system call.
+fn has_hangup(stream: &mut Stream) -> bool {
+    let readiness = unconstrained(wait_until_ready(get_socket(stream), Interest::READABLE));
+    matches!(readiness.now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
+}
+
+fn count_payload_bytes(header: &RequestHeader) -> usize {
+    if has_payload(header.command) { header.length.min(MAX_PAYLOAD_BYTES) as usize } else { 0 }
+}
+
+async fn execute_request(
+    device: &impl BlockDevice,
+    Request { header, payload }: Request,
+    parameters: &SessionParameters,
+) -> Result<Response, RequestError> {
+    validate_request(&header, parameters)?;
+    let RequestHeader { command, offset, length, .. } = header;
+    match command {
+        command::READ => return device.read(offset, length).await.map(Response::Segments),
+        command::BLOCK_STATUS => {
+            return device.list_extents(offset, length).await.map(Response::Extents);
+        }
+        command::WRITE => device.write(offset, payload).await?,
+        command::TRIM | command::WRITE_ZEROES => device.discard(offset, length).await?,
+        // Every acknowledged write is already durable, and `CMD_CACHE` is only a hint.
+        _ => {}
+    }
+    Ok(Response::Empty)
+}

@@ -1,0 +1,76 @@
+//! TLS with mandatory client certificates.
+
+use std::error::Error;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use tokio_util::either::Either;
+
+use crate::Socket;
+
+/// A connection before or after `OPT_STARTTLS`.
+pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot load the NBD TLS file {path:?}")]
+pub struct TlsError {
+    path: PathBuf,
+    source: Box<dyn Error + Send + Sync>,
+}
+
+pub fn get_socket(stream: &mut Stream) -> &mut Socket {
+    match stream {
+        Either::Left(socket) => socket,
+        Either::Right(tls_stream) => tls_stream.get_mut().0,
+    }
+}
+
+/// Loads a credentials directory in the layout that QEMU and libnbd use: `ca-cert.pem`,
+/// `server-cert.pem`, `server-key.pem` and, optionally, `ca-crl.pem`.
+///
+/// The acceptor admits only clients with an unrevoked certificate issued by `ca-cert.pem`.
+pub fn load_tls_acceptor(directory: &Path) -> Result<TlsAcceptor, TlsError> {
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let roots = load_file(directory, "ca-cert.pem", |path| {
+        let mut roots = RootCertStore::empty();
+        read_pem_objects(path)?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
+        Ok(Arc::new(roots))
+    })?;
+    let verifier = load_file(directory, "ca-crl.pem", |path| {
+        let revocation_lists = if path.try_exists()? { read_pem_objects(path)? } else { vec![] };
+        let builder = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
+        Ok(builder.with_crls(revocation_lists).build()?)
+    })?;
+    let key =
+        load_file(directory, "server-key.pem", |path| Ok(PrivateKeyDer::from_pem_file(path)?))?;
+    let mut config = load_file(directory, "server-cert.pem", |path| {
+        Ok(ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(read_pem_objects(path)?, key)?)
+    })?;
+    // NBD clients do not resume sessions.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config).into())
+}
+
+fn load_file<T>(
+    directory: &Path,
+    file_name: &str,
+    load: impl FnOnce(&Path) -> Result<T, Box<dyn Error + Send + Sync>>,
+) -> Result<T, TlsError> {
+    let path = directory.join(file_name);
+    load(&path).map_err(|source| TlsError { path, source })
+}
+
+fn read_pem_objects<T: PemObject>(path: &Path) -> Result<Vec<T>, pem::Error> {
+    let objects = T::pem_file_iter(path)?.collect::<Result<Vec<T>, _>>()?;
+    if objects.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(objects) }
+}

@@ -1,0 +1,86 @@
+//! TCP and Unix stream sockets behind one type.
+
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fmt, io};
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{Interest, Ready};
+use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
+use tokio_util::either::Either;
+
+/// Without probes, a client whose host failed would keep its export open indefinitely.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
+
+pub type Socket = Either<TcpStream, UnixStream>;
+
+/// Address of an NBD server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Address {
+    Tcp(SocketAddr),
+    Unix(PathBuf),
+}
+
+impl Address {
+    pub async fn connect(&self) -> io::Result<Socket> {
+        match self {
+            Self::Tcp(address) => configure_tcp_stream(TcpStream::connect(address).await?),
+            Self::Unix(path) => Ok(Either::Right(UnixStream::connect(path).await?)),
+        }
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Tcp(address) => address.fmt(formatter),
+            Self::Unix(path) => path.display().fmt(formatter),
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Listener {
+    Tcp(TcpListener),
+    Unix(UnixListener),
+}
+
+impl Listener {
+    pub async fn accept(&self) -> io::Result<Socket> {
+        match self {
+            Self::Tcp(listener) => configure_tcp_stream(listener.accept().await?.0),
+            Self::Unix(listener) => Ok(Either::Right(listener.accept().await?.0)),
+        }
+    }
+}
+
+fn configure_tcp_stream(stream: TcpStream) -> io::Result<Socket> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(Either::Left(stream))
+}
+
+/// Moves `socket` to the reactor of the calling thread's runtime.
+///
+/// Duplicating the descriptor works in place, so it also works beneath a TLS stream.
+pub(crate) fn reregister_socket(socket: &mut Socket) -> io::Result<()> {
+    match socket {
+        Either::Left(stream) => {
+            *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+        }
+        Either::Right(stream) => {
+            *stream = UnixStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn wait_until_ready(socket: &Socket, interest: Interest) -> io::Result<Ready> {
+    match socket {
+        Either::Left(stream) => stream.ready(interest).await,
+        Either::Right(stream) => stream.ready(interest).await,
+    }
+}

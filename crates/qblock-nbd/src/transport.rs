@@ -1,0 +1,116 @@
+//! Batched stream I/O for the transmission phase: many messages per system call, and no copy of
+//! payload in either direction.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_util::io::poll_read_buf;
+
+const INPUT_BUFFER_BYTES: usize = 256 << 10;
+const MIN_READ_BYTES: usize = 8 << 10;
+const MAX_SLICES_PER_WRITE: usize = 256;
+
+static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
+
+/// Appends available bytes to `input` and returns their count, which is 0 at the end of the stream.
+///
+/// `frame_bytes` is the size of the incomplete frame at the start of `input`, if known.
+pub fn poll_input(
+    stream: &mut (impl AsyncRead + Unpin),
+    context: &mut Context<'_>,
+    input: &mut BytesMut,
+    frame_bytes: Option<usize>,
+) -> Poll<io::Result<usize>> {
+    let missing_bytes = frame_bytes.map_or(MIN_READ_BYTES, |bytes| bytes - input.len());
+    if input.capacity() - input.len() < missing_bytes {
+        // The surplus receives the next header, which saves one system call per large frame.
+        input.reserve((missing_bytes + MIN_READ_BYTES).max(INPUT_BUFFER_BYTES));
+    }
+    poll_read_buf(Pin::new(stream), context, input)
+}
+
+/// Bytes waiting to be sent: copied headers interleaved with shared payload buffers.
+#[derive(Default)]
+pub struct OutputQueue {
+    buffers: VecDeque<Bytes>,
+    buffered_bytes: usize,
+    /// Headers that follow `buffers`.
+    headers: BytesMut,
+}
+
+impl OutputQueue {
+    pub fn count_bytes(&self) -> usize {
+        self.buffered_bytes + self.headers.len()
+    }
+
+    /// Returns the buffer to which the next header is appended.
+    pub fn reserve_header(&mut self) -> &mut BytesMut {
+        if self.headers.capacity() - self.headers.len() < 64 {
+            self.headers.reserve(4096);
+        }
+        &mut self.headers
+    }
+
+    pub fn push_payload(&mut self, payload: Bytes) {
+        if !payload.is_empty() {
+            self.freeze_headers();
+            self.push_buffer(payload);
+        }
+    }
+
+    pub fn push_zeros(&mut self, length: usize) {
+        for start in (0..length).step_by(ZEROS.len()) {
+            self.push_payload(Bytes::from_static(&ZEROS[..ZEROS.len().min(length - start)]));
+        }
+    }
+
+    /// Writes until the queue is empty and `stream` is flushed.
+    pub fn poll_flush(
+        &mut self,
+        stream: &mut (impl AsyncWrite + Unpin),
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.freeze_headers();
+        while !self.buffers.is_empty() {
+            let mut slices = SmallVec::<[IoSlice<'_>; MAX_SLICES_PER_WRITE]>::new();
+            let buffers = self.buffers.iter().take(MAX_SLICES_PER_WRITE);
+            slices.extend(buffers.map(|buffer| IoSlice::new(buffer)));
+            let written_bytes =
+                ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
+            drop(slices);
+            if written_bytes == 0 {
+                return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            }
+            self.remove_prefix(written_bytes);
+        }
+        Pin::new(stream).poll_flush(context)
+    }
+
+    fn freeze_headers(&mut self) {
+        if !self.headers.is_empty() {
+            let headers = self.headers.split().freeze();
+            self.push_buffer(headers);
+        }
+    }
+
+    fn push_buffer(&mut self, buffer: Bytes) {
+        self.buffered_bytes += buffer.len();
+        self.buffers.push_back(buffer);
+    }
+
+    fn remove_prefix(&mut self, mut length: usize) {
+        self.buffered_bytes -= length;
+        while let Some(buffer) = self.buffers.front_mut() {
+            if length < buffer.len() {
+                return buffer.advance(length);
+            }
+            length -= buffer.len();
+            self.buffers.pop_front();
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A sparse in-memory device whose writes can be suspended or made to fail.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use qblock_nbd::{BlockDevice, Extent, RequestError, Segment};
+use tokio::sync::{RwLock, RwLockWriteGuard};
+
+pub const DEVICE_BYTES: u64 = 64 << 20;
+const PAGE_BYTES: u64 = 4096;
+
+#[derive(Default)]
+pub struct MemoryDevice {
+    pages: RefCell<BTreeMap<u64, Vec<u8>>>,
+    write_lock: RwLock<()>,
+    pub write_error: RefCell<Option<RequestError>>,
+    pub started_write_count: Cell<usize>,
+    pub started_read_count: Cell<usize>,
+}
+
+impl MemoryDevice {
+    /// Keeps writes in flight until the result is dropped.
+    pub async fn suspend_writes(&self) -> RwLockWriteGuard<'_, ()> {
+        self.write_lock.write().await
+    }
+}
+
+/// Returns the index of each page in the range, and the byte range within that page.
+fn split_range(offset: u64, length: u32) -> impl Iterator<Item = (u64, Range<usize>)> {
+    let end = offset + u64::from(length);
+    assert!(length > 0 && end <= DEVICE_BYTES, "offset={offset} length={length}");
+    (offset / PAGE_BYTES..end.div_ceil(PAGE_BYTES)).map(move |page_index| {
+        let page_start = page_index * PAGE_BYTES;
+        let start = offset.saturating_sub(page_start) as usize;
+        (page_index, start..(end - page_start).min(PAGE_BYTES) as usize)
+    })
+}
+
+impl BlockDevice for MemoryDevice {
+    async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
+        self.started_read_count.update(|count| count + 1);
+        let pages = self.pages.borrow();
+        let segments = split_range(offset, length).map(|(index, range)| match pages.get(&index) {
+            Some(page) => Segment::Data(Bytes::copy_from_slice(&page[range])),
+            None => Segment::Hole(range.len() as u32),
+        });
+        Ok(segments.collect())
+    }
+
+    async fn write(&self, offset: u64, mut data: Bytes) -> Result<(), RequestError> {
+        self.started_write_count.update(|count| count + 1);
+        let _guard = self.write_lock.read().await;
+        self.write_error.borrow().clone().map_or(Ok(()), Err)?;
+        let mut pages = self.pages.borrow_mut();
+        for (index, range) in split_range(offset, data.len() as u32) {
+            let page = pages.entry(index).or_insert_with(|| vec![0; PAGE_BYTES as usize]);
+            page[range.clone()].copy_from_slice(&data.split_to(range.len()));
+        }
+        Ok(())
+    }
+
+    async fn discard(&self, offset: u64, length: u32) -> Result<(), RequestError> {
+        let mut pages = self.pages.borrow_mut();
+        for (index, range) in split_range(offset, length) {
+            if range.len() == PAGE_BYTES as usize {
+                pages.remove(&index);
+            } else if let Some(page) = pages.get_mut(&index) {
+                page[range].fill(0);
+            }
+        }
+        Ok(())
+    }
+
+    async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {
+        let pages = self.pages.borrow();
+        let extents = split_range(offset, length).map(|(index, range)| Extent {
+            length: range.len() as u32,
+            is_hole: !pages.contains_key(&index),
+        });
+        Ok(extents.collect())
+    }
+}

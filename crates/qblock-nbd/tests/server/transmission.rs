@@ -1,0 +1,119 @@
+use futures::future::try_join_all;
+use qblock_nbd::MAX_PAYLOAD_BYTES;
+
+use crate::memory_device::DEVICE_BYTES;
+use crate::raw_client::{
+    CMD_BLOCK_STATUS, CMD_CACHE, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES,
+    EINVAL, ENOSPC, EPERM, RawClient, encode_request, encode_write,
+};
+use crate::test_server::{generate_data, run_with_server, wait_until};
+
+#[tokio::test]
+async fn returns_specified_error_and_continues_after_each_invalid_request() {
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.unix_address, "disk").await;
+        let cases = [
+            (encode_request(CMD_READ, 0, DEVICE_BYTES - 1, 2), EINVAL),
+            (encode_request(CMD_READ, 0, u64::MAX, 2), EINVAL),
+            (encode_request(CMD_READ, 0, 0, 0), EINVAL),
+            (encode_request(CMD_READ, 0, 0, MAX_PAYLOAD_BYTES + 1), EINVAL),
+            (encode_request(CMD_READ, 1 << 2, 0, 1), EINVAL),
+            (encode_request(CMD_TRIM, 0, DEVICE_BYTES, 1), EINVAL),
+            (encode_request(CMD_CACHE, 0, DEVICE_BYTES, 1), EINVAL),
+            (encode_request(CMD_WRITE_ZEROES, 0, 0, u32::MAX), ENOSPC),
+            (encode_request(CMD_BLOCK_STATUS, 0, 0, 1), EINVAL),
+            (encode_request(CMD_FLUSH, 1 << 15, 0, 0), EINVAL),
+            (encode_request(99, 0, 0, 1), EINVAL),
+            (encode_write(DEVICE_BYTES - 1, b"ab"), ENOSPC),
+            (encode_write(0, b""), EINVAL),
+            (encode_write(0, &vec![1; MAX_PAYLOAD_BYTES as usize + 1]), EINVAL),
+            ([encode_request(CMD_WRITE, 1 << 1, 0, 2), b"ab".to_vec()].concat(), EINVAL),
+        ];
+        for (index, (request, expected)) in cases.into_iter().enumerate() {
+            assert_eq!(client.send_request(&request).await, expected, "index={index}");
+        }
+        assert_eq!(server.device.started_write_count.get(), 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn returns_eperm_for_modification_of_read_only_export() {
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.unix_address, "read-only").await;
+        assert_eq!(client.send_request(&encode_write(0, b"ab")).await, EPERM);
+        assert_eq!(client.send_request(&encode_request(CMD_TRIM, 0, 0, 1)).await, EPERM);
+        assert_eq!(client.send_request(&encode_request(CMD_WRITE_ZEROES, 0, 0, 1)).await, EPERM);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn fills_holes_with_zeros_in_simple_read_reply() {
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.tcp_address, "disk").await;
+        assert_eq!(client.send_request(&encode_write(100_000, b"data")).await, 0);
+
+        assert_eq!(client.send_request(&encode_request(CMD_READ, 1, 0, 300_000)).await, 0);
+
+        let expected = [&vec![0; 100_000][..], b"data", &vec![0; 199_996]].concat();
+        assert!(client.receive_bytes(300_000).await == expected);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn closes_only_that_connection_on_invalid_request_magic() {
+    run_with_server(async |server| {
+        let other_client = server.connect_client().await;
+        let mut client = RawClient::open_export(&server.unix_address, "disk").await;
+
+        client.send_bytes(&[0xaa; 28]).await;
+
+        client.assert_closed().await;
+        other_client.flush().await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn limits_in_flight_bytes_and_requests_while_device_is_stalled() {
+    for (write_bytes, expected_count) in [(1 << 20, 64), (1, 1024)] {
+        run_with_server(async |server| {
+            let client = server.connect_client().await;
+            let other_client = server.connect_client().await;
+            other_client.flush().await.unwrap();
+            let suspension = server.device.suspend_writes().await;
+            let data = generate_data(1, write_bytes);
+            let writes = (0..expected_count + 8).map(|_| client.write(0, data.clone()));
+
+            let (result, ()) = tokio::join!(try_join_all(writes), async {
+                wait_until(|| server.device.started_write_count.get() >= expected_count).await;
+                // Each round trip gives the stalled connection an opportunity to exceed its limit.
+                for _ in 0..100 {
+                    other_client.flush().await.unwrap();
+                }
+                assert_eq!(server.device.started_write_count.get(), expected_count);
+                drop(suspension);
+            });
+
+            result.unwrap();
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn stops_starting_reads_while_client_receives_no_replies() {
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.unix_address, "disk").await;
+
+        client.send_bytes(&encode_request(CMD_READ, 0, 0, MAX_PAYLOAD_BYTES).repeat(100)).await;
+
+        assert_eq!(client.receive_simple_reply().await, 0);
+        server.connect_client().await.flush().await.unwrap();
+        let read_count = server.device.started_read_count.get();
+        assert!(read_count <= 3, "read_count={read_count}");
+    })
+    .await;
+}
