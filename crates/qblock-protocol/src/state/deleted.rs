@@ -18,6 +18,11 @@ impl DeletedVolumes {
         self.contains_range(volume_id.get(), volume_id.get())
     }
 
+    /// Returns the highest identifier in the set.
+    pub fn last(&self) -> Option<VolumeId> {
+        self.ranges.values().next_back().copied().map(VolumeId::new)
+    }
+
     pub fn insert(&mut self, volume_id: VolumeId) {
         self.insert_range(volume_id.get(), volume_id.get());
     }

@@ -60,10 +60,18 @@ pub struct DecidedChange {
 }
 
 /// Raises, in one revision, the epoch of each group that has the given epoch and no change in
-/// progress (R6, R10). The reply has the groups' current entries.
+/// progress (R6, R10).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RaiseEpochs {
     pub groups: Vec<(GroupId, GroupEpoch)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseEpochsReply {
+    /// Groups whose epoch this very call raised. A repetition of the call lists none.
+    pub raised: Vec<GroupId>,
+    /// Current entries of the named groups and their nodes.
+    pub update: StateUpdate,
 }
 
 /// One member's part of the background pass after unclean detaches (R5).

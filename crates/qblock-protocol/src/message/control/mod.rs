@@ -7,6 +7,7 @@ mod attachment;
 mod error;
 mod group;
 mod node;
+mod recovery;
 mod status;
 
 use std::time::Duration;
@@ -23,12 +24,13 @@ pub use self::attachment::{
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
     BeginChanges, BeginChangesReply, Candidate, ChangeRequest, DecidedChange, ListCandidates,
-    RaiseEpochs, RecordOutcomes, ReportResolved,
+    RaiseEpochs, RaiseEpochsReply, RecordOutcomes, ReportResolved,
 };
 pub use self::node::{
     FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
     SpaceReport, SpaceSummary,
 };
+pub use self::recovery::{PrepareRebuild, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
 };
@@ -48,7 +50,7 @@ define_methods! {
     120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
     121: BeginChanges => ControlReply<BeginChangesReply>, [Admin, Node];
     122: RecordOutcomes => ControlReply<StateUpdate>, [Node];
-    123: RaiseEpochs => ControlReply<StateUpdate>, [Admin, Node];
+    123: RaiseEpochs => ControlReply<RaiseEpochsReply>, [Admin, Node];
     124: ReportResolved => ControlReply<()>, [Node];
 
     130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
@@ -56,6 +58,9 @@ define_methods! {
     132: Detach => ControlReply<StateUpdate>, [Admin, Gateway];
     133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
     134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
+
+    140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
+    141: RestoreState => ControlReply<()>, [Admin];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time

@@ -34,7 +34,8 @@ pub struct RegisterNode {
 
 /// Sent about once a second. Until the groups are placed, the reply waits for their placement.
 ///
-/// After `IncarnationMismatch` the node must register again; after `NodeRemoved` it must stop.
+/// After `IncarnationMismatch` or `NodeNotFound` the node must register again; after `NodeRemoved`
+/// it must stop.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The node's member and its current durable position.

@@ -1,0 +1,106 @@
+//! At-most-once execution of operator commands, and maintenance holds.
+
+use std::time::Duration;
+
+use qblock_protocol::VolumeEntry;
+use qblock_protocol::message::control::{AdminCommand, ControlError, Hold, HoldScope};
+
+use super::settings::apply_setting;
+use super::{AdminRequest, CommandResult, Output, StateMachine};
+use crate::validation::ensure_argument;
+
+/// A duplicate is recognized until this many later commands have run.
+const RESULT_COUNT: usize = 16_384;
+const MAX_HOLD_DAYS: u64 = 30;
+
+impl StateMachine {
+    /// Iterates over the holds that have not expired at `unix_seconds`.
+    pub fn iter_holds(&self, unix_seconds: u64) -> impl Iterator<Item = Hold> {
+        (self.holds.iter())
+            .filter(move |&(_, &expires_unix_seconds)| expires_unix_seconds > unix_seconds)
+            .map(|(scope, &expires_unix_seconds)| Hold {
+                scope: scope.clone(),
+                expires_unix_seconds,
+            })
+    }
+
+    pub fn get_result(&self, request_id: u64) -> Option<CommandResult> {
+        self.results.get(&request_id).cloned()
+    }
+
+    pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
+        let AdminRequest { request, unix_seconds, silent_attachment } = request;
+        self.run_once(request.request_id, |machine| match request.command {
+            AdminCommand::CreateVolume { name, size_bytes, is_multi_attach, is_incomplete } => {
+                let volume = VolumeEntry { name, size_bytes, ..VolumeEntry::default() };
+                machine.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
+            }
+            AdminCommand::CompleteVolume { volume_id } => machine.complete_volume(volume_id),
+            AdminCommand::Volume { name, command } => {
+                machine.apply_volume_command(name, command, unix_seconds, silent_attachment)
+            }
+            AdminCommand::Node { name, command } => machine.apply_node_command(&name, command),
+            AdminCommand::ChangeSetting(setting) => {
+                let settings = apply_setting(machine.cluster().settings().clone(), setting)?;
+                machine.state.publish_settings(settings);
+                Ok(Output::Settings)
+            }
+            AdminCommand::CreateHold { scope, duration } => {
+                machine.create_hold(scope, duration, unix_seconds)
+            }
+            AdminCommand::ReleaseHold { scope } => {
+                if machine.holds.remove(&scope).is_none() {
+                    machine.check_hold_scope(&scope)?;
+                }
+                Ok(Output::Done)
+            }
+        })
+    }
+
+    /// Returns the recorded result of `request_id`, or else runs `command` and records its result.
+    pub(super) fn run_once(
+        &mut self,
+        request_id: u64,
+        command: impl FnOnce(&mut Self) -> CommandResult,
+    ) -> CommandResult {
+        if let Some(result) = self.get_result(request_id) {
+            return result;
+        }
+        let result = command(self);
+        if !matches!(result, Ok(Output::HolderRequired { .. })) {
+            self.results.insert(request_id, result.clone());
+            self.result_order.push_back(request_id);
+            if self.result_order.len() > RESULT_COUNT
+                && let Some(oldest_id) = self.result_order.pop_front()
+            {
+                self.results.remove(&oldest_id);
+            }
+        }
+        result
+    }
+
+    fn create_hold(
+        &mut self,
+        scope: HoldScope,
+        duration: Duration,
+        unix_seconds: u64,
+    ) -> CommandResult {
+        ensure_argument!(
+            (1..=MAX_HOLD_DAYS * 24 * 60 * 60).contains(&duration.as_secs()),
+            "a hold must last between 1 second and {MAX_HOLD_DAYS} days, not {duration:?}"
+        );
+        self.check_hold_scope(&scope)?;
+        self.holds.retain(|_, expires_unix_seconds| *expires_unix_seconds > unix_seconds);
+        // `unix_seconds` is rounded down, and the hold must not end early.
+        self.holds.insert(scope, unix_seconds + 1 + duration.as_secs());
+        Ok(Output::Done)
+    }
+
+    fn check_hold_scope(&self, scope: &HoldScope) -> Result<(), ControlError> {
+        ensure_argument!(
+            self.cluster().iter_nodes().any(|node| scope.contains(node)),
+            "no node is in {scope}; see `qblock node list`"
+        );
+        Ok(())
+    }
+}

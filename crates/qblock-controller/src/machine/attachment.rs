@@ -1,0 +1,95 @@
+//! Attach epochs and unclean marks (R5).
+
+use qblock_protocol::message::control::{Attach, ControlError, Detach};
+use qblock_protocol::{Revision, VolumeEntry, VolumeId};
+
+use super::{AdminRequest, StateMachine};
+
+impl StateMachine {
+    pub fn get_volume(&self, volume_id: VolumeId) -> Result<&VolumeEntry, ControlError> {
+        let volume = self.cluster().get_volume(volume_id);
+        Ok(volume.ok_or(ControlError::VolumeDeleted { volume_id })?)
+    }
+
+    pub fn is_transfer_permitted(&self, volume_id: VolumeId, gateway_name: &str) -> bool {
+        self.transfers.get(&volume_id).is_some_and(|target_name| target_name == gateway_name)
+    }
+
+    pub fn list_transfers(&self) -> Vec<(VolumeId, String)> {
+        self.transfers.clone().into_iter().collect()
+    }
+
+    /// Returns the revision at which the oldest unclean mark was set.
+    pub fn find_oldest_unclean_revision(&self) -> Option<Revision> {
+        self.unclean_revisions.values().copied().min()
+    }
+
+    pub(super) fn attach_volume(&mut self, request: Attach) -> Result<(), ControlError> {
+        let mut volume = self.get_volume(request.volume_id)?.clone();
+        if volume.attach_epoch == request.expected_epoch {
+            if self.is_transfer_permitted(volume.volume_id, &request.holder.name) {
+                self.transfers.remove(&volume.volume_id);
+            }
+            self.raise_attach_epoch(&mut volume);
+            volume.holder = Some(request.holder);
+            self.state.publish_volumes([volume]);
+        }
+        Ok(())
+    }
+
+    pub(super) fn detach_volume(&mut self, request: &Detach) {
+        let Some(mut volume) = self.get_attached_volume(request).cloned() else { return };
+        if request.is_clean {
+            volume.holder = None;
+        } else {
+            self.raise_attach_epoch(&mut volume);
+        }
+        self.state.publish_volumes([volume]);
+    }
+
+    pub(super) fn renew_attachment(
+        &mut self,
+        detach: Detach,
+        snapshots: Vec<AdminRequest>,
+    ) -> Result<(), ControlError> {
+        if self.get_attached_volume(&detach).is_none() {
+            return Ok(());
+        }
+        self.detach_volume(&detach);
+        for snapshot in snapshots {
+            // The result is recorded under the request's identifier, where its sender finds it.
+            let _ = self.apply_admin_request(snapshot);
+        }
+        let Detach { volume_id, holder, .. } = detach;
+        let expected_epoch = self.get_volume(volume_id)?.attach_epoch;
+        self.attach_volume(Attach { volume_id, holder, expected_epoch })
+    }
+
+    /// Starts the next attach epoch, without a holder. The caller must publish `volume` next.
+    ///
+    /// This is the only function that raises the epoch. A holder that is still attached has not
+    /// drained its writes, so its epoch ends uncleanly.
+    pub(super) fn raise_attach_epoch(&mut self, volume: &mut VolumeEntry) {
+        if volume.holder.take().is_some() {
+            volume.unclean_epoch = Some(volume.attach_epoch);
+            self.unclean_revisions.insert(volume.volume_id, self.state.get_next_revision());
+        }
+        volume.attach_epoch = volume.attach_epoch.next();
+    }
+
+    pub(super) fn clear_unclean_marks(&mut self, resolved_revision: Revision) {
+        let volumes: Vec<VolumeEntry> = (self.unclean_revisions)
+            .extract_if(.., |_, revision| *revision <= resolved_revision)
+            .filter_map(|(volume_id, _)| self.state.cluster().get_volume(volume_id))
+            .map(|volume| VolumeEntry { unclean_epoch: None, ..VolumeEntry::clone(volume) })
+            .collect();
+        self.state.publish_volumes(volumes);
+    }
+
+    fn get_attached_volume(&self, request: &Detach) -> Option<&VolumeEntry> {
+        self.get_volume(request.volume_id).ok().filter(|volume| {
+            volume.attach_epoch == request.attach_epoch
+                && volume.holder.as_ref() == Some(&request.holder)
+        })
+    }
+}

@@ -1,0 +1,221 @@
+//! Volumes, snapshots and clones.
+
+use std::iter::successors;
+
+use qblock_protocol::message::control::{ControlError, HolderAction, VolumeCommand};
+use qblock_protocol::{AttachEpoch, Parent, Snapshot, VolumeEntry, VolumeId};
+
+use super::{CommandResult, Output, StateMachine};
+use crate::validation::{ensure_argument, validate_label, validate_name, validate_volume_size};
+
+/// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
+const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
+/// Every change of a volume sends its whole entry, with all its snapshots, to every process.
+const MAX_SNAPSHOTS_PER_VOLUME: usize = 1024;
+/// A read of an unwritten block costs one quorum read per ancestor.
+const MAX_CLONE_DEPTH: usize = 64;
+const MAX_LISTED_CLONES: usize = 20;
+
+impl StateMachine {
+    /// Gives `volume` the next identifier and adds it to the catalog.
+    pub(super) fn create_volume(&mut self, volume: VolumeEntry) -> CommandResult {
+        validate_name("volume name", &volume.name)?;
+        validate_volume_size(volume.size_bytes)?;
+        if self.state.find_volume(&volume.name).is_some() {
+            return Err(ControlError::VolumeExists { name: volume.name });
+        }
+        self.check_catalog_limit()?;
+        self.last_volume_id = self.last_volume_id.next();
+        self.state.publish_volumes([VolumeEntry { volume_id: self.last_volume_id, ..volume }]);
+        Ok(Output::Volume(self.last_volume_id))
+    }
+
+    pub(super) fn complete_volume(&mut self, volume_id: VolumeId) -> CommandResult {
+        let volume = self.get_volume(volume_id)?.clone();
+        self.state.publish_volumes([VolumeEntry { is_incomplete: false, ..volume }]);
+        Ok(Output::Volume(volume_id))
+    }
+
+    pub(super) fn apply_volume_command(
+        &mut self,
+        name: String,
+        command: VolumeCommand,
+        unix_seconds: u64,
+        silent_attachment: Option<(VolumeId, AttachEpoch)>,
+    ) -> CommandResult {
+        let volume = self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?;
+        let mut volume = VolumeEntry::clone(volume);
+        let VolumeEntry { volume_id, attach_epoch, head_layer_id, .. } = volume;
+        let is_held =
+            volume.holder.is_some() && silent_attachment != Some((volume_id, attach_epoch));
+        let require_holder =
+            |action| Ok(Output::HolderRequired { volume_id, attach_epoch, action });
+        match command {
+            VolumeCommand::Delete { is_forced } => {
+                self.check_no_clones(&volume, None)?;
+                if is_held && !is_forced {
+                    return require_holder(HolderAction::ReleaseIfClosed);
+                }
+                self.transfers.remove(&volume_id);
+                self.unclean_revisions.remove(&volume_id);
+                self.state.publish_deletion(volume_id);
+                return Ok(Output::Volume(volume_id));
+            }
+            VolumeCommand::Clone { snapshot_name, clone_name, is_multi_attach } => {
+                return self.clone_snapshot(&volume, &snapshot_name, clone_name, is_multi_attach);
+            }
+            VolumeCommand::Transfer { gateway_name } => {
+                return self.permit_transfer(&volume, gateway_name);
+            }
+            VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
+            VolumeCommand::ForceDetach => self.raise_attach_epoch(&mut volume),
+            VolumeCommand::CreateSnapshot { snapshot_name } => {
+                self.check_new_snapshot(&volume, &snapshot_name)?;
+                if is_held {
+                    return require_holder(HolderAction::Seal);
+                }
+                volume.snapshots.push(Snapshot {
+                    name: snapshot_name,
+                    layer_id: head_layer_id,
+                    size_bytes: volume.size_bytes,
+                    created_unix_seconds: unix_seconds,
+                });
+                volume.head_layer_id = head_layer_id.next();
+                self.raise_attach_epoch(&mut volume);
+            }
+            VolumeCommand::DeleteSnapshot { snapshot_name } => {
+                self.check_no_clones(&volume, Some(get_snapshot(&volume, &snapshot_name)?))?;
+                volume.snapshots.retain(|snapshot| snapshot.name != snapshot_name);
+            }
+            VolumeCommand::Revert { snapshot_name, is_forced } => {
+                let base_layer_id = get_snapshot(&volume, &snapshot_name)?.layer_id;
+                self.check_catalog_limit()?;
+                if is_held && !is_forced {
+                    return require_holder(HolderAction::ReleaseIfClosed);
+                }
+                volume.head_layer_id = head_layer_id.next();
+                volume.branches.insert(volume.head_layer_id, base_layer_id);
+                self.raise_attach_epoch(&mut volume);
+            }
+        }
+        prune_branches(&mut volume);
+        self.state.publish_volumes([volume]);
+        Ok(Output::Volume(volume_id))
+    }
+
+    fn clone_snapshot(
+        &mut self,
+        volume: &VolumeEntry,
+        snapshot_name: &str,
+        clone_name: String,
+        is_multi_attach: bool,
+    ) -> CommandResult {
+        let snapshot = get_snapshot(volume, snapshot_name)?;
+        let ancestors =
+            successors(Some(volume), |child| self.get_volume(child.parent?.volume_id).ok());
+        ensure_argument!(
+            ancestors.count() <= MAX_CLONE_DEPTH,
+            "a clone of {:?} would have more than {MAX_CLONE_DEPTH} ancestors; \
+             export the snapshot and import it as a new volume",
+            volume.name
+        );
+        self.create_volume(VolumeEntry {
+            name: clone_name,
+            size_bytes: snapshot.size_bytes,
+            is_multi_attach,
+            parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
+            ..VolumeEntry::default()
+        })
+    }
+
+    fn permit_transfer(&mut self, volume: &VolumeEntry, gateway_name: String) -> CommandResult {
+        validate_label("gateway name", &gateway_name)?;
+        if volume.holder.as_ref().is_some_and(|holder| holder.name == gateway_name) {
+            self.transfers.remove(&volume.volume_id);
+        } else {
+            self.transfers.insert(volume.volume_id, gateway_name);
+        }
+        Ok(Output::Volume(volume.volume_id))
+    }
+
+    fn check_new_snapshot(
+        &self,
+        volume: &VolumeEntry,
+        snapshot_name: &str,
+    ) -> Result<(), ControlError> {
+        let name = volume.name.clone();
+        validate_name("snapshot name", snapshot_name)?;
+        if volume.is_incomplete {
+            return Err(ControlError::VolumeIncomplete { name });
+        }
+        if volume.find_snapshot(snapshot_name).is_some() {
+            return Err(ControlError::SnapshotExists { name, snapshot_name: snapshot_name.into() });
+        }
+        ensure_argument!(
+            volume.snapshots.len() < MAX_SNAPSHOTS_PER_VOLUME,
+            "volume {name:?} has reached the limit of {MAX_SNAPSHOTS_PER_VOLUME} snapshots"
+        );
+        self.check_catalog_limit()
+    }
+
+    fn check_catalog_limit(&self) -> Result<(), ControlError> {
+        ensure_argument!(
+            self.state.catalog_entry_count() < MAX_CATALOG_ENTRY_COUNT,
+            "the cluster has reached the limit of {MAX_CATALOG_ENTRY_COUNT} volumes and snapshots"
+        );
+        Ok(())
+    }
+
+    /// Refuses if `snapshot` has clones, or any snapshot of `volume` if it is `None`.
+    fn check_no_clones(
+        &self,
+        volume: &VolumeEntry,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<(), ControlError> {
+        let volume_id = volume.volume_id;
+        let parent = snapshot.map(|snapshot| Parent { volume_id, layer_id: snapshot.layer_id });
+        let clone_names: Vec<&String> = (self.state.iter_clones(volume_id))
+            .filter(|clone| parent.is_none() || clone.parent == parent)
+            .map(|clone| &clone.name)
+            .collect();
+        if clone_names.is_empty() {
+            return Ok(());
+        }
+        Err(ControlError::HasClones {
+            name: match snapshot {
+                Some(snapshot) => format!("{}@{}", volume.name, snapshot.name),
+                None => volume.name.clone(),
+            },
+            clone_count: clone_names.len() as u32,
+            clone_names: clone_names.into_iter().take(MAX_LISTED_CLONES).cloned().collect(),
+        })
+    }
+}
+
+fn get_snapshot<'a>(
+    volume: &'a VolumeEntry,
+    snapshot_name: &str,
+) -> Result<&'a Snapshot, ControlError> {
+    volume.find_snapshot(snapshot_name).ok_or_else(|| ControlError::SnapshotNotFound {
+        name: volume.name.clone(),
+        snapshot_name: snapshot_name.into(),
+    })
+}
+
+fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), ControlError> {
+    validate_volume_size(size_bytes)?;
+    ensure_argument!(
+        size_bytes >= volume.size_bytes,
+        "volume {:?} has {} bytes and cannot shrink to {size_bytes} bytes",
+        volume.name,
+        volume.size_bytes
+    );
+    volume.size_bytes = size_bytes;
+    Ok(())
+}
+
+/// Removes the branches that no chain passes through, so repeated reverts do not grow the entry.
+fn prune_branches(volume: &mut VolumeEntry) {
+    let used = volume.branches.iter().filter(|&(&start, _)| volume.is_reachable(start, &[]));
+    volume.branches = used.map(|(&start, &base)| (start, base)).collect();
+}

@@ -1,0 +1,88 @@
+//! The entries of the replicated log and their results. Their encoding is a disk format.
+
+use qblock_protocol::message::control::{
+    Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach,
+    HolderAction, NodeDescription, RegisterNode,
+};
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::{
+    AttachEpoch, ClusterState, GroupEpoch, GroupId, Liveness, Member, NodeId, REPLICA_COUNT,
+    Revision, VolumeId,
+};
+use serde::{Deserialize, Serialize};
+
+/// `sender` is the node that sent a request, or `None` for an administrator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    RegisterNode {
+        name: String,
+        request: RegisterNode,
+    },
+    DescribeNode {
+        witness: Witness,
+        description: NodeDescription,
+    },
+    SetLiveness(Vec<(Member, Liveness)>),
+    RecordWitnesses(Vec<Witness>),
+    PlaceGroups(Vec<[NodeId; REPLICA_COUNT]>),
+    BeginChanges {
+        sender: Option<NodeId>,
+        changes: Vec<ChangeRequest>,
+    },
+    RecordOutcomes {
+        sender: Option<NodeId>,
+        changes: Vec<DecidedChange>,
+    },
+    RaiseEpochs {
+        sender: Option<NodeId>,
+        groups: Vec<(GroupId, GroupEpoch)>,
+    },
+    /// Detaches any holder of the expected epoch uncleanly.
+    Attach(Attach),
+    Detach(Detach),
+    RenewAttachment {
+        detach: Detach,
+        snapshots: Vec<AdminRequest>,
+    },
+    /// Clears the unclean marks that were set at or before this revision.
+    ClearUncleanMarks(Revision),
+    Administer(AdminRequest),
+    /// Records a refusal by the leader, so that a delayed duplicate of the request is refused too.
+    RefuseRequest {
+        request_id: u64,
+        error: ControlError,
+    },
+    /// Stops all service if `revision` is one that this log has not issued.
+    CheckRevision {
+        node_name: String,
+        revision: Revision,
+    },
+    /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
+    Restore(Box<ClusterState>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AdminRequest {
+    pub request: Administer,
+    pub unix_seconds: u64,
+    /// An attachment whose holder is silent, and which the command may end uncleanly.
+    pub silent_attachment: Option<(VolumeId, AttachEpoch)>,
+}
+
+pub(crate) type CommandResult = Result<Output, ControlError>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Output {
+    Done,
+    Node(Member),
+    Volume(VolumeId),
+    Settings,
+    Changes(Vec<Result<(), ChangeRefusal>>),
+    RaisedGroups(Vec<GroupId>),
+    /// Nothing has changed. The command can succeed once the volume's holder has taken `action`.
+    HolderRequired {
+        volume_id: VolumeId,
+        attach_epoch: AttachEpoch,
+        action: HolderAction,
+    },
+}

@@ -1,0 +1,108 @@
+//! The replicated state machine. Applying a command depends on nothing but the state.
+
+mod admin;
+mod attachment;
+mod catalog;
+mod command;
+mod group;
+mod indexed_state;
+mod node;
+mod restore;
+mod settings;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qblock_protocol::message::control::{ControlError, HoldScope};
+use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, VolumeId};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
+use self::indexed_state::IndexedState;
+use self::node::Registration;
+use crate::witness::WitnessTable;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StateMachine {
+    /// The part that every process receives. The other fields stay on the controllers.
+    state: IndexedState,
+    last_node_id: NodeId,
+    last_volume_id: VolumeId,
+    /// Every new incarnation is above this one.
+    incarnation_floor: Incarnation,
+    registrations: BTreeMap<NodeId, Registration>,
+    witnesses: WitnessTable,
+    /// Name of the gateway to which each volume may be handed over once.
+    transfers: BTreeMap<VolumeId, String>,
+    /// Revision at which each volume's current unclean mark was set.
+    unclean_revisions: BTreeMap<VolumeId, Revision>,
+    /// Expiry of each maintenance hold, in Unix seconds.
+    holds: BTreeMap<HoldScope, u64>,
+    /// Results of the latest operator commands, and their request identifiers from oldest to newest.
+    results: BTreeMap<u64, CommandResult>,
+    result_order: VecDeque<u64>,
+    /// Set once a node has shown a revision that this state has not issued.
+    loss_evidence: Option<String>,
+}
+
+impl StateMachine {
+    pub fn apply_command(&mut self, command: Command) -> CommandResult {
+        if !matches!(command, Command::Restore(_)) {
+            self.check_not_lost()?;
+        }
+        match command {
+            Command::RegisterNode { name, request } => return self.register_node(name, request),
+            Command::DescribeNode { witness, description } => {
+                self.describe_node(witness, description)?;
+            }
+            Command::SetLiveness(changes) => self.set_liveness(changes),
+            Command::RecordWitnesses(witnesses) => {
+                witnesses.into_iter().for_each(|witness| self.witnesses.insert(witness));
+            }
+            Command::PlaceGroups(replica_sets) => self.place_groups(replica_sets),
+            Command::BeginChanges { sender, changes } => {
+                return Ok(Output::Changes(self.begin_changes(sender, changes)));
+            }
+            Command::RecordOutcomes { sender, changes } => self.record_outcomes(sender, changes),
+            Command::RaiseEpochs { sender, groups } => {
+                return Ok(Output::RaisedGroups(self.raise_epochs(sender, groups)));
+            }
+            Command::Attach(request) => self.attach_volume(request)?,
+            Command::Detach(request) => self.detach_volume(&request),
+            Command::RenewAttachment { detach, snapshots } => {
+                self.renew_attachment(detach, snapshots)?;
+            }
+            Command::ClearUncleanMarks(revision) => self.clear_unclean_marks(revision),
+            Command::Administer(request) => return self.apply_admin_request(request),
+            Command::RefuseRequest { request_id, error } => {
+                return self.run_once(request_id, |_| Err(error));
+            }
+            Command::CheckRevision { node_name, revision } => {
+                self.check_revision(&node_name, revision)?;
+            }
+            Command::Restore(cluster) => self.restore_state(*cluster)?,
+        }
+        Ok(Output::Done)
+    }
+
+    pub fn cluster(&self) -> &ClusterState {
+        self.state.cluster()
+    }
+
+    pub fn state(&self) -> &IndexedState {
+        &self.state
+    }
+
+    pub fn witnesses(&self) -> &WitnessTable {
+        &self.witnesses
+    }
+
+    pub fn are_groups_placed(&self) -> bool {
+        self.cluster().group_count() > 0
+    }
+
+    pub fn check_not_lost(&self) -> Result<(), ControlError> {
+        self.loss_evidence
+            .clone()
+            .map_or(Ok(()), |evidence| Err(ControlError::StateLost { evidence }))
+    }
+}

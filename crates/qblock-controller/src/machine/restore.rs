@@ -1,0 +1,75 @@
+//! Detection of lost state, and its replacement by a rebuilt state.
+
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, StateUpdate, VolumeId};
+
+use super::StateMachine;
+use crate::validation::ensure_argument;
+
+/// A revision's bits above these count the rebuilds.
+pub(crate) const REVISION_BITS_PER_REBUILD: u32 = 40;
+
+/// Number of epochs or identifiers that a rebuild skips. It bounds what the lost controllers can
+/// have issued without any reachable node learning of it.
+pub(crate) const REBUILD_MARGIN: u32 = 1 << 16;
+
+impl StateMachine {
+    /// Checks that the controllers hold no usable state, so that a rebuild may replace it.
+    pub fn check_restore_permitted(&self) -> Result<(), ControlError> {
+        ensure_argument!(
+            self.loss_evidence.is_some() || !self.are_groups_placed(),
+            "the controllers hold the cluster's current state, so there is nothing to rebuild"
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_revision(
+        &mut self,
+        node_name: &str,
+        revision: Revision,
+    ) -> Result<(), ControlError> {
+        let own_revision = self.cluster().revision();
+        if revision > own_revision {
+            self.loss_evidence = Some(format!(
+                "node {node_name:?} has revision={revision}, \
+                 and the controllers have revision={own_revision}"
+            ));
+        }
+        self.check_not_lost()
+    }
+
+    pub(super) fn restore_state(&mut self, cluster: ClusterState) -> Result<(), ControlError> {
+        let revision = cluster.revision();
+        if revision <= self.cluster().revision() {
+            // A duplicate of the request that restored the current state.
+            return self.check_not_lost();
+        }
+        self.check_restore_permitted()?;
+        // No node records the identifiers that a rebuild skips, so each rebuild skips further than
+        // the one before it.
+        let rebuild_count = (revision.get() >> REVISION_BITS_PER_REBUILD) as u32;
+        let add_margin = |highest: Option<u32>| {
+            highest.unwrap_or(0).saturating_add(rebuild_count.saturating_mul(REBUILD_MARGIN))
+        };
+        let update = StateUpdate::from(cluster);
+        let StateUpdate { nodes, volumes, deleted_volumes, .. } = &update;
+        let volume_ids = (volumes.iter().map(|volume| volume.volume_id))
+            .chain(deleted_volumes.as_ref().and_then(|deleted| deleted.value.last()));
+        *self = Self {
+            last_node_id: NodeId::new(add_margin(
+                nodes.iter().map(|node| node.node_id.get()).max(),
+            )),
+            last_volume_id: VolumeId::new(add_margin(volume_ids.map(VolumeId::get).max())),
+            incarnation_floor: Incarnation::new(add_margin(
+                nodes.iter().map(|node| node.incarnation.get()).max(),
+            )),
+            unclean_revisions: (volumes.iter())
+                .filter(|volume| volume.unclean_epoch.is_some())
+                .map(|volume| (volume.volume_id, revision))
+                .collect(),
+            state: update.into(),
+            ..Self::default()
+        };
+        Ok(())
+    }
+}

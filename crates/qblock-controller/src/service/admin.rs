@@ -1,0 +1,144 @@
+//! Handlers for operator commands.
+
+use qblock_protocol::message::control::{
+    AdminCommand, AdminReply, Administer, ControlError, HolderAction, MAX_CONTROL_WAIT,
+    PrepareRebuild, RestoreState, VolumeCommand,
+};
+use qblock_protocol::{Revision, StateUpdate};
+use qblock_rpc::ServerConnection;
+use tokio::time::Instant;
+
+use super::leader::Leader;
+use super::session::{HolderOutcome, HolderWait};
+use super::{HandlerError, HandlerResult, wait_for_majority};
+use crate::machine::{AdminRequest, Command, Output};
+
+impl Leader {
+    pub async fn handle_administer(
+        &self,
+        _: &ServerConnection,
+        request: Administer,
+    ) -> HandlerResult<AdminReply> {
+        let deadline = Instant::now() + MAX_CONTROL_WAIT;
+        self.wait_for_revision_check().await?;
+        let request_id = request.request_id;
+        let output = match self.run_admin_request(request, deadline).await {
+            Err(HandlerError::Refused(error)) => {
+                let recorded_result = self.borrow_machine().get_result(request_id);
+                match recorded_result {
+                    Some(result) => result?,
+                    None => self.commit(Command::RefuseRequest { request_id, error }).await?,
+                }
+            }
+            result => result?,
+        };
+        Ok(self.create_admin_reply(output))
+    }
+
+    pub async fn handle_prepare_rebuild(
+        &self,
+        _: &ServerConnection,
+        _: PrepareRebuild,
+    ) -> HandlerResult<Vec<String>> {
+        wait_for_majority(self.replica.log.confirm_leadership()).await?;
+        // Until then, running nodes may not have sent their addresses and revisions.
+        let node_timeout = self.replica.config.node_timeout;
+        if !self.wait_until(|| self.get_silence_start(None).elapsed() >= node_timeout).await {
+            return Err(self.create_retry_error());
+        }
+        self.borrow_machine().check_restore_permitted()?;
+        Ok(self.refused_addresses.borrow().values().cloned().collect())
+    }
+
+    pub async fn handle_restore_state(
+        &self,
+        _: &ServerConnection,
+        request: RestoreState,
+    ) -> HandlerResult<()> {
+        self.commit(Command::Restore(Box::new(request.state))).await?;
+        self.restart_silence_timers();
+        self.refused_addresses.take();
+        Ok(())
+    }
+
+    async fn run_admin_request(
+        &self,
+        request: Administer,
+        deadline: Instant,
+    ) -> HandlerResult<Output> {
+        self.check_precondition(&request.command).await?;
+        let request_id = request.request_id;
+        let unix_seconds = self.replica.get_unix_seconds();
+        let mut request = AdminRequest { request, unix_seconds, silent_attachment: None };
+        loop {
+            if let Some(result) = self.borrow_machine().get_result(request_id) {
+                return Ok(result?);
+            }
+            let output = self.commit(Command::Administer(request.clone())).await?;
+            let Output::HolderRequired { volume_id, attach_epoch, action } = output else {
+                return Ok(output);
+            };
+            let snapshot = (action == HolderAction::Seal).then(|| request.clone());
+            let wait = HolderWait {
+                volume_id,
+                attach_epoch,
+                action,
+                snapshot,
+                is_restart: false,
+                deadline,
+            };
+            if self.wait_for_holder(wait).await? == HolderOutcome::Silent {
+                request.silent_attachment = Some((volume_id, attach_epoch));
+            }
+        }
+    }
+
+    /// Makes the checks that need the leader's configuration or soft state.
+    async fn check_precondition(&self, command: &AdminCommand) -> HandlerResult<()> {
+        match command {
+            // Empty controllers must issue no volume identifier before the nodes have shown that
+            // they are empty too.
+            AdminCommand::CreateVolume { .. } => {
+                self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
+                if let Some(reason) = self.explain_placement_wait() {
+                    return Err(ControlError::NotReady { reason }.into());
+                }
+            }
+            AdminCommand::Volume { command: VolumeCommand::Transfer { gateway_name }, .. }
+                if !self.wait_until(|| self.list_gateway_names().contains(gateway_name)).await =>
+            {
+                let (name, gateway_names) = (gateway_name.clone(), self.list_gateway_names());
+                let listening_time = self.get_silence_start(None).elapsed();
+                if gateway_names.contains(&name)
+                    || listening_time < self.replica.config.holder_timeout
+                {
+                    return Err(self.create_retry_error());
+                }
+                return Err(ControlError::GatewayNotFound { name, gateway_names }.into());
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn create_admin_reply(&self, output: Output) -> AdminReply {
+        let machine = self.borrow_machine();
+        let mut reply = AdminReply { volume_id: None, update: StateUpdate::default() };
+        match output {
+            Output::Volume(volume_id) => {
+                reply = AdminReply {
+                    volume_id: Some(volume_id),
+                    update: self.select_volume(volume_id),
+                };
+            }
+            Output::Node(member) => {
+                reply.update.nodes.extend(machine.cluster().get_node(member.node_id).cloned())
+            }
+            Output::Settings => {
+                reply.update.settings = machine.cluster().create_update(Revision::ZERO).settings
+            }
+            _ => {}
+        }
+        reply
+    }
+}

@@ -1,0 +1,121 @@
+//! Handlers that start and end attachments.
+
+use qblock_protocol::message::control::{
+    Attach, AttachReply, ControlError, Detach, HolderAction, MAX_CONTROL_WAIT, RenewAttachment,
+};
+use qblock_protocol::{AttachEpoch, Holder, Role, StateUpdate, VolumeId};
+use qblock_rpc::ServerConnection;
+use tokio::time::Instant;
+
+use super::HandlerResult;
+use super::leader::Leader;
+use super::session::HolderWait;
+use crate::machine::Command;
+use crate::validation::ensure_argument;
+
+impl Leader {
+    pub async fn handle_attach(
+        &self,
+        connection: &ServerConnection,
+        request: Attach,
+    ) -> HandlerResult<AttachReply> {
+        let deadline = Instant::now() + MAX_CONTROL_WAIT;
+        let Attach { volume_id, ref holder, expected_epoch } = request;
+        self.authenticate_holder(connection, holder)?;
+        self.wait_for_revision_check().await?;
+        let is_epoch_current = || {
+            let machine = self.borrow_machine();
+            machine.get_volume(volume_id).is_ok_and(|volume| volume.attach_epoch == expected_epoch)
+        };
+        if !is_epoch_current() {
+            self.confirm_state().await?;
+        }
+        if is_epoch_current() {
+            let is_gateway = connection.peer().role == Role::Gateway;
+            self.wait_for_holder(self.plan_hand_over(&request, is_gateway, deadline)?).await?;
+            // A new holder raises the epoch, so the compare-and-swap replaces only a silent one.
+            self.commit(Command::Attach(request.clone())).await?;
+        }
+        self.create_attach_reply(volume_id, holder, expected_epoch)
+    }
+
+    pub async fn handle_detach(
+        &self,
+        connection: &ServerConnection,
+        request: Detach,
+    ) -> HandlerResult<StateUpdate> {
+        self.authenticate_holder(connection, &request.holder)?;
+        self.wait_for_revision_check().await?;
+        let volume_id = request.volume_id;
+        self.commit(Command::Detach(request)).await?;
+        Ok(self.select_volume(volume_id))
+    }
+
+    pub async fn handle_renew_attachment(
+        &self,
+        connection: &ServerConnection,
+        RenewAttachment { detach }: RenewAttachment,
+    ) -> HandlerResult<AttachReply> {
+        let Detach { volume_id, ref holder, attach_epoch, .. } = detach;
+        self.authenticate_holder(connection, holder)?;
+        self.wait_for_revision_check().await?;
+        let snapshots = self.sessions.borrow_mut().list_snapshots(holder, volume_id);
+        self.commit(Command::RenewAttachment { detach: detach.clone(), snapshots }).await?;
+        self.create_attach_reply(volume_id, holder, attach_epoch)
+    }
+
+    pub fn select_volume(&self, volume_id: VolumeId) -> StateUpdate {
+        self.borrow_machine().cluster().select_entries([], [volume_id])
+    }
+
+    fn plan_hand_over(
+        &self,
+        request: &Attach,
+        is_gateway: bool,
+        deadline: Instant,
+    ) -> Result<HolderWait, ControlError> {
+        let Attach { volume_id, holder: Holder { ref name, .. }, expected_epoch } = *request;
+        let machine = self.borrow_machine();
+        let volume = machine.get_volume(volume_id)?;
+        if is_gateway && volume.is_incomplete {
+            return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
+        }
+        let is_permitted = volume.is_multi_attach || machine.is_transfer_permitted(volume_id, name);
+        Ok(HolderWait {
+            volume_id,
+            attach_epoch: expected_epoch,
+            action: if is_permitted {
+                HolderAction::Release
+            } else {
+                HolderAction::ReleaseIfClosed
+            },
+            snapshot: None,
+            is_restart: is_gateway
+                && volume.holder.as_ref().is_some_and(|holder| holder.name == *name),
+            deadline,
+        })
+    }
+
+    /// Grants the current epoch if `holder` holds it and it is later than `previous_epoch`, which
+    /// also answers a repeated request.
+    fn create_attach_reply(
+        &self,
+        volume_id: VolumeId,
+        holder: &Holder,
+        previous_epoch: AttachEpoch,
+    ) -> HandlerResult<AttachReply> {
+        let machine = self.borrow_machine();
+        let volume = machine.get_volume(volume_id)?;
+        ensure_argument!(
+            previous_epoch <= volume.attach_epoch,
+            "attach_epoch={previous_epoch} of volume {:?} has not been issued",
+            volume.name
+        );
+        let is_granted =
+            volume.holder.as_ref() == Some(holder) && volume.attach_epoch > previous_epoch;
+        Ok(AttachReply {
+            attach_epoch: is_granted.then_some(volume.attach_epoch),
+            update: self.select_volume(volume_id),
+        })
+    }
+}

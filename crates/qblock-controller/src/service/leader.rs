@@ -1,0 +1,146 @@
+//! The soft state of one term of leadership. A new leader rebuilds it from heartbeats and polls.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::control::MAX_CONTROL_WAIT;
+use qblock_protocol::message::session::NotLeader;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::liveness::NodeMonitor;
+use super::resolution::ResolutionTracker;
+use super::session::Sessions;
+use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
+use crate::machine::{Command, Output, StateMachine};
+
+/// A leader that misses its tick by this much was paused or overloaded itself.
+const STALL_THRESHOLD: Duration = Duration::from_millis(1500);
+
+/// Longest time for which a new leader waits for the nodes to confirm its revision.
+const REVISION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Number of nodes whose heartbeats confirm a new leader's revision.
+const REVISION_CHECK_NODE_COUNT: usize = 2;
+
+pub(super) struct Leader {
+    pub replica: Rc<Replica>,
+    pub term: u64,
+    pub nodes: RefCell<NodeMonitor>,
+    pub sessions: RefCell<Sessions>,
+    pub resolution: RefCell<ResolutionTracker>,
+    /// Address of each node that was refused because the state is lost, by name.
+    pub refused_addresses: RefCell<BTreeMap<String, String>>,
+    /// Notified after each commit and each other event for which a request can wait.
+    pub changed: Notify,
+    /// Start of the period in which the leader would have received any heartbeat or poll.
+    listening_since: Cell<Instant>,
+    last_active_at: Cell<Instant>,
+    revision_check_deadline: Cell<Instant>,
+}
+
+impl Leader {
+    pub fn new(replica: Rc<Replica>, term: u64) -> Self {
+        let now = Instant::now();
+        let has_history = replica.borrow_machine().are_groups_placed();
+        Self {
+            replica,
+            term,
+            nodes: RefCell::default(),
+            sessions: RefCell::new(Sessions::new(term)),
+            resolution: RefCell::default(),
+            refused_addresses: RefCell::default(),
+            changed: Notify::new(),
+            listening_since: Cell::new(now),
+            last_active_at: Cell::new(now),
+            revision_check_deadline: Cell::new(if has_history {
+                now + REVISION_CHECK_TIMEOUT
+            } else {
+                now
+            }),
+        }
+    }
+
+    pub fn borrow_machine(&self) -> Ref<'_, StateMachine> {
+        self.replica.borrow_machine()
+    }
+
+    /// Restarts all silence timers after a stall, which would make every peer appear silent.
+    pub fn detect_stall(&self) {
+        let now = Instant::now();
+        if now - self.last_active_at.replace(now)
+            > self.replica.config.tick_interval + STALL_THRESHOLD
+        {
+            self.restart_silence_timers();
+        }
+    }
+
+    pub fn restart_silence_timers(&self) {
+        self.listening_since.set(Instant::now());
+    }
+
+    /// Returns the instant from which a peer that was last heard at `heard_at` counts as silent.
+    pub fn get_silence_start(&self, heard_at: Option<Instant>) -> Instant {
+        self.detect_stall();
+        let listening_since = self.listening_since.get();
+        heard_at.map_or(listening_since, |heard_at| heard_at.max(listening_since))
+    }
+
+    pub async fn commit(&self, command: Command) -> HandlerResult<Output> {
+        let result = wait_for_majority(self.replica.log.commit(command)).await;
+        self.changed.notify_waiters();
+        Ok(result??)
+    }
+
+    /// Succeeds once the state includes every command that completed before the call.
+    pub async fn confirm_state(&self) -> HandlerResult<()> {
+        wait_for_majority(self.replica.log.confirm_leadership()).await?;
+        Ok(self.borrow_machine().check_not_lost()?)
+    }
+
+    /// Waits at most `MAX_CONTROL_WAIT` for `condition`, and returns whether it holds.
+    pub async fn wait_until(&self, condition: impl Fn() -> bool) -> bool {
+        let waiting = async {
+            while !condition() {
+                self.changed.notified().await;
+            }
+        };
+        timeout(MAX_CONTROL_WAIT, waiting).await.is_ok()
+    }
+
+    /// Delays a client's command until the nodes have had the chance to show a later revision.
+    ///
+    /// If all controllers were rolled back together, the command would reuse a revision, and
+    /// thereby also hide the evidence of the rollback.
+    pub async fn wait_for_revision_check(&self) -> HandlerResult<()> {
+        let request_deadline = Instant::now() + MAX_CONTROL_WAIT;
+        while Instant::now() < self.revision_check_deadline.get() {
+            if Instant::now() >= request_deadline {
+                return Err(self.create_retry_error());
+            }
+            let deadline = request_deadline.min(self.revision_check_deadline.get());
+            let _ = timeout_at(deadline, self.changed.notified()).await;
+        }
+        Ok(self.borrow_machine().check_not_lost()?)
+    }
+
+    /// Ends the revision check if enough nodes have sent a heartbeat that was accepted.
+    pub fn update_revision_check(&self) {
+        let now = Instant::now();
+        if now < self.revision_check_deadline.get()
+            && self.nodes.borrow().count_reporting_nodes() >= REVISION_CHECK_NODE_COUNT
+        {
+            self.revision_check_deadline.set(now);
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Returns the reply that makes the caller repeat its request on this leader.
+    pub fn create_retry_error(&self) -> HandlerError {
+        let mut controllers = self.replica.log.list_controllers().controllers.into_iter();
+        let leader = controllers.find(|controller| controller.is_leader);
+        NotLeader { leader_address: leader.map(|leader| leader.address) }.into()
+    }
+}

@@ -1,0 +1,150 @@
+//! What the leader concludes from heartbeats: liveness, failed racks and the cluster's fill.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use qblock_protocol::message::control::{Candidate, NodeReport, SpaceSummary};
+use qblock_protocol::{Liveness, Member, NodeEntry, NodeId, NodeMode, STRIPE_BYTES};
+use tokio::time::Instant;
+
+use super::leader::Leader;
+
+#[derive(Default)]
+pub(super) struct NodeMonitor {
+    heard_at: BTreeMap<NodeId, Instant>,
+    reports: BTreeMap<NodeId, NodeReport>,
+    /// When each node was last `Held`. Its grace period starts again from there.
+    held_at: BTreeMap<NodeId, Instant>,
+    /// Computed at most once per tick, because every heartbeat's reply includes it.
+    space_summary: Option<SpaceSummary>,
+}
+
+impl NodeMonitor {
+    pub fn record_contact(&mut self, node_id: NodeId) {
+        self.heard_at.insert(node_id, Instant::now());
+    }
+
+    pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
+        self.record_contact(node_id);
+        self.reports.insert(node_id, report);
+    }
+
+    pub fn get_report(&self, node_id: NodeId) -> Option<&NodeReport> {
+        self.reports.get(&node_id)
+    }
+
+    pub fn count_reporting_nodes(&self) -> usize {
+        self.reports.len()
+    }
+
+    pub fn expire_space_summary(&mut self) {
+        self.space_summary = None;
+    }
+}
+
+impl Leader {
+    pub fn measure_node_silence(&self, node_id: NodeId) -> Duration {
+        self.get_silence_start(self.nodes.borrow().heard_at.get(&node_id).copied()).elapsed()
+    }
+
+    /// Returns the nodes whose liveness differs from their entry's.
+    pub fn compute_liveness_changes(&self) -> Vec<(Member, Liveness)> {
+        let machine = self.borrow_machine();
+        let holds: Vec<_> = machine.iter_holds(self.replica.get_unix_seconds()).collect();
+        let is_paused = self.list_failed_racks().len() > 1;
+        let grace_period = machine.cluster().settings().replacement_grace_period;
+        let nodes = machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        let changes = nodes.filter_map(|node| {
+            let liveness = if !self.is_node_silent(node) {
+                Liveness::Up
+            } else if is_paused || holds.iter().any(|hold| hold.scope.contains(node)) {
+                self.nodes.borrow_mut().held_at.insert(node.node_id, Instant::now());
+                Liveness::Held
+            } else if node.liveness == Liveness::Dead
+                || self.is_grace_over(node.node_id, grace_period)
+            {
+                Liveness::Dead
+            } else {
+                Liveness::Down
+            };
+            (liveness != node.liveness).then(|| {
+                tracing::info!(node = ?node.name, ?liveness, "a node's liveness has changed");
+                (node.to_member(), liveness)
+            })
+        });
+        changes.collect()
+    }
+
+    /// Lists the racks in which more than half of the nodes are silent. A node that has been
+    /// replaced in all its groups does not count, so past failures do not add up to a pause.
+    pub fn list_failed_racks(&self) -> Vec<String> {
+        let machine = self.borrow_machine();
+        let mut balances = BTreeMap::<&String, i64>::new();
+        for node in machine.cluster().iter_nodes() {
+            if node.mode != NodeMode::Removed && machine.state().get_group_count(node.node_id) > 0 {
+                *balances.entry(&node.rack).or_default() +=
+                    if self.is_node_silent(node) { -1 } else { 1 };
+            }
+        }
+        balances
+            .into_iter()
+            .filter(|&(_, balance)| balance < 0)
+            .map(|(rack, _)| rack.clone())
+            .collect()
+    }
+
+    /// Lists the nodes that can take groups and have reported their space, and returns whether
+    /// another such node has yet to report.
+    pub fn list_candidates(&self) -> (Vec<Candidate>, bool) {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let mut is_report_missing = false;
+        let candidates = (machine.cluster().iter_nodes())
+            .filter(|node| node.mode == NodeMode::Active && node.liveness == Liveness::Up)
+            .filter_map(|node| {
+                let report = monitor.get_report(node.node_id);
+                is_report_missing |= report.is_none();
+                Some(Candidate { member: node.to_member(), space: report?.space })
+            });
+        (candidates.collect(), is_report_missing)
+    }
+
+    pub fn get_space_summary(&self) -> SpaceSummary {
+        let cached = self.nodes.borrow().space_summary;
+        let summary = cached.unwrap_or_else(|| self.compute_space_summary());
+        *self.nodes.borrow_mut().space_summary.insert(summary)
+    }
+
+    fn compute_space_summary(&self) -> SpaceSummary {
+        let (candidates, is_report_missing) = self.list_candidates();
+        let spaces = || candidates.iter().map(|candidate| candidate.space);
+        let capacity_bytes: f64 = spaces().map(|space| space.capacity_bytes as f64).sum();
+        let filled_bytes: f64 =
+            spaces().map(|space| space.get_fill() * space.capacity_bytes as f64).sum();
+        SpaceSummary {
+            mean_fill: if capacity_bytes > 0.0 { filled_bytes / capacity_bytes } else { 0.0 },
+            min_fill: spaces().map(|space| space.get_fill()).reduce(f64::min).unwrap_or(0.0),
+            has_room: is_report_missing
+                || spaces().any(|space| space.available_bytes >= STRIPE_BYTES as u64),
+        }
+    }
+
+    /// Only a heartbeat makes a node up again. A new or stalled leader has no evidence either way,
+    /// and keeps the committed value.
+    fn is_node_silent(&self, node: &NodeEntry) -> bool {
+        let node_timeout = self.replica.config.node_timeout;
+        if node.liveness == Liveness::Up {
+            return self.measure_node_silence(node.node_id) >= node_timeout;
+        }
+        let monitor = self.nodes.borrow();
+        monitor
+            .heard_at
+            .get(&node.node_id)
+            .is_none_or(|heard_at| heard_at.elapsed() >= node_timeout)
+    }
+
+    fn is_grace_over(&self, node_id: NodeId, grace_period: Duration) -> bool {
+        let held_at = self.nodes.borrow().held_at.get(&node_id).copied();
+        self.measure_node_silence(node_id) >= grace_period
+            && held_at.is_none_or(|held_at| held_at.elapsed() >= grace_period)
+    }
+}

@@ -1,0 +1,81 @@
+//! Handlers for node registration and heartbeats.
+
+use qblock_protocol::message::control::{
+    Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode,
+};
+use qblock_protocol::{Liveness, Member, Revision};
+use qblock_rpc::ServerConnection;
+use tokio::time::{Instant, timeout_at};
+
+use super::leader::Leader;
+use super::{HandlerError, HandlerResult};
+use crate::machine::{Command, Output};
+
+impl Leader {
+    pub async fn handle_register_node(
+        &self,
+        connection: &ServerConnection,
+        request: RegisterNode,
+    ) -> HandlerResult<Member> {
+        let name = connection.peer().name.clone();
+        let output = self.commit(Command::RegisterNode { name, request }).await?;
+        let Output::Node(member) = output else { unreachable!("output={output:?}") };
+        self.nodes.borrow_mut().record_contact(member.node_id);
+        self.replica.tick_requested.notify_one();
+        Ok(member)
+    }
+
+    pub async fn handle_heartbeat(
+        &self,
+        connection: &ServerConnection,
+        request: Heartbeat,
+    ) -> HandlerResult<HeartbeatReply> {
+        let deadline = Instant::now() + MAX_CONTROL_WAIT;
+        let Heartbeat { witness, description, known_revision, report } = request;
+        let name = &connection.peer().name;
+        self.check_node_revision(name, &description.address, known_revision).await?;
+        if self.borrow_machine().authenticate_member(name, witness.member).is_err() {
+            // A deposed leader must not tell a node that its new incarnation is outdated.
+            self.confirm_state().await?;
+        }
+        if self.borrow_machine().authenticate_member(name, witness.member)?.liveness != Liveness::Up
+        {
+            self.replica.tick_requested.notify_one();
+        }
+        self.nodes.borrow_mut().record_report(witness.member.node_id, report);
+        self.replica.record_witness(witness);
+        self.update_revision_check();
+        if self.borrow_machine().is_description_new(witness, &description) {
+            self.commit(Command::DescribeNode { witness, description }).await?;
+        }
+        self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
+        // A node that gets no update asks again with its next heartbeat.
+        let update = timeout_at(deadline, self.replica.create_update(known_revision)).await;
+        Ok(HeartbeatReply {
+            update: update.unwrap_or_default(),
+            witnesses: self.replica.list_witnesses(witness.member),
+            space: self.get_space_summary(),
+        })
+    }
+
+    /// Fails if this or any earlier node has shown a revision that the log has not issued.
+    async fn check_node_revision(
+        &self,
+        name: &str,
+        address: &str,
+        revision: Revision,
+    ) -> HandlerResult<()> {
+        let mut result = self.borrow_machine().check_not_lost().map_err(HandlerError::from);
+        if result.is_ok() && revision > self.borrow_machine().cluster().revision() {
+            // Only the log can tell lost state from a deposed leader's outdated copy.
+            let command = Command::CheckRevision { node_name: name.into(), revision };
+            result = self.commit(command).await.map(drop);
+        }
+        if let Err(HandlerError::Refused(error)) = &result
+            && self.refused_addresses.borrow_mut().insert(name.into(), address.into()).is_none()
+        {
+            tracing::error!(node = ?name, %error, "refused a heartbeat");
+        }
+        result
+    }
+}

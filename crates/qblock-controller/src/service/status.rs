@@ -1,0 +1,50 @@
+//! Handlers that read the latest state.
+
+use qblock_protocol::message::control::{ClusterStatus, FetchLatestState, GetStatus, NodeStatus};
+use qblock_protocol::{NodeMode, StateUpdate};
+use qblock_rpc::ServerConnection;
+
+use super::HandlerResult;
+use super::leader::Leader;
+
+impl Leader {
+    pub async fn handle_fetch_latest_state(
+        &self,
+        _: &ServerConnection,
+        request: FetchLatestState,
+    ) -> HandlerResult<StateUpdate> {
+        self.confirm_state().await?;
+        Ok(self.replica.create_update(request.known_revision).await)
+    }
+
+    pub async fn handle_get_status(
+        &self,
+        _: &ServerConnection,
+        request: GetStatus,
+    ) -> HandlerResult<ClusterStatus> {
+        self.confirm_state().await?;
+        let update = self.replica.create_update(request.known_revision).await;
+        let machine = self.borrow_machine();
+        let nodes = machine.cluster().iter_nodes().filter_map(|node| {
+            let (node_id, group_count) =
+                (node.node_id, machine.state().get_group_count(node.node_id));
+            (node.mode != NodeMode::Removed || group_count > 0).then(|| NodeStatus {
+                node_id,
+                group_count,
+                silent_milliseconds: self.measure_node_silence(node_id).as_millis() as u64,
+                report: self.nodes.borrow().get_report(node_id).cloned(),
+            })
+        });
+        Ok(ClusterStatus {
+            update,
+            placement_wait_reason: self.explain_placement_wait(),
+            nodes: nodes.collect(),
+            space: self.get_space_summary(),
+            holds: machine.iter_holds(self.replica.get_unix_seconds()).collect(),
+            failed_racks: self.list_failed_racks(),
+            transfers: machine.list_transfers(),
+            gateway_names: self.list_gateway_names(),
+            controllers: self.replica.log.list_controllers(),
+        })
+    }
+}

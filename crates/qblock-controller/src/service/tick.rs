@@ -1,0 +1,65 @@
+//! The leader's periodic work. An idle cluster commits nothing.
+
+use super::HandlerResult;
+use super::leader::Leader;
+use crate::machine::Command;
+use crate::placement::Topology;
+
+impl Leader {
+    pub async fn run_tick(&self) -> HandlerResult<()> {
+        self.borrow_machine().check_not_lost()?;
+        self.nodes.borrow_mut().expire_space_summary();
+        self.remove_silent_sessions();
+        for plan_command in [
+            Self::plan_placement,
+            Self::plan_liveness,
+            Self::plan_mark_clearing,
+            Self::plan_witnesses,
+        ] {
+            if let Some(command) = plan_command(self) {
+                self.commit(command).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns why the groups are not placed, or `None` if they are.
+    pub fn explain_placement_wait(&self) -> Option<String> {
+        let machine = self.borrow_machine();
+        (!machine.are_groups_placed()).then(|| {
+            match Topology::new(machine.cluster(), self.replica.config.expected_node_count) {
+                Ok(_) => "the groups are being placed".into(),
+                Err(error) => error.to_string(),
+            }
+        })
+    }
+
+    /// The log holds the placement itself, so controllers of different versions cannot diverge.
+    fn plan_placement(&self) -> Option<Command> {
+        let (machine, config) = (self.borrow_machine(), &self.replica.config);
+        if machine.are_groups_placed() {
+            return None;
+        }
+        let topology = Topology::new(machine.cluster(), config.expected_node_count).ok()?;
+        tracing::info!(group_count = config.group_count, "placing the groups");
+        Some(Command::PlaceGroups(topology.place_groups(config.group_count)))
+    }
+
+    fn plan_liveness(&self) -> Option<Command> {
+        let changes = self.compute_liveness_changes();
+        (!changes.is_empty()).then_some(Command::SetLiveness(changes))
+    }
+
+    fn plan_mark_clearing(&self) -> Option<Command> {
+        let oldest_revision = self.borrow_machine().find_oldest_unclean_revision()?;
+        let revision = self.resolution.borrow().compute_resolved_revision();
+        (revision >= oldest_revision).then_some(Command::ClearUncleanMarks(revision))
+    }
+
+    fn plan_witnesses(&self) -> Option<Command> {
+        let (machine, received) = (self.borrow_machine(), self.replica.witnesses.borrow());
+        let witnesses: Vec<_> =
+            received.iter().filter(|&witness| machine.witnesses().admits(witness)).collect();
+        (!witnesses.is_empty()).then_some(Command::RecordWitnesses(witnesses))
+    }
+}
