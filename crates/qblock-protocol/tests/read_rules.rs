@@ -1,0 +1,103 @@
+//! The reader's decisions for given replies (R4, R5).
+
+use qblock_protocol::message::block::BlockReport;
+use qblock_protocol::proposer::{ReadStep, decide_read_step};
+use qblock_protocol::{AttachEpoch, BlockState, LayerId, Record, RecordKind, Version, VolumeEntry};
+
+fn create_volume(attach_epoch: u32, unclean_epoch: Option<u32>) -> VolumeEntry {
+    VolumeEntry {
+        attach_epoch: AttachEpoch::new(attach_epoch),
+        unclean_epoch: unclean_epoch.map(AttachEpoch::new),
+        ..VolumeEntry::default()
+    }
+}
+
+fn create_pending(attach_epoch: u32, sequence: u64) -> BlockState {
+    let version = Version { attach_epoch: AttachEpoch::new(attach_epoch), sequence };
+    BlockState {
+        ballot: version.to_ballot(),
+        record: Record { version, kind: RecordKind::Payload },
+        ..BlockState::UNWRITTEN
+    }
+}
+
+fn create_committed(attach_epoch: u32, sequence: u64) -> BlockState {
+    BlockState { is_committed: true, ..create_pending(attach_epoch, sequence) }
+}
+
+/// Each reply is an absence floor and the member's entry in layer 0.
+fn decide_step(volume: &VolumeEntry, replies: &[(u32, Option<BlockState>)]) -> ReadStep {
+    let reports: Vec<_> = (replies.iter())
+        .map(|(_, state)| BlockReport {
+            layers: state.iter().map(|&state| (LayerId::ZERO, state)).collect(),
+            pages: None,
+        })
+        .collect();
+    let floors = replies.iter().map(|&(floor, _)| AttachEpoch::new(floor));
+    decide_read_step(volume, volume.head_layer_id, &floors.zip(&reports).collect::<Vec<_>>())
+}
+
+#[test]
+fn returns_highest_record_with_two_holders_or_a_commit_mark() {
+    let volume = create_volume(1, None);
+    let (pending, committed) = (create_pending(1, 2), create_committed(1, 2));
+
+    assert_eq!(
+        decide_step(&volume, &[(0, Some(pending)); 2]),
+        ReadStep::Return(LayerId::ZERO, pending)
+    );
+    assert_eq!(
+        decide_step(&volume, &[(0, Some(create_committed(1, 1))), (0, Some(committed))]),
+        ReadStep::Return(LayerId::ZERO, committed)
+    );
+}
+
+#[test]
+fn writes_back_pending_record_of_one_member() {
+    let step = decide_step(&create_volume(1, None), &[(0, Some(create_pending(1, 1))), (0, None)]);
+
+    assert!(matches!(step, ReadStep::WriteBack(..)), "step={step:?}");
+}
+
+#[test]
+fn resolves_pending_record_below_the_fence() {
+    let step = decide_step(&create_volume(2, None), &[(0, Some(create_pending(1, 1))), (0, None)]);
+
+    assert!(matches!(step, ReadStep::Resolve(..)), "step={step:?}");
+}
+
+#[test]
+fn resolves_record_of_unclean_epoch_unless_all_members_report_it() {
+    let volume = create_volume(2, Some(1));
+    let reply = (0, Some(create_committed(1, 1)));
+
+    assert!(matches!(decide_step(&volume, &[reply; 2]), ReadStep::Resolve(..)));
+    assert!(matches!(decide_step(&volume, &[reply; 3]), ReadStep::Return(..)));
+}
+
+#[test]
+fn returns_absent_after_unclean_detach_only_with_two_floors_or_three_replies() {
+    let volume = create_volume(2, Some(1));
+
+    assert_eq!(decide_step(&volume, &[(2, None), (1, None)]), ReadStep::RaiseFloor);
+    assert_eq!(decide_step(&volume, &[(2, None); 2]), ReadStep::ReturnAbsent);
+    assert_eq!(decide_step(&volume, &[(0, None); 3]), ReadStep::ReturnAbsent);
+}
+
+#[test]
+fn raises_floor_for_unwritten_layer_above_a_stable_record() {
+    let volume = VolumeEntry { head_layer_id: LayerId::new(1), ..create_volume(3, Some(2)) };
+
+    assert_eq!(decide_step(&volume, &[(0, Some(create_committed(3, 0))); 2]), ReadStep::RaiseFloor);
+}
+
+#[test]
+fn prefers_absence_floor_to_pending_record_of_dead_writer() {
+    let step =
+        decide_step(&create_volume(2, Some(1)), &[(2, None), (0, Some(create_pending(1, 1)))]);
+
+    assert!(
+        matches!(step, ReadStep::WriteBack(_, tally) if tally.highest.record == Record::ABSENT),
+        "step={step:?}"
+    );
+}
