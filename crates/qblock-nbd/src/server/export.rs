@@ -7,15 +7,10 @@ pub const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// The exports that a server offers. An `Err` is a message that is sent to the client.
 pub trait ExportCatalog {
-    /// Identifies the export to the caller of [`negotiate`](crate::negotiate).
-    type Key;
-
     fn list_exports(&self) -> impl Future<Output = Result<Vec<String>, String>>;
 
-    fn find_export(
-        &self,
-        name: &str,
-    ) -> impl Future<Output = Result<(Self::Key, ExportInfo), String>>;
+    /// A session is for the export of the last call.
+    fn find_export(&self, name: &str) -> impl Future<Output = Result<ExportInfo, String>>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

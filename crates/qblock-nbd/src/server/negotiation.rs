@@ -28,7 +28,7 @@ pub async fn negotiate<C: ExportCatalog>(
     socket: Socket,
     catalog: &C,
     tls_acceptor: Option<&TlsAcceptor>,
-) -> io::Result<Option<(C::Key, Session)>> {
+) -> io::Result<Option<Session>> {
     let mut stream = Either::Left(socket);
     let needs_padding = exchange_greeting(&mut stream).await? & handshake_flag::NO_ZEROES == 0;
     let tls_state = tls_acceptor.map_or(TlsState::Disabled, TlsState::Required);
@@ -57,8 +57,8 @@ pub async fn negotiate<C: ExportCatalog>(
         stream.flush().await?;
         stream = match (transition, stream) {
             (Some(Transition::Abort), _) => break,
-            (Some(Transition::Transmit(key, parameters)), stream) => {
-                return Ok(Some((key, Session::new(stream, parameters))));
+            (Some(Transition::Transmit(parameters)), stream) => {
+                return Ok(Some(Session::new(stream, parameters)));
             }
             (Some(Transition::StartTls(acceptor)), Either::Left(socket)) => {
                 Either::Right(Box::new(acceptor.accept(socket).await?))
@@ -116,10 +116,10 @@ enum TlsState<'a> {
 }
 
 /// What follows once the replies to an option are sent.
-enum Transition<'a, K> {
+enum Transition<'a> {
     Abort,
     StartTls(&'a TlsAcceptor),
-    Transmit(K, SessionParameters),
+    Transmit(SessionParameters),
 }
 
 struct OptionError {
@@ -152,7 +152,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         &mut self,
         option: u32,
         payload: Option<&[u8]>,
-    ) -> Result<Option<Transition<'a, C::Key>>, OptionError> {
+    ) -> Result<Option<Transition<'a>>, OptionError> {
         if matches!(self.tls_state, TlsState::Required(_))
             && !matches!(option, option::STARTTLS | option::ABORT)
         {
@@ -184,9 +184,9 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
                 self.has_structured_replies = true;
             }
             option::INFO | option::GO => {
-                let (key, parameters) = self.describe_export(option, payload?).await?;
+                let parameters = self.describe_export(option, payload?).await?;
                 if option == option::GO {
-                    transition = Some(Transition::Transmit(key, parameters));
+                    transition = Some(Transition::Transmit(parameters));
                 }
             }
             option::LIST_META_CONTEXT | option::SET_META_CONTEXT => {
@@ -225,7 +225,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         Ok(())
     }
 
-    async fn find_export(&self, name: &[u8]) -> Result<(C::Key, SessionParameters), OptionError> {
+    async fn find_export(&self, name: &[u8]) -> Result<SessionParameters, OptionError> {
         if name.len() > MAX_STRING_BYTES {
             let message = format!("the export name exceeds {MAX_STRING_BYTES} bytes");
             return Err(OptionError::new(option_reply::ERR_TOO_BIG, message));
@@ -233,33 +233,33 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         let text = str::from_utf8(name).map_err(|_| {
             OptionError::new(option_reply::ERR_INVALID, "the export name is not valid UTF-8")
         })?;
-        let (key, export) = (self.catalog.find_export(text).await)
+        let export = (self.catalog.find_export(text).await)
             .map_err(|message| OptionError::new(option_reply::ERR_UNKNOWN, message))?;
         let has_structured_replies = self.has_structured_replies;
         let has_allocation_context = self.allocation_context_export.as_deref() == Some(name);
-        Ok((key, SessionParameters { export, has_structured_replies, has_allocation_context }))
+        Ok(SessionParameters { export, has_structured_replies, has_allocation_context })
     }
 
-    async fn select_export(&mut self, name: &[u8]) -> Result<Transition<'a, C::Key>, OptionError> {
-        let (key, parameters) = self.find_export(name).await?;
+    async fn select_export(&mut self, name: &[u8]) -> Result<Transition<'a>, OptionError> {
+        let parameters = self.find_export(name).await?;
         self.output.extend(parameters.encode_export());
         if self.needs_padding {
             self.output.put_bytes(0, EXPORT_NAME_PADDING_BYTES);
         }
-        Ok(Transition::Transmit(key, parameters))
+        Ok(Transition::Transmit(parameters))
     }
 
     async fn describe_export(
         &mut self,
         option: u32,
         mut payload: &[u8],
-    ) -> Result<(C::Key, SessionParameters), OptionError> {
+    ) -> Result<SessionParameters, OptionError> {
         let name = take_string(&mut payload)?;
         let request_count = payload.try_get_u16().map_err(|_| OptionError::new_malformed())?;
         if payload.len() != usize::from(request_count) * size_of::<u16>() {
             return Err(OptionError::new_malformed());
         }
-        let (key, parameters) = self.find_export(name).await?;
+        let parameters = self.find_export(name).await?;
 
         // Clients ignore information that they did not request.
         let export = [&info::EXPORT.to_be_bytes()[..], &parameters.encode_export()].concat();
@@ -269,7 +269,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         block_sizes.put_u32(parameters.export.preferred_block_bytes);
         block_sizes.put_u32(parameters.export.advertised_max_payload_bytes);
         self.push_reply(option, option_reply::INFO, &block_sizes);
-        Ok((key, parameters))
+        Ok(parameters)
     }
 
     async fn match_contexts(&mut self, option: u32, mut payload: &[u8]) -> Result<(), OptionError> {

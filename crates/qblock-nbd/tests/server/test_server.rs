@@ -100,7 +100,7 @@ impl TestServer {
 
     async fn serve_connection(self: Rc<Self>, socket: Socket) -> io::Result<()> {
         let tls_acceptor = self.tls_acceptor.borrow().clone();
-        let Some(((), session)) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
+        let Some(session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
             return Ok(());
         };
         session.serve(&self.device, &self.write_tracker, self.shutdown.cancelled()).await
@@ -108,23 +108,20 @@ impl TestServer {
 }
 
 impl ExportCatalog for TestServer {
-    type Key = ();
-
     async fn list_exports(&self) -> Result<Vec<String>, String> {
         Ok(vec!["disk".into(), "read-only".into()])
     }
 
-    async fn find_export(&self, name: &str) -> Result<((), ExportInfo), String> {
+    async fn find_export(&self, name: &str) -> Result<ExportInfo, String> {
         if !matches!(name, "disk" | "read-only") {
             return Err(format!("no export is named {name:?}"));
         }
-        let export = ExportInfo {
+        Ok(ExportInfo {
             size_bytes: DEVICE_BYTES,
             is_read_only: name == "read-only",
             preferred_block_bytes: 64 << 10,
             advertised_max_payload_bytes: 2 << 20,
-        };
-        Ok(((), export))
+        })
     }
 }
 
