@@ -1,3 +1,3 @@
-//! The `qblock` command.
-
-fn main() {}
+fn main() -> std::process::ExitCode {
+    qblock::run_command_line()
+}

@@ -1,0 +1,210 @@
+//! Derives the cluster's health, and the reasons for it, from the collected status.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use qblock_protocol::{
+    ClusterState, FailureDomains, Liveness, Member, QUORUM_SIZE, REPLICA_COUNT, STRIPE_BYTES,
+};
+use serde::Serialize;
+
+use super::{NodeState, NodeSummary, Status};
+
+/// A node with less room than the advertised maximum NBD request counts as full.
+const FULL_NODE_AVAILABLE_BYTES: u64 = 2 * STRIPE_BYTES as u64;
+const MAX_LISTED_NAMES: usize = 5;
+
+/// In ascending order of severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    #[default]
+    Ok,
+    /// All I/O works, but a process is down or some blocks have fewer than three copies.
+    Degraded,
+    /// New blocks are refused for lack of space.
+    Full,
+    /// Some blocks cannot be read or written.
+    Unavailable,
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Sets the fields of `status` that follow from its other fields.
+pub(super) fn assess_health(status: &mut Status, state: &ClusterState) {
+    let findings = [
+        (Health::Unavailable, explain_unavailability(status).into_iter().collect()),
+        (Health::Full, explain_fullness(status, state).into_iter().collect()),
+        (Health::Degraded, explain_degradation(status, state)),
+    ];
+    for (health, reasons) in findings.into_iter().filter(|(_, reasons)| !reasons.is_empty()) {
+        status.health = status.health.max(health);
+        status.reasons.extend(reasons);
+    }
+    status.activities = list_activities(status);
+    let repair_limit = state.settings().repair_limit;
+    status.can_absorb_host_loss = can_absorb_loss(status, repair_limit, |node| &node.host);
+    status.can_absorb_rack_loss = can_absorb_loss(status, repair_limit, |node| &node.rack);
+}
+
+fn iter_running_nodes(status: &Status) -> impl Iterator<Item = &NodeSummary> {
+    status.nodes.iter().filter(|node| node.state.is_running())
+}
+
+fn explain_unavailability(status: &Status) -> Option<String> {
+    if status.group_count == 0 {
+        let cause = status.placement_wait_reason.as_deref().unwrap_or("placement is in progress");
+        return Some(format!("the groups are not placed yet: {cause}"));
+    }
+    let count = status.availability.unavailable_group_count;
+    let volumes = format_names(&status.availability.unavailable_volumes);
+    (count > 0).then(|| {
+        let volumes = volumes.as_deref().unwrap_or("none");
+        format!(
+            "{count} of {} groups have no majority; affected volumes: {volumes}",
+            status.group_count
+        )
+    })
+}
+
+/// The cluster is full if a group has no majority with room, and no node outside the group has
+/// room for an average group from a full member.
+fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
+    let is_full = |node: &NodeSummary| {
+        node.space.capacity_bytes > 0 && node.space.available_bytes < FULL_NODE_AVAILABLE_BYTES
+    };
+    let full_nodes = format_node_names(iter_running_nodes(status).filter(|node| is_full(node)))?;
+    let required_bytes: u64 = status.nodes.iter().map(|node| node.space.required_bytes).sum();
+    let group_bytes =
+        required_bytes / (u64::from(status.group_count) * REPLICA_COUNT as u64).max(1);
+    let targets: Vec<_> = (status.nodes.iter())
+        .filter(|node| node.state == NodeState::Up)
+        .filter(|node| node.space.available_bytes >= 2 * (group_bytes + FULL_NODE_AVAILABLE_BYTES))
+        .filter_map(|node| state.get_node(node.node_id))
+        .collect();
+    let find_running =
+        |member: &Member| status.find_node(member.node_id).filter(|node| node.state.is_running());
+    let domains = FailureDomains::new(state);
+    let is_blocked = |members: &[Member; REPLICA_COUNT]| {
+        let with_room: Vec<_> = (members.iter().filter_map(find_running))
+            .filter(|node| !is_full(node))
+            .filter_map(|node| state.get_node(node.node_id))
+            .collect();
+        let is_permitted =
+            |target: &&_| with_room.iter().all(|member| domains.permits_pair(member, target));
+        with_room.len() < QUORUM_SIZE
+            && members.iter().filter_map(find_running).any(is_full)
+            && !targets.iter().any(is_permitted)
+    };
+    let blocked_count = state.iter_groups().filter(|(_, group)| is_blocked(&group.members)).count();
+    (blocked_count > 0 || targets.is_empty()).then(|| {
+        format!(
+            "new blocks are refused, because no other node has room for copies from these full \
+             nodes: {full_nodes}; discard data, delete volumes or snapshots, raise quotas or add \
+             nodes"
+        )
+    })
+}
+
+fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
+    let mut reasons: Vec<_> = status.controller_error.iter().cloned().collect();
+    let mut add_reason = |description: &str, names: Option<String>| {
+        reasons.extend(names.map(|names| format!("{description}: {names}")));
+    };
+    let controllers = || status.controllers.iter();
+    let unreachable = controllers().filter(|controller| controller.is_reachable == Some(false));
+    add_reason("unreachable controllers", format_names(unreachable.map(|info| &info.name)));
+    let learners = controllers().filter(|controller| !controller.is_voter);
+    add_reason("controllers that are catching up", format_names(learners.map(|info| &info.name)));
+
+    let members = |node_state| {
+        status.nodes.iter().filter(move |node| node.state == node_state && node.group_count > 0)
+    };
+    let is_held = |node: &&NodeSummary| {
+        state.get_node(node.node_id).is_some_and(|entry| entry.liveness == Liveness::Held)
+    };
+    let (held, down): (Vec<_>, Vec<_>) = members(NodeState::Down).partition(is_held);
+    let grace_period = state.settings().replacement_grace_period;
+    add_reason(
+        &format!("nodes that are down, to be replaced after {grace_period:?} of silence"),
+        format_node_names(down),
+    );
+    add_reason(
+        "nodes that are down, not replaced during a maintenance hold or an outage of several racks",
+        format_node_names(held),
+    );
+    for (node_state, description) in [
+        (NodeState::Dead, "dead nodes that are being replaced"),
+        (NodeState::Removed, "removed nodes that are being replaced"),
+        (NodeState::Joining, "nodes that are catching up"),
+    ] {
+        add_reason(description, format_node_names(members(node_state)));
+    }
+    add_reason("racks in which most nodes are down", format_names(&status.failed_racks));
+
+    let degraded_count = status.availability.degraded_group_count;
+    if degraded_count > 0 {
+        reasons.push(format!("{degraded_count} of {} groups lack a member", status.group_count));
+    }
+    let backlog_count: u64 = iter_running_nodes(status).map(|node| node.repair_backlog_count).sum();
+    if backlog_count > 0 {
+        reasons.push(format!("{backlog_count} copies are queued for repair"));
+    }
+    reasons
+}
+
+fn list_activities(status: &Status) -> Vec<String> {
+    let mut nodes_by_activity = BTreeMap::<_, Vec<_>>::new();
+    for node in iter_running_nodes(status) {
+        let drain = match node.state {
+            NodeState::Draining => Some("draining"),
+            NodeState::Drained => Some("drained; `qblock node remove` is now safe"),
+            _ => None,
+        };
+        for activity in node.wait_reasons.iter().map(String::as_str).chain(drain) {
+            nodes_by_activity.entry(activity).or_default().push(node);
+        }
+    }
+    let change_count: u64 = iter_running_nodes(status).map(|node| node.change_backlog_count).sum();
+    let changes = (change_count > 0).then(|| format!("{change_count} replica set changes remain"));
+    let node_activities = (nodes_by_activity.into_iter())
+        .filter_map(|(activity, nodes)| Some(format!("{}: {activity}", format_node_names(nodes)?)));
+    changes.into_iter().chain(node_activities).collect()
+}
+
+/// Each remaining failure domain can hold one copy of a block, up to its nodes' repair limit.
+fn can_absorb_loss(
+    status: &Status,
+    repair_limit: f64,
+    get_domain: impl Fn(&NodeSummary) -> &String,
+) -> bool {
+    let required_bytes: u64 = status.nodes.iter().map(|node| node.space.required_bytes).sum();
+    let copy_bytes = required_bytes.div_ceil(REPLICA_COUNT as u64).max(1);
+    let mut usable_bytes = BTreeMap::<_, u64>::new();
+    for node in status.nodes.iter().filter(|node| node.state == NodeState::Up) {
+        let limit_bytes = (node.space.capacity_bytes as f64 * repair_limit) as u64;
+        let domain_bytes = usable_bytes.entry(get_domain(node)).or_default();
+        *domain_bytes = copy_bytes.min(*domain_bytes + limit_bytes);
+    }
+    let largest_bytes = usable_bytes.values().max().copied().unwrap_or(0);
+    usable_bytes.values().sum::<u64>() - largest_bytes >= copy_bytes * REPLICA_COUNT as u64
+}
+
+fn format_node_names<'a>(nodes: impl IntoIterator<Item = &'a NodeSummary>) -> Option<String> {
+    format_names(nodes.into_iter().map(|node| &node.name))
+}
+
+/// Returns the first names and the number of others, or `None` if there are no names.
+fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<String> {
+    let mut names = names.into_iter().map(String::as_str);
+    let listed: Vec<_> = names.by_ref().take(MAX_LISTED_NAMES).collect();
+    match names.count() {
+        _ if listed.is_empty() => None,
+        0 => Some(listed.join(", ")),
+        other_count => Some(format!("{} and {other_count} more", listed.join(", "))),
+    }
+}

@@ -1,0 +1,152 @@
+//! Administration: operator commands, status, and inspection of the stored copies.
+
+mod availability;
+mod health;
+mod status;
+
+use std::cell::Ref;
+use std::future::pending;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::control::{
+    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, NodeCommand,
+    VolumeCommand,
+};
+use qblock_protocol::{ClusterState, Method, VolumeEntry, VolumeId};
+use qblock_quorum::Cluster;
+use qblock_rpc::{Connection, RpcError};
+use tokio::time::timeout;
+
+pub use self::availability::Availability;
+pub use self::health::Health;
+pub use self::status::{NodeState, NodeSummary, Status};
+
+/// Time after which a query stops waiting for the controllers and asks the nodes.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error(transparent)]
+    Refused(#[from] ControlError),
+    #[error(
+        "the controllers are unavailable: {reason}; check that a majority of them is running \
+         (`qblock cluster up` starts a local cluster)"
+    )]
+    ControllersUnavailable { reason: String },
+}
+
+/// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.
+#[derive(Clone)]
+pub struct Admin {
+    cluster: Rc<Cluster>,
+}
+
+impl Admin {
+    pub fn new(cluster: Rc<Cluster>) -> Self {
+        Self { cluster }
+    }
+
+    pub fn cluster(&self) -> &Rc<Cluster> {
+        &self.cluster
+    }
+
+    /// Runs `command` and merges the entries that it changed into the cached state.
+    ///
+    /// Returns the volume that the command created, or else the one that it named.
+    pub async fn run_command(&self, command: AdminCommand) -> Result<Option<VolumeId>, AdminError> {
+        let request = Administer { request_id: self.cluster.generate_random(), command };
+        let reply = self.call_leader(&request).await?;
+        self.cluster.merge_state(reply.update);
+        Ok(reply.volume_id)
+    }
+
+    pub async fn create_volume(
+        &self,
+        name: &str,
+        size_bytes: u64,
+        is_multi_attach: bool,
+    ) -> Result<(), AdminError> {
+        let name = name.into();
+        let command =
+            AdminCommand::CreateVolume { name, size_bytes, is_multi_attach, is_incomplete: false };
+        self.run_command(command).await.map(drop)
+    }
+
+    pub async fn change_volume(
+        &self,
+        name: &str,
+        command: VolumeCommand,
+    ) -> Result<(), AdminError> {
+        self.run_command(AdminCommand::Volume { name: name.into(), command }).await.map(drop)
+    }
+
+    pub async fn change_node(&self, name: &str, command: NodeCommand) -> Result<(), AdminError> {
+        self.run_command(AdminCommand::Node { name: name.into(), command }).await.map(drop)
+    }
+
+    /// Returns the state after all completed commands or, without a leader, the nodes' copy of it.
+    ///
+    /// The borrow must end before the next `await`.
+    pub async fn fetch_state(&self) -> Result<Ref<'_, ClusterState>, AdminError> {
+        let request = FetchLatestState { known_revision: self.cluster.state().revision() };
+        match self.query_leader(&request).await {
+            Ok(update) => drop(self.cluster.merge_state(update)),
+            Err(error) if !self.fetch_state_without_leader().await => return Err(error),
+            Err(error) => tracing::warn!("using the nodes' copy of the catalog, because {error}"),
+        }
+        Ok(self.cluster.state())
+    }
+
+    pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
+        let volume = self.fetch_state().await?.find_volume(name).cloned();
+        volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
+    }
+
+    /// Returns whether a follower or a node supplied a state with placed groups.
+    async fn fetch_state_without_leader(&self) -> bool {
+        // A follower can have an empty disk, so the nodes are asked in either case.
+        let from_followers = self.cluster.refresh_state().await;
+        let from_nodes = self.cluster.refresh_state_from_nodes().await;
+        from_followers.or(from_nodes).is_ok() && self.cluster.state().group_count() > 0
+    }
+
+    async fn query_leader<M, T>(&self, request: &M) -> Result<T, AdminError>
+    where
+        M: Method<Reply = ControlReply<T>>,
+    {
+        timeout(QUERY_TIMEOUT, self.call_leader(request)).await.unwrap_or_else(|_| {
+            let reason = format!("no leader replied within {QUERY_TIMEOUT:?}");
+            Err(AdminError::ControllersUnavailable { reason })
+        })
+    }
+
+    /// Fails without waiting for an election if no controller accepts a connection.
+    async fn call_leader<M, T>(&self, request: &M) -> Result<T, AdminError>
+    where
+        M: Method<Reply = ControlReply<T>>,
+    {
+        let connections = self.cluster.connect_controllers();
+        let reason = tokio::select! {
+            biased;
+            result = self.cluster.call_controller(request) => match result {
+                Ok(reply) => return Ok(reply?),
+                Err(error) => error.to_string(),
+            },
+            error = wait_until_all_refuse(&connections) => error.to_string(),
+        };
+        Err(AdminError::ControllersUnavailable { reason })
+    }
+}
+
+/// Returns one of the errors once none of `connections` could be established.
+async fn wait_until_all_refuse(connections: &[Connection]) -> RpcError {
+    let errors = join_all(connections.iter().map(Connection::wait_until_closed)).await;
+    let is_refusal = |error: &RpcError| matches!(error, RpcError::ConnectFailed { .. });
+    match errors.first() {
+        Some(error) if errors.iter().all(is_refusal) => error.clone(),
+        _ => pending().await,
+    }
+}

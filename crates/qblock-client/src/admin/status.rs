@@ -1,0 +1,262 @@
+//! Collects the facts behind `qblock status`, from the controllers or else from the nodes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use futures::future::join_all;
+use qblock_protocol::message::control::{ControllerInfo, GetStatus, Hold, NodeReport, SpaceReport};
+use qblock_protocol::message::session::Hello;
+use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
+use serde::Serialize;
+
+use super::health::assess_health;
+use super::{Admin, AdminError, Availability, Health};
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    pub health: Health,
+    /// Why `health` is not ok, most severe first.
+    pub reasons: Vec<String>,
+    /// Work in progress, and what it is waiting for.
+    pub activities: Vec<String>,
+    /// Zero until the controllers have placed the groups.
+    pub group_count: u32,
+    #[serde(flatten)]
+    pub availability: Availability,
+    /// Whether the other nodes have room to restore three copies after the loss of any one host.
+    pub can_absorb_host_loss: bool,
+    pub can_absorb_rack_loss: bool,
+    pub volume_count: usize,
+    pub nodes: Vec<NodeSummary>,
+    /// Empty if the controllers have no leader, as are `gateways` and `holds`.
+    pub controllers: Vec<ControllerInfo>,
+    pub gateways: Vec<String>,
+    pub holds: Vec<Hold>,
+    /// Racks in which most nodes are down.
+    pub failed_racks: Vec<String>,
+    /// Why the controllers did not answer.
+    pub controller_error: Option<String>,
+    pub placement_wait_reason: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    /// Running, but not yet voting in all its groups.
+    Joining,
+    Draining,
+    /// Belongs to no group, and can be removed.
+    Drained,
+    /// Silent, and not being replaced.
+    Down,
+    /// Silent beyond the grace period, and being replaced.
+    Dead,
+    /// Removed by the operator, and still being replaced in some groups.
+    Removed,
+}
+
+impl NodeState {
+    pub fn is_running(self) -> bool {
+        self.is_voting() || self == Self::Joining
+    }
+
+    /// Returns whether the node votes in all its groups.
+    pub fn is_voting(self) -> bool {
+        matches!(self, Self::Up | Self::Draining | Self::Drained)
+    }
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The figures of a node that is not running are its last report, or zero if there is none.
+#[derive(Clone, Debug, Serialize)]
+pub struct NodeSummary {
+    pub name: String,
+    pub node_id: NodeId,
+    pub state: NodeState,
+    pub address: String,
+    pub host: String,
+    pub rack: String,
+    pub quota_bytes: u64,
+    /// Size of the copies of all classes.
+    pub used_bytes: u64,
+    #[serde(flatten)]
+    pub space: SpaceReport,
+    /// Groups that any incarnation of the node belongs to or joins.
+    pub group_count: u32,
+    pub repair_backlog_count: u64,
+    pub change_backlog_count: u64,
+    pub wait_reasons: Vec<String>,
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy)]
+enum ReportSource {
+    /// A silent node can still have a report, and a running node can still lack one.
+    Heartbeat,
+    /// Exactly the running nodes have a report.
+    DirectCall,
+}
+
+/// How many groups name a node.
+#[derive(Clone, Copy, Default)]
+struct Memberships {
+    group_count: u32,
+    has_earlier_incarnation: bool,
+}
+
+impl Admin {
+    /// Asks the nodes directly if the controllers have no leader.
+    pub async fn fetch_status(&self) -> Result<Status, AdminError> {
+        match self.fetch_leader_status().await {
+            Err(error) if self.fetch_state_without_leader().await => {
+                let controller_error = Some(error.to_string());
+                Ok(self.poll_nodes(Status { controller_error, ..Status::default() }).await)
+            }
+            result => result,
+        }
+    }
+
+    /// Asks every node directly, so it also notices a node that stopped an instant ago.
+    pub async fn fetch_node_status(&self) -> Result<Status, AdminError> {
+        self.fetch_state().await?;
+        Ok(self.poll_nodes(Status::default()).await)
+    }
+
+    /// The nodes' figures are those of their latest heartbeats.
+    pub async fn fetch_leader_status(&self) -> Result<Status, AdminError> {
+        let request = GetStatus { known_revision: self.cluster.state().revision() };
+        let reply = self.query_leader(&request).await?;
+        self.cluster.merge_state(reply.update);
+        let status = Status {
+            controllers: reply.controllers.controllers,
+            gateways: reply.gateway_names,
+            holds: reply.holds,
+            failed_racks: reply.failed_racks,
+            placement_wait_reason: reply.placement_wait_reason,
+            ..Status::default()
+        };
+        let reports = reply.nodes.into_iter().filter_map(|node| Some((node.node_id, node.report?)));
+        Ok(status.add_nodes(&self.cluster.state(), reports.collect(), ReportSource::Heartbeat))
+    }
+
+    /// Returns what is certain to remain available if the nodes that `is_stopped` selects stop.
+    ///
+    /// Unlike `status.availability`, this does not count on nodes that are catching up.
+    pub fn compute_availability_without(
+        &self,
+        status: &Status,
+        is_stopped: impl Fn(&NodeEntry) -> bool,
+    ) -> Availability {
+        Availability::compute(&self.cluster.state(), |node| {
+            !is_stopped(node)
+                && status.find_node(node.node_id).is_some_and(|summary| summary.state.is_voting())
+        })
+    }
+
+    async fn poll_nodes(&self, status: Status) -> Status {
+        let calls = self.list_node_ids().into_iter().map(async |node_id| {
+            self.cluster.call_node(node_id, &Hello { witness: None }).await.ok()?;
+            Some((node_id, NodeReport::default()))
+        });
+        let reports = join_all(calls).await.into_iter().flatten().collect();
+        status.add_nodes(&self.cluster.state(), reports, ReportSource::DirectCall)
+    }
+
+    /// Lists the nodes of the cached state that have not been removed.
+    pub(super) fn list_node_ids(&self) -> Vec<NodeId> {
+        let state = self.cluster.state();
+        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        nodes.map(|node| node.node_id).collect()
+    }
+}
+
+impl Status {
+    pub fn find_node(&self, node_id: NodeId) -> Option<&NodeSummary> {
+        let index = self.nodes.binary_search_by_key(&node_id, |node| node.node_id).ok()?;
+        Some(&self.nodes[index])
+    }
+
+    /// Completes the status from `state` and the nodes' `reports`.
+    fn add_nodes(
+        mut self,
+        state: &ClusterState,
+        mut reports: BTreeMap<NodeId, NodeReport>,
+        source: ReportSource,
+    ) -> Self {
+        let memberships = count_memberships(state);
+        self.nodes = (state.iter_nodes())
+            .map(|node| {
+                let memberships = memberships.get(&node.node_id).copied().unwrap_or_default();
+                summarize_node(node, memberships, reports.remove(&node.node_id), source)
+            })
+            .filter(|node| node.state != NodeState::Removed || node.group_count > 0)
+            .collect();
+        self.group_count = state.group_count();
+        self.volume_count = state.iter_volumes().count();
+        self.availability = Availability::compute(state, |node| {
+            self.find_node(node.node_id).is_some_and(|summary| summary.state.is_running())
+        });
+        assess_health(&mut self, state);
+        self
+    }
+}
+
+fn count_memberships(state: &ClusterState) -> BTreeMap<NodeId, Memberships> {
+    let mut memberships = BTreeMap::<_, Memberships>::new();
+    for (_, group) in state.iter_groups() {
+        let relocation =
+            group.change.filter(|change| change.joining.node_id != change.leaving.node_id);
+        for member in group.members.into_iter().chain(relocation.map(|change| change.joining)) {
+            let entry = memberships.entry(member.node_id).or_default();
+            entry.group_count += 1;
+            entry.has_earlier_incarnation |=
+                state.get_node(member.node_id).is_some_and(|node| node.to_member() != member);
+        }
+    }
+    memberships
+}
+
+fn summarize_node(
+    node: &NodeEntry,
+    memberships: Memberships,
+    report: Option<NodeReport>,
+    source: ReportSource,
+) -> NodeSummary {
+    let is_silent = match source {
+        ReportSource::Heartbeat => node.liveness != Liveness::Up,
+        ReportSource::DirectCall => report.is_none(),
+    };
+    let is_voting = report.as_ref().is_some_and(|report| report.abstaining_group_count == 0);
+    let state = match node.mode {
+        NodeMode::Removed => NodeState::Removed,
+        _ if is_silent && node.liveness == Liveness::Dead => NodeState::Dead,
+        _ if is_silent => NodeState::Down,
+        NodeMode::Draining if memberships.group_count == 0 => NodeState::Drained,
+        _ if !is_voting || memberships.has_earlier_incarnation => NodeState::Joining,
+        NodeMode::Draining => NodeState::Draining,
+        NodeMode::Active => NodeState::Up,
+    };
+    let report = report.unwrap_or_default();
+    NodeSummary {
+        name: node.name.clone(),
+        node_id: node.node_id,
+        state,
+        address: node.address.clone(),
+        host: node.host.clone(),
+        rack: node.rack.clone(),
+        quota_bytes: node.quota_bytes,
+        used_bytes: report.space.get_used_bytes(),
+        space: report.space,
+        group_count: memberships.group_count,
+        repair_backlog_count: report.repair_backlog_count,
+        change_backlog_count: report.change_backlog_count,
+        wait_reasons: report.wait_reasons,
+        counters: report.counters,
+    }
+}

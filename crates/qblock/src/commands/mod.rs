@@ -1,0 +1,147 @@
+//! The command line: one module for each noun.
+
+mod cluster;
+mod config;
+mod credentials;
+mod maintenance;
+mod node;
+mod snapshot;
+mod status;
+mod volume;
+
+use std::io::{IsTerminal, Write, stderr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::Shell;
+use qblock_client::ClusterDirectory;
+use qblock_client::admin::Admin;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::task::LocalSet;
+use tracing_subscriber::EnvFilter;
+
+use crate::config_file::append_file_options;
+use crate::output::{OutputFormat, print_line};
+
+/// A replicated block store that serves volumes over NBD
+#[derive(Parser)]
+#[command(name = "qblock", version, after_help = "To try it on this machine: qblock cluster up")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten, next_help_heading = "Global options")]
+    options: GlobalOptions,
+}
+
+#[derive(clap::Args)]
+struct GlobalOptions {
+    /// Directory with the cluster's addresses and credentials [default: ~/.local/share/qblock]
+    #[arg(long, global = true, env = "QBLOCK_CLUSTER", value_name = "DIRECTORY")]
+    cluster: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputFormat,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start or stop a cluster on this machine, or initialize one for separate machines
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Create, inspect, clone and delete volumes
+    #[command(subcommand)]
+    Volume(volume::Command),
+    /// Create, list, revert to and delete snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    /// Show the cluster's health, the reasons for it, and each node's space
+    Status,
+    /// Run, list, drain and remove storage nodes
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Show or change the cluster's settings
+    #[command(subcommand)]
+    Config(config::Command),
+    /// Prepare to stop a host or rack
+    #[command(subcommand)]
+    Maintenance(maintenance::Command),
+    /// Issue and inspect certificates
+    #[command(subcommand)]
+    Credentials(credentials::Command),
+    /// Print a shell completion script
+    Completions {
+        #[arg(ignore_case = true)]
+        shell: Shell,
+    },
+}
+
+impl Command {
+    async fn run(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Cluster(command) => command.run(options).await,
+            Self::Volume(command) => command.run(options).await,
+            Self::Snapshot(command) => command.run(options).await,
+            Self::Status => status::print_status(options).await,
+            Self::Node(command) => command.run(options).await,
+            Self::Config(command) => command.run(options).await,
+            Self::Maintenance(command) => command.run(options).await,
+            Self::Credentials(command) => command.run(options),
+            Self::Completions { shell } => print_completions(shell),
+        }
+    }
+}
+
+impl GlobalOptions {
+    fn get_cluster_path(&self) -> Result<PathBuf> {
+        let get_default = || Some(std::env::home_dir()?.join(".local/share/qblock"));
+        self.cluster.clone().or_else(get_default).context("no home directory; pass --cluster")
+    }
+
+    fn open_directory(&self) -> Result<ClusterDirectory> {
+        Ok(ClusterDirectory::open(&self.get_cluster_path()?)?)
+    }
+
+    fn connect_admin(&self) -> Result<Admin> {
+        Ok(Admin::new(self.open_directory()?.connect(None)?))
+    }
+}
+
+/// Runs the command in this process's arguments, and prints its error if it fails.
+pub fn run_command_line() -> ExitCode {
+    let Err(error) = run_command() else { return ExitCode::SUCCESS };
+    // Standard error can be a log file on a full disk, for which `eprintln!` would panic.
+    let _ = writeln!(stderr(), "error: {error:#}");
+    ExitCode::FAILURE
+}
+
+fn run_command() -> Result<()> {
+    let mut arguments = std::env::args_os().collect();
+    append_file_options(CommandLine::command(), &mut arguments)?;
+    let CommandLine { command, options } = CommandLine::parse_from(arguments);
+    initialize_logging();
+    // Controllers, gateways and `fsck` have a connection to every node.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the open file limit");
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, command.run(&options))
+}
+
+fn initialize_logging() {
+    let filter = EnvFilter::try_from_env("QBLOCK_LOG");
+    tracing_subscriber::fmt()
+        .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("qblock=info")))
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        // Reporting a failed write to standard error would panic.
+        .log_internal_errors(false)
+        .init();
+}
+
+fn print_completions(shell: Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut CommandLine::command(), "qblock", &mut script);
+    print_line(String::from_utf8(script)?)
+}

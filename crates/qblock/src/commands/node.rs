@@ -1,0 +1,79 @@
+//! `qblock node`.
+
+use anyhow::Result;
+use clap::Subcommand;
+use qblock_protocol::message::control::NodeCommand;
+
+use super::GlobalOptions;
+use super::status::format_node_table;
+use crate::units::{format_size, parse_name, parse_size};
+
+const MIN_QUOTA_BYTES: u64 = 16 << 20;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the nodes and their space
+    List,
+    /// Change the most bytes that a node stores; it relocates what no longer fits
+    SetQuota {
+        #[arg(value_parser = parse_name)]
+        node: String,
+        #[arg(value_parser = parse_quota)]
+        size: u64,
+    },
+    /// Start moving all of a node's required copies to other nodes
+    Drain {
+        #[arg(value_parser = parse_name)]
+        node: String,
+    },
+    /// Return a draining node to service
+    CancelDrain {
+        #[arg(value_parser = parse_name)]
+        node: String,
+    },
+    /// Remove a drained or failed node from the cluster
+    Remove {
+        #[arg(value_parser = parse_name)]
+        node: String,
+        /// Remove it even if that leaves blocks with fewer than two reachable copies
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+impl Command {
+    pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
+        let (command, confirmation, node) = match self {
+            Self::List => {
+                let nodes = options.connect_admin()?.fetch_status().await?.nodes;
+                return options.output.print_report(&nodes, |nodes| format_node_table(nodes));
+            }
+            Self::SetQuota { node, size } => (
+                NodeCommand::SetQuota { quota_bytes: size },
+                format!("Set the quota of {node:?} to {}.", format_size(size)),
+                node,
+            ),
+            Self::Drain { node } => (
+                NodeCommand::Drain,
+                format!("Draining {node:?}. `qblock node list` shows when it is drained."),
+                node,
+            ),
+            Self::CancelDrain { node } => {
+                (NodeCommand::CancelDrain, format!("Returned {node:?} to service."), node)
+            }
+            Self::Remove { node, force } => {
+                (NodeCommand::Remove { is_forced: force }, format!("Removed {node:?}."), node)
+            }
+        };
+        options.connect_admin()?.change_node(&node, command).await?;
+        options.output.print_confirmation(confirmation)
+    }
+}
+
+pub fn parse_quota(text: &str) -> Result<u64, String> {
+    let quota_bytes = parse_size(text)?;
+    if quota_bytes < MIN_QUOTA_BYTES {
+        return Err(format!("a quota must be at least {}", format_size(MIN_QUOTA_BYTES)));
+    }
+    Ok(quota_bytes)
+}

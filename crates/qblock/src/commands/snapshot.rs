@@ -1,0 +1,131 @@
+//! `qblock snapshot`.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use qblock_client::admin::Admin;
+use qblock_protocol::Parent;
+use qblock_protocol::message::control::VolumeCommand;
+use serde::Serialize;
+
+use super::GlobalOptions;
+use crate::output::{format_table, format_timestamp};
+use crate::units::{format_size, parse_name};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Take a crash-consistent snapshot, exported read-only as NAME@SNAPSHOT
+    Create {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// List the snapshots of a volume
+    List {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Delete a snapshot that has no clones
+    Delete {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+        /// Confirm the deletion
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Reset a volume's content to a snapshot; all snapshots are kept
+    Revert {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+        /// Confirm that the volume's current content is discarded
+        #[arg(long)]
+        yes: bool,
+        /// Revert even if a gateway has the volume open for writing
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+impl Command {
+    pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
+        let admin = options.connect_admin()?;
+        let (command, confirmation, name) = match self {
+            Self::List { name } => return print_snapshot_list(options, &admin, &name).await,
+            Self::Create { name } => {
+                let snapshot_name = name.snapshot.clone();
+                (VolumeCommand::CreateSnapshot { snapshot_name }, "Created snapshot", name)
+            }
+            Self::Delete { name, yes } => {
+                ensure!(yes, "deleting snapshot {name} destroys its data; add --yes to confirm");
+                let snapshot_name = name.snapshot.clone();
+                (VolumeCommand::DeleteSnapshot { snapshot_name }, "Deleted snapshot", name)
+            }
+            Self::Revert { name, yes, force } => {
+                ensure!(yes, "reverting to {name} discards the current data; add --yes to confirm");
+                let snapshot_name = name.snapshot.clone();
+                (VolumeCommand::Revert { snapshot_name, is_forced: force }, "Reverted to", name)
+            }
+        };
+        admin.change_volume(&name.volume, command).await?;
+        options.output.print_confirmation(format!("{confirmation} {name}."))
+    }
+}
+
+/// An argument of the form `NAME@SNAPSHOT`.
+#[derive(Clone)]
+pub struct SnapshotName {
+    pub volume: String,
+    pub snapshot: String,
+}
+
+impl FromStr for SnapshotName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('@').map(|names| (parse_name(names.0), parse_name(names.1))) {
+            Some((Ok(volume), Ok(snapshot))) => Ok(Self { volume, snapshot }),
+            _ => Err("expected NAME@SNAPSHOT, such as golden@v1"),
+        }
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:?}", format!("{}@{}", self.volume, self.snapshot))
+    }
+}
+
+#[derive(Serialize)]
+struct SnapshotReport<'a> {
+    name: &'a str,
+    size_bytes: u64,
+    created_unix_seconds: u64,
+    clones: Vec<&'a str>,
+}
+
+async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
+    let volume = admin.fetch_volume(name).await?;
+    let state = admin.cluster().state();
+    let snapshots = volume.snapshots.iter().map(|snapshot| {
+        let parent = Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id });
+        let clones = state.iter_volumes().filter(|clone| clone.parent == parent);
+        SnapshotReport {
+            name: &snapshot.name,
+            size_bytes: snapshot.size_bytes,
+            created_unix_seconds: snapshot.created_unix_seconds,
+            clones: clones.map(|clone| clone.name.as_str()).collect(),
+        }
+    });
+    options.output.print_report(&snapshots.collect::<Vec<_>>(), |snapshots| {
+        let rows = snapshots.iter().map(|snapshot| {
+            [
+                snapshot.name.into(),
+                format_size(snapshot.size_bytes),
+                format_timestamp(snapshot.created_unix_seconds),
+                snapshot.clones.len().to_string(),
+            ]
+        });
+        format_table(["NAME", "SIZE", "CREATED", "CLONES"], rows)
+    })
+}

@@ -1,0 +1,85 @@
+//! `qblock status`.
+
+use anyhow::Result;
+use qblock_client::admin::{NodeSummary, Status};
+
+use super::GlobalOptions;
+use crate::output::{format_fields, format_table, format_timestamp};
+use crate::units::format_size;
+
+/// `status` shows this many nodes of a larger cluster: those that are not up, then the fullest.
+const MAX_LISTED_NODES: usize = 40;
+
+pub(super) async fn print_status(options: &GlobalOptions) -> Result<()> {
+    let status = options.connect_admin()?.fetch_status().await?;
+    options.output.print_report(&status, |status| {
+        format!("{}\n\n{}", format_summary(status), format_notable_nodes(&status.nodes))
+    })
+}
+
+fn format_summary(status: &Status) -> String {
+    let running_nodes = || status.nodes.iter().filter(|node| node.state.is_running());
+    let format_total =
+        |get_bytes: fn(&NodeSummary) -> u64| format_size(running_nodes().map(get_bytes).sum());
+    let mut fields = vec![("Health", status.health.to_string())];
+    fields.extend(status.reasons.iter().map(|reason| ("Reason", reason.clone())));
+    fields.extend(status.activities.iter().map(|activity| ("Activity", activity.clone())));
+    fields.extend(status.holds.iter().map(|hold| {
+        ("Hold", format!("{} until {}", hold.scope, format_timestamp(hold.expires_unix_seconds)))
+    }));
+    let controllers = match status.controllers.iter().find(|controller| controller.is_leader) {
+        Some(leader) => format!("{}, led by {}", status.controllers.len(), leader.name),
+        None => "no leader".into(),
+    };
+    let space = format!(
+        "{} of {} in required copies; {} available for new copies",
+        format_total(|node| node.space.required_bytes),
+        format_total(|node| node.space.capacity_bytes),
+        format_total(|node| node.space.available_bytes),
+    );
+    let headroom = match (status.can_absorb_host_loss, status.can_absorb_rack_loss) {
+        (_, true) => "three copies can be restored after the loss of any one rack",
+        (true, false) => "three copies can be restored after the loss of a host, but not of a rack",
+        (false, false) => "too few hosts or too little space to absorb the loss of a host",
+    };
+    fields.extend([
+        ("Controllers", controllers),
+        ("Nodes", format!("{} of {} running", running_nodes().count(), status.nodes.len())),
+        ("Volumes", status.volume_count.to_string()),
+        ("Space", space),
+        ("Headroom", headroom.into()),
+    ]);
+    format_fields(fields)
+}
+
+fn format_notable_nodes(nodes: &[NodeSummary]) -> String {
+    if nodes.len() <= MAX_LISTED_NODES {
+        return format_node_table(nodes);
+    }
+    let mut sorted_nodes: Vec<_> = nodes.iter().collect();
+    sorted_nodes.sort_by(|first, second| {
+        let by_fill = second.space.get_fill().total_cmp(&first.space.get_fill());
+        second.state.cmp(&first.state).then(by_fill)
+    });
+    let table = format_node_table(sorted_nodes.into_iter().take(MAX_LISTED_NODES));
+    format!("{table}\n`qblock node list` shows all {} nodes.", nodes.len())
+}
+
+pub(super) fn format_node_table<'a>(nodes: impl IntoIterator<Item = &'a NodeSummary>) -> String {
+    let header =
+        ["NODE", "STATE", "RACK", "QUOTA", "FILL", "REQUIRED", "SURPLUS", "CACHED", "UNREFERENCED"];
+    let rows = nodes.into_iter().map(|node| {
+        [
+            node.name.clone(),
+            node.state.to_string(),
+            node.rack.clone(),
+            format_size(node.quota_bytes),
+            format!("{:.1}%", node.space.get_fill() * 100.0),
+            format_size(node.space.required_bytes),
+            format_size(node.space.surplus_bytes),
+            format_size(node.space.cached_bytes),
+            format_size(node.space.unreferenced_bytes),
+        ]
+    });
+    format_table(header, rows)
+}

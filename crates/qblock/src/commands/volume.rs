@@ -1,0 +1,207 @@
+//! `qblock volume`.
+
+use anyhow::{Result, ensure};
+use clap::Subcommand;
+use qblock_client::admin::Admin;
+use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{AttachEpoch, ClusterState, VolumeEntry, VolumeId};
+use serde::Serialize;
+
+use super::GlobalOptions;
+use super::snapshot::SnapshotName;
+use crate::output::{format_fields, format_table};
+use crate::units::{format_size, parse_name, parse_size};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Create a volume that reads as zeros and takes no space until it is written
+    Create {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Such as 10G or 512MiB
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+        /// Let several gateways write in turn, instead of refusing all but the first
+        #[arg(long)]
+        multi_attach: bool,
+    },
+    /// List the volumes
+    List,
+    /// Show one volume
+    Info {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Delete a volume and its snapshots
+    Delete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Confirm the deletion
+        #[arg(long)]
+        yes: bool,
+        /// Delete it even if a gateway has it open for writing
+        #[arg(long)]
+        force: bool,
+    },
+    /// Grow a volume; NBD clients see the new size when they reconnect
+    Resize {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// The new total size
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Create a writable volume that shares the blocks of a snapshot
+    Clone {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        source: SnapshotName,
+        #[arg(value_parser = parse_name)]
+        new_name: String,
+        /// Let several gateways write in turn, instead of refusing all but the first
+        #[arg(long)]
+        multi_attach: bool,
+    },
+    /// Permit one hand-over of a volume to another gateway, for live migration
+    Transfer {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Name of the gateway that may take over
+        #[arg(long, value_name = "GATEWAY", value_parser = parse_name)]
+        to: String,
+    },
+    /// End a gateway's attachment of a volume without its cooperation
+    Detach {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Confirm that the gateway's writes in flight may fail
+        #[arg(long, required = true)]
+        force: bool,
+    },
+}
+
+impl Command {
+    pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
+        let admin = options.connect_admin()?;
+        let confirmation = match self {
+            Self::List => return print_volume_list(options, &admin).await,
+            Self::Info { name } => return print_volume_info(options, &admin, &name).await,
+            Self::Create { name, size, multi_attach } => {
+                admin.create_volume(&name, size, multi_attach).await?;
+                format!("Created volume {name:?} of {}.", format_size(size))
+            }
+            Self::Delete { name, yes, force } => {
+                ensure!(yes, "deleting volume {name:?} destroys its data; add --yes to confirm");
+                admin.change_volume(&name, VolumeCommand::Delete { is_forced: force }).await?;
+                format!("Deleted volume {name:?}.")
+            }
+            Self::Resize { name, size } => {
+                admin.change_volume(&name, VolumeCommand::Resize { size_bytes: size }).await?;
+                format!("Resized volume {name:?} to {}.", format_size(size))
+            }
+            Self::Clone { source, new_name, multi_attach } => {
+                let command = VolumeCommand::Clone {
+                    snapshot_name: source.snapshot.clone(),
+                    clone_name: new_name.clone(),
+                    is_multi_attach: multi_attach,
+                };
+                admin.change_volume(&source.volume, command).await?;
+                format!("Created volume {new_name:?} as a clone of {source}.")
+            }
+            Self::Transfer { name, to } => {
+                let command = VolumeCommand::Transfer { gateway_name: to.clone() };
+                admin.change_volume(&name, command).await?;
+                format!("Gateway {to:?} takes over volume {name:?} with its next write.")
+            }
+            Self::Detach { name, force: _ } => {
+                admin.change_volume(&name, VolumeCommand::ForceDetach).await?;
+                format!("Detached volume {name:?}.")
+            }
+        };
+        options.output.print_confirmation(confirmation)
+    }
+}
+
+#[derive(Serialize)]
+struct VolumeReport {
+    name: String,
+    volume_id: VolumeId,
+    size_bytes: u64,
+    multi_attach: bool,
+    /// Whether an import is unfinished.
+    incomplete: bool,
+    /// The gateway that may write.
+    holder: Option<String>,
+    attach_epoch: AttachEpoch,
+    /// `NAME@SNAPSHOT` if the volume is a clone.
+    parent: Option<String>,
+    snapshots: Vec<String>,
+}
+
+impl VolumeReport {
+    fn new(state: &ClusterState, volume: &VolumeEntry) -> Self {
+        let parent = volume.parent.and_then(|parent| {
+            let source = state.get_volume(parent.volume_id)?;
+            let mut snapshots = source.snapshots.iter();
+            let snapshot = snapshots.find(|snapshot| snapshot.layer_id == parent.layer_id)?;
+            Some(format!("{}@{}", source.name, snapshot.name))
+        });
+        Self {
+            name: volume.name.clone(),
+            volume_id: volume.volume_id,
+            size_bytes: volume.size_bytes,
+            multi_attach: volume.is_multi_attach,
+            incomplete: volume.is_incomplete,
+            holder: volume.holder.as_ref().map(|holder| holder.name.clone()),
+            attach_epoch: volume.attach_epoch,
+            parent,
+            snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
+        }
+    }
+
+    fn describe_state(&self) -> String {
+        match &self.holder {
+            _ if self.incomplete => "import unfinished".into(),
+            Some(holder) => format!("attached to {holder}"),
+            None => "detached".into(),
+        }
+    }
+
+    fn describe_parent(&self) -> String {
+        self.parent.as_deref().unwrap_or("-").into()
+    }
+}
+
+async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()> {
+    let state = admin.fetch_state().await?;
+    let mut volumes: Vec<_> =
+        state.iter_volumes().map(|volume| VolumeReport::new(&state, volume)).collect();
+    volumes.sort_by(|first, second| first.name.cmp(&second.name));
+    options.output.print_report(&volumes, |volumes| {
+        let rows = volumes.iter().map(|volume| {
+            [
+                volume.name.clone(),
+                format_size(volume.size_bytes),
+                volume.describe_state(),
+                volume.snapshots.len().to_string(),
+                volume.describe_parent(),
+            ]
+        });
+        format_table(["NAME", "SIZE", "STATE", "SNAPSHOTS", "PARENT"], rows)
+    })
+}
+
+async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
+    let volume = admin.fetch_volume(name).await?;
+    let report = VolumeReport::new(&admin.cluster().state(), &volume);
+    options.output.print_report(&report, |volume| {
+        format_fields([
+            ("Name", volume.name.clone()),
+            ("Identifier", volume.volume_id.to_string()),
+            ("Size", format!("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)),
+            ("State", volume.describe_state()),
+            ("Multi-attach", volume.multi_attach.to_string()),
+            ("Parent", volume.describe_parent()),
+            ("Snapshots", volume.snapshots.join(", ")),
+        ])
+    })
+}

@@ -1,0 +1,78 @@
+//! Ensures that a data directory is used by one process, and only by the one that created it.
+
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use qblock_protocol::Role;
+use qblock_rpc::{CertificateInfo, write_private_file};
+use serde::{Deserialize, Serialize};
+
+use crate::provisioning::create_private_directory;
+
+const OWNER_FILE: &str = "owner.toml";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Owner {
+    /// A string, because TOML integers are signed.
+    cluster_id: String,
+    role: Role,
+    name: String,
+}
+
+/// Holds the lock on a data directory until it is dropped.
+pub struct DataDirectoryLock {
+    _directory: File,
+}
+
+impl DataDirectoryLock {
+    /// Creates `path` if necessary, locks it, and checks or records that `certificate` owns it.
+    pub fn acquire(path: &Path, certificate: &CertificateInfo) -> Result<Self> {
+        let lock_directory = || {
+            create_private_directory(path)?;
+            let directory = File::open(path)?;
+            match directory.try_lock() {
+                Ok(()) => check_owner(path, certificate)?,
+                Err(TryLockError::WouldBlock) => {
+                    bail!("it is in use by another process; stop that one or change --data")
+                }
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+            }
+            Ok(Self { _directory: directory })
+        };
+        lock_directory().with_context(|| format!("cannot use the data directory {path:?}"))
+    }
+}
+
+fn check_owner(path: &Path, certificate: &CertificateInfo) -> Result<()> {
+    let expected = Owner {
+        cluster_id: certificate.cluster_id.to_string(),
+        role: certificate.identity.role,
+        name: certificate.identity.name.clone(),
+    };
+    let owner_path = path.join(OWNER_FILE);
+    let actual: Owner = match fs::read_to_string(&owner_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Ok(write_private_file(&owner_path, toml::to_string(&expected)?.as_bytes())?);
+        }
+        Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
+        text => text.ok().and_then(|text| toml::from_str(&text).ok()).with_context(|| {
+            format!("{OWNER_FILE} is damaged; delete it if the data belongs to {:?}", expected.name)
+        })?,
+    };
+    ensure!(
+        actual.cluster_id == expected.cluster_id,
+        "it belongs to another cluster (cluster_id={}, but the certificate has cluster_id={}); \
+         change --data or --cluster",
+        actual.cluster_id,
+        expected.cluster_id,
+    );
+    ensure!(
+        actual == expected,
+        "it belongs to {:?}, but the certificate names {:?}; change --data or --cluster",
+        actual.name,
+        expected.name,
+    );
+    Ok(())
+}

@@ -1,0 +1,153 @@
+//! One process of a local cluster.
+//!
+//! A process inherits a lock on its `pid` file as its standard input. It is running exactly while
+//! that lock is held, so a zombie or a reused process identifier is never mistaken for it.
+
+use std::fs::{self, File, OpenOptions, TryLockError};
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use qblock_protocol::Role;
+use qblock_rpc::write_private_file;
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Command;
+
+use super::wait_until;
+
+const CONFIG_FILE: &str = "config.toml";
+/// Each role with the subcommand that runs it, which is also the prefix of its processes' names.
+const SUBCOMMANDS: [(Role, &str); 3] =
+    [(Role::Controller, "controller"), (Role::Node, "node"), (Role::Gateway, "gateway")];
+/// Time that a process which was just killed can take to release its lock.
+pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+const QUOTED_LOG_LINE_COUNT: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LocalProcess {
+    role: Role,
+    index: u32,
+    subcommand: &'static str,
+    name: String,
+    directory: PathBuf,
+}
+
+impl LocalProcess {
+    pub(super) fn new(cluster_path: &Path, role: Role, index: u32) -> Self {
+        let (_, subcommand) = (SUBCOMMANDS.into_iter().find(|&(known, _)| known == role))
+            .expect("no process has the admin role");
+        let name = format!("{subcommand}-{index}");
+        Self { role, index, subcommand, directory: cluster_path.join(&name), name }
+    }
+
+    /// Returns the process called `name` if its directory is complete.
+    pub(super) fn find(cluster_path: &Path, name: &str) -> Option<Self> {
+        let (prefix, index) = name.split_once('-')?;
+        let (role, _) = SUBCOMMANDS.into_iter().find(|&(_, subcommand)| subcommand == prefix)?;
+        let process = Self::new(cluster_path, role, index.parse().ok()?);
+        (process.name == name && process.get_config_path().exists()).then_some(process)
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub fn index(&self) -> u32 {
+        self.index
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.directory.join(CONFIG_FILE)
+    }
+
+    pub fn read_config(&self) -> Result<toml::Table> {
+        let path = self.get_config_path();
+        let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+        text.parse().with_context(|| format!("invalid {path:?}"))
+    }
+
+    /// The process reads its configuration when it starts.
+    pub fn write_config(&self, config: &toml::Table) -> Result<()> {
+        let path = self.get_config_path();
+        write_private_file(&path, config.to_string().as_bytes())
+            .with_context(|| format!("cannot write {path:?}"))
+    }
+
+    /// Returns the address on which the process listens: for a gateway, its NBD address.
+    pub fn read_address(&self) -> Result<SocketAddr> {
+        let config = self.read_config()?;
+        let address = config.get("listen").and_then(|value| value.as_str()?.parse().ok());
+        address.with_context(|| format!("{:?} needs listen = \"IP:PORT\"", self.get_config_path()))
+    }
+
+    pub fn is_running(&self) -> bool {
+        File::open(self.directory.join("pid"))
+            .is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// Returns `None` if the process is not running.
+    pub fn read_process_id(&self) -> Option<Pid> {
+        let text = fs::read_to_string(self.directory.join("pid")).ok()?;
+        let process_id = text.trim().parse().ok().filter(|&process_id| process_id > 0)?;
+        Pid::from_raw(process_id).filter(|_| self.is_running())
+    }
+
+    /// Has no effect if the process is not running.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        match self.read_process_id().map(|process_id| kill_process(process_id, signal)) {
+            None | Some(Err(Errno::SRCH)) => Ok(()),
+            Some(result) => result.with_context(|| format!("cannot signal {}", self.name)),
+        }
+    }
+
+    /// Returns an error message that quotes the end of the log.
+    pub fn describe_exit(&self) -> String {
+        let path = self.directory.join("log");
+        let log = fs::read(&path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        let last_lines = lines[lines.len().saturating_sub(QUOTED_LOG_LINE_COUNT)..].join("\n");
+        format!("{} has exited; {path:?} ends with:\n{last_lines}", self.name)
+    }
+
+    /// Starts the process in its own process group, so that the terminal's signals miss it.
+    pub(super) async fn spawn(&self, executable: &Path) -> Result<()> {
+        let open_file = |name, options: &mut OpenOptions| {
+            let path = self.directory.join(name);
+            options.create(true).open(&path).with_context(|| format!("cannot open {path:?}"))
+        };
+        let log_file = open_file("log", OpenOptions::new().append(true))?;
+        let pid_file = open_file("pid", OpenOptions::new().read(true).write(true))?;
+        // Overwriting, unlike truncating first, needs no free space in the filesystem.
+        let write_pid_file = |text: &str| {
+            (pid_file.write_all_at(text.as_bytes(), 0))
+                .and_then(|()| pid_file.set_len(text.len() as u64))
+                .with_context(|| format!("cannot write the pid file of {}", self.name))
+        };
+        let is_locked = wait_until(|| pid_file.try_lock().is_ok(), EXIT_TIMEOUT).await;
+        ensure!(is_locked, "{} is already running", self.name);
+        write_pid_file("\n")?;
+        let child = Command::new(executable)
+            .args([self.subcommand, "run", "--config"])
+            .arg(self.get_config_path())
+            .current_dir("/")
+            .stdin(pid_file.try_clone()?)
+            .stdout(log_file.try_clone()?)
+            .stderr(log_file)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot start {} from {executable:?}", self.name))?;
+        write_pid_file(&format!("{}\n", child.id().expect("the child has not been awaited")))
+    }
+}

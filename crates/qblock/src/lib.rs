@@ -1,0 +1,12 @@
+//! The `qblock` command line, and the launcher of local clusters.
+
+mod commands;
+mod config_file;
+mod data_directory;
+pub mod launcher;
+mod output;
+mod provisioning;
+mod service;
+mod units;
+
+pub use commands::run_command_line;

@@ -1,0 +1,113 @@
+//! Creates a cluster's certificate authority, and a cluster directory for each process.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use qblock_client::{ClusterDescription, ClusterDirectory};
+use qblock_controller::choose_group_count;
+use qblock_protocol::{ClusterId, Role};
+use qblock_rpc::CertificateAuthority;
+
+/// Lifetime of the first admin certificate and of all certificates of a local cluster.
+pub const MAX_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 366 * 24);
+
+/// The directory that holds the key of the certificate authority.
+pub struct Provisioner {
+    authority: CertificateAuthority,
+    directory: ClusterDirectory,
+}
+
+impl Provisioner {
+    /// Creates a new cluster in `path`, which must be empty or absent, with admin credentials.
+    ///
+    /// The controllers are named `controller-0` and so on, in the order of their addresses.
+    pub fn initialize(
+        path: &Path,
+        controller_addresses: &[String],
+        initial_node_count: u32,
+        group_count: Option<u32>,
+    ) -> Result<Self> {
+        create_private_directory(path)?;
+        let entries = fs::read_dir(path).with_context(|| format!("cannot read {path:?}"))?;
+        ensure!(
+            entries.flatten().all(|entry| entry.file_name() == "lost+found"),
+            "cannot create a cluster in {path:?}, because it is not empty; pass a new or empty \
+             directory as --cluster"
+        );
+        let description = ClusterDescription {
+            group_count: group_count.unwrap_or(choose_group_count(initial_node_count as usize)),
+            initial_node_count,
+            controllers: (controller_addresses.iter().enumerate())
+                .map(|(index, address)| (format!("controller-{index}"), address.clone()))
+                .collect(),
+        };
+        let authority = CertificateAuthority::generate(ClusterId::new(rand::random()))?;
+        authority.save(path)?;
+        let expiry_time = SystemTime::now() + MAX_CERTIFICATE_LIFETIME;
+        let credentials = authority.issue_credentials(Role::Admin, "admin", expiry_time)?;
+        let directory = ClusterDirectory::create(path, &description, &credentials)?;
+        Ok(Self { authority, directory })
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let directory = ClusterDirectory::open(path)?;
+        let authority = CertificateAuthority::load(path).context(
+            "issuing credentials needs the directory that `qblock cluster init` created",
+        )?;
+        Ok(Self { authority, directory })
+    }
+
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
+    /// Writes a cluster directory with new credentials. An existing one must have the same owner.
+    pub fn issue_directory(
+        &self,
+        role: Role,
+        name: &str,
+        lifetime: Duration,
+        output_directory: &Path,
+    ) -> Result<ClusterDirectory> {
+        ensure!(
+            !lifetime.is_zero() && lifetime <= MAX_CERTIFICATE_LIFETIME,
+            "a certificate's lifetime must be above zero and at most 10 years"
+        );
+        if ClusterDirectory::exists(output_directory) {
+            let existing = ClusterDirectory::open(output_directory)?;
+            let certificate = existing.certificate();
+            ensure!(
+                certificate.cluster_id == self.directory.certificate().cluster_id
+                    && (certificate.identity.role, existing.name()) == (role, name),
+                "{output_directory:?} holds the credentials of another process or cluster ({:?}); \
+                 choose another directory",
+                existing.name(),
+            );
+        }
+        create_private_directory(output_directory)?;
+        let credentials =
+            self.authority.issue_credentials(role, name, SystemTime::now() + lifetime)?;
+        let issued =
+            ClusterDirectory::create(output_directory, self.directory.description(), &credentials)?;
+        // Nodes and controllers store the cluster map themselves.
+        if matches!(role, Role::Admin | Role::Gateway) {
+            issued.write_node_addresses(&self.directory.read_node_addresses())?;
+        }
+        Ok(issued)
+    }
+}
+
+/// Durably creates `path` and its missing ancestors, accessible only to their owner.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    let create_directories = || {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        let mut parents = path.ancestors().skip(1).take(missing_count);
+        parents.try_for_each(|parent| File::open(parent)?.sync_all())
+    };
+    create_directories().with_context(|| format!("cannot create the directory {path:?}"))
+}

@@ -1,0 +1,38 @@
+//! What the long-running commands share: credentials, listening and termination.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use qblock_client::ClusterDirectory;
+use qblock_protocol::Role;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Opens the cluster directory at `path`, whose certificate must have `expected_role`.
+pub fn open_service_directory(path: &Path, expected_role: Role) -> Result<ClusterDirectory> {
+    let directory = ClusterDirectory::open(path)?;
+    let role = directory.certificate().identity.role;
+    ensure!(
+        role == expected_role,
+        "the certificate in {path:?} has the {role:?} role, not the {expected_role:?} role; create \
+         a directory for this process with `qblock credentials issue` and pass it as --cluster"
+    );
+    Ok(directory)
+}
+
+/// Returns whether `address` has a host, such as 0.0.0.0, to which peers cannot connect.
+pub fn is_wildcard_address(address: &str) -> bool {
+    address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
+}
+
+/// Installs handlers for SIGTERM and SIGINT, and returns a future that waits for either.
+pub fn listen_for_termination() -> Result<impl Future<Output = ()> + Send> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,149 @@
+//! Parsers and formatters for the values that users type.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+const MAX_LABEL_BYTES: usize = 64;
+
+/// Parses `256MiB`, `256 mb` or `4T`. `MB` is decimal; a bare `M` is binary, as in `qemu-img`.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let mut normalized = text.trim().to_ascii_lowercase();
+    if normalized.ends_with(['k', 'm', 'g', 't', 'p']) {
+        normalized.push_str("ib");
+    }
+    match normalized.parse::<ByteSize>() {
+        Ok(ByteSize(size_bytes)) if i64::try_from(size_bytes).is_ok() => Ok(size_bytes),
+        Ok(_) => Err("a size must be below 8 EiB".into()),
+        Err(_) => Err("expected a size such as 256MiB, 1.5G, 500 MB or 4096".into()),
+    }
+}
+
+pub fn format_size(size_bytes: u64) -> String {
+    ByteSize(size_bytes).display().iec().to_string()
+}
+
+/// Parses `90%` or `0.9`.
+pub fn parse_fraction(text: &str) -> Result<f64, String> {
+    // An exponent gives the nearest binary value, which a division by 100 does not.
+    let number = match text.trim().strip_suffix('%') {
+        Some(percentage) => format!("{}e-2", percentage.trim()),
+        None => text.trim().to_owned(),
+    };
+    (number.parse().ok().filter(|fraction| (0.0..=1.0).contains(fraction)))
+        .ok_or_else(|| "expected a percentage such as 90%, or a fraction such as 0.9".into())
+}
+
+pub fn format_fraction(fraction: f64) -> String {
+    format!("{}%", (fraction * 1e4).round() / 1e2)
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    humantime::parse_duration(&text.trim().to_lowercase())
+        .map_err(|_| "expected a duration with a unit, such as 30s, 5min or 2h".into())
+}
+
+pub fn parse_switch(text: &str) -> Result<bool, String> {
+    match text.trim().to_lowercase().as_str() {
+        "true" | "on" | "yes" | "1" => Ok(true),
+        "false" | "off" | "no" | "0" => Ok(false),
+        _ => Err("expected true or false".into()),
+    }
+}
+
+/// Removes the white space around a name that the controllers validate or look up.
+pub fn parse_name(text: &str) -> Result<String, String> {
+    Some(text.trim().to_owned()).filter(|name| !name.is_empty()).ok_or("expected a name".into())
+}
+
+/// Parses the name of a process, host or rack. The result is safe as a file name.
+pub fn parse_label(text: &str) -> Result<String, String> {
+    let label = text.trim();
+    let is_valid = label.len() <= MAX_LABEL_BYTES
+        && label.starts_with(|character: char| character.is_alphanumeric())
+        && label.chars().all(|character| character.is_alphanumeric() || " -_.".contains(character));
+    if !is_valid {
+        return Err(format!(
+            "expected up to {MAX_LABEL_BYTES} letters, digits, spaces, '-', '_' or '.', starting \
+             with a letter or digit"
+        ));
+    }
+    Ok(label.into())
+}
+
+/// Checks the form `host:port`, without resolving the host.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    match text.trim().rsplit_once(':') {
+        Some((host, port))
+            if !host.is_empty()
+                && !host
+                    .contains(|character: char| character.is_whitespace() || character == '/')
+                && port.parse::<u16>().is_ok() =>
+        {
+            Ok(text.trim().into())
+        }
+        _ => Err("expected HOST:PORT, such as 10.0.0.5:7100".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::{parse_address, parse_duration, parse_fraction, parse_label, parse_size};
+
+    #[test]
+    fn parses_sizes_in_all_spellings() {
+        for (text, expected_bytes) in [
+            ("256MiB", 256 << 20),
+            (" 256 mib\r\n", 256 << 20),
+            ("256m", 256 << 20),
+            ("256 mb", 256_000_000),
+            ("4T", 4 << 40),
+            ("1.5 G", 3 << 29),
+            ("2Gi", 2 << 30),
+            ("512B", 512),
+            ("4096", 4096),
+        ] {
+            assert_eq!(parse_size(text), Ok(expected_bytes), "text={text:?}");
+        }
+    }
+
+    #[test]
+    fn rejects_malformed_and_overflowing_sizes() {
+        for text in ["", "G", "-1G", "1,5G", "1 2G", "12 parsecs", "99999999999T", "nan", "1e9"] {
+            assert!(parse_size(text).is_err(), "text={text:?}");
+        }
+    }
+
+    #[test]
+    fn parses_percentage_and_fraction_to_same_value() {
+        assert_eq!(parse_fraction("85.7 %"), Ok(0.857));
+        assert_eq!(parse_fraction("0.857"), Ok(0.857));
+        for text in ["90", "101%", "-1%", "NaN", "%"] {
+            assert!(parse_fraction(text).is_err(), "text={text:?}");
+        }
+    }
+
+    #[test]
+    fn requires_unit_in_duration() {
+        assert_eq!(parse_duration(" 10 S"), Ok(Duration::from_secs(10)));
+        assert!(parse_duration("10").is_err());
+    }
+
+    #[test]
+    fn rejects_labels_that_are_unsafe_as_file_names() {
+        assert_eq!(parse_label(" Row 2.a "), Ok("Row 2.a".into()));
+        for text in ["", "..", "a/b", "-a", "a\nb"] {
+            assert!(parse_label(text).is_err(), "text={text:?}");
+        }
+    }
+
+    #[test]
+    fn requires_host_and_port_in_address() {
+        assert_eq!(parse_address("[::1]:7100"), Ok("[::1]:7100".into()));
+        for text in ["host", ":1", "host:70000", "tcp://host:1"] {
+            assert!(parse_address(text).is_err(), "text={text:?}");
+        }
+    }
+}
