@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use qblock_protocol::VolumeEntry;
-use qblock_protocol::message::control::{AdminCommand, ControlError, Hold, HoldScope};
+use qblock_protocol::message::control::{
+    AdminCommand, ControlError, Hold, HoldScope, VolumeCommand,
+};
 
 use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
@@ -35,7 +37,14 @@ impl StateMachine {
                 let volume = VolumeEntry { name, size_bytes, ..VolumeEntry::default() };
                 machine.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
             }
-            AdminCommand::CompleteVolume { volume_id } => machine.complete_volume(volume_id),
+            AdminCommand::CompleteVolume { volume_id, size_bytes } => {
+                machine.complete_volume(volume_id, size_bytes)
+            }
+            AdminCommand::AbortImport { volume_id } => {
+                let name = machine.get_incomplete_volume(volume_id)?.name.clone();
+                let command = VolumeCommand::Delete { is_forced: false };
+                machine.apply_volume_command(name, command, unix_seconds, silent_attachment)
+            }
             AdminCommand::Volume { name, command } => {
                 machine.apply_volume_command(name, command, unix_seconds, silent_attachment)
             }

@@ -30,10 +30,24 @@ impl StateMachine {
         Ok(Output::Volume(self.last_volume_id))
     }
 
-    pub(super) fn complete_volume(&mut self, volume_id: VolumeId) -> CommandResult {
-        let volume = self.get_volume(volume_id)?.clone();
-        self.state.publish_volumes([VolumeEntry { is_incomplete: false, ..volume }]);
+    pub(super) fn complete_volume(
+        &mut self,
+        volume_id: VolumeId,
+        size_bytes: u64,
+    ) -> CommandResult {
+        validate_volume_size(size_bytes)?;
+        let volume = self.get_incomplete_volume(volume_id)?.clone();
+        self.state.publish_volumes([VolumeEntry { is_incomplete: false, size_bytes, ..volume }]);
         Ok(Output::Volume(volume_id))
+    }
+
+    pub(super) fn get_incomplete_volume(
+        &self,
+        volume_id: VolumeId,
+    ) -> Result<&VolumeEntry, ControlError> {
+        let volume = self.get_volume(volume_id)?;
+        ensure_argument!(volume.is_incomplete, "volume {:?} is not being imported", volume.name);
+        Ok(volume)
     }
 
     pub(super) fn apply_volume_command(

@@ -27,14 +27,21 @@ pub struct AdminReply {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminCommand {
-    /// An import sets `is_incomplete`, and ends with `CompleteVolume`.
+    /// An import sets `is_incomplete`, and ends with `CompleteVolume` or `AbortImport`.
     CreateVolume {
         name: String,
         size_bytes: u64,
         is_multi_attach: bool,
         is_incomplete: bool,
     },
+    /// Also sets the final size, which an import from a pipe learns last. Nothing may have been
+    /// written beyond it.
     CompleteVolume {
+        volume_id: VolumeId,
+        size_bytes: u64,
+    },
+    /// Deletes the volume if it is still incomplete and no running import has it open.
+    AbortImport {
         volume_id: VolumeId,
     },
     Volume {
