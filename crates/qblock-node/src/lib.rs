@@ -1,1 +1,25 @@
-//! Storage node: request handling, reclamation, repair and relocation.
+//! Storage node: request handling, reclamation, repair and relocation. See [`Node`].
+//!
+//! `service` answers clients. `reclamation`, `resolution`, `repair` and `membership` run in the
+//! background. All of them share one `NodeContext` on one thread.
+
+mod config;
+mod context;
+mod entries;
+mod error;
+mod journal;
+mod membership;
+mod node;
+mod pacer;
+mod reclamation;
+mod repair;
+mod report;
+mod resolution;
+mod service;
+mod voting;
+
+pub use config::NodeConfig;
+pub use error::NodeError;
+pub use membership::MembershipConfig;
+pub use node::Node;
+pub use report::NodeCounters;

@@ -254,7 +254,8 @@ pub struct RaiseFloor {
 }
 
 /// Lists the blocks of a volume for which the node holds a payload record, committed or pending,
-/// in any layer, or holds any pending record. Serves block status and large discards.
+/// in any layer, or holds any record that is pending or not stable (R5). Serves block status and
+/// large discards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListStripes {
     pub volume_id: VolumeId,

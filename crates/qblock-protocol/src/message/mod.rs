@@ -2,4 +2,6 @@
 
 pub mod block;
 pub mod control;
+pub mod inspect;
+pub mod repair;
 pub mod session;

@@ -1,0 +1,54 @@
+//! Parameters of a node.
+
+use std::time::Duration;
+
+use qblock_protocol::message::control::NodeDescription;
+use qblock_quorum::ClusterConfig;
+use qblock_store::StoreConfig;
+
+use crate::MembershipConfig;
+
+/// Parameters of [`Node::open`](crate::Node::open).
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// The advertised address, failure domains and configured quota.
+    pub description: NodeDescription,
+    pub store: StoreConfig,
+    pub cluster: ClusterConfig,
+    pub membership: MembershipConfig,
+    /// Period of digest comparison, scrub and the other checks that no event triggers.
+    pub maintenance_interval: Duration,
+    /// Delay before background work that needs another process is repeated.
+    pub retry_delay: Duration,
+    /// Age at which the node resolves a pending record itself.
+    pub pending_timeout: Duration,
+    /// Age at which staged content may be dropped.
+    pub stage_timeout: Duration,
+    /// Age at which unspent credits are revoked if another request needs their space.
+    pub credit_timeout: Duration,
+    /// Background transfers slow down while over 1% of foreground requests take longer than this.
+    pub foreground_latency_target: Duration,
+    /// Rate that background transfers keep whatever the foreground latency.
+    pub min_transfer_bytes_per_second: u64,
+    pub max_transfer_bytes_per_second: u64,
+}
+
+impl NodeConfig {
+    /// Returns the production defaults for all other fields.
+    pub fn new(description: NodeDescription, store: StoreConfig, cluster: ClusterConfig) -> Self {
+        Self {
+            description,
+            store,
+            cluster,
+            membership: MembershipConfig::default(),
+            maintenance_interval: Duration::from_secs(5),
+            retry_delay: Duration::from_secs(1),
+            pending_timeout: Duration::from_secs(2),
+            stage_timeout: Duration::from_secs(10),
+            credit_timeout: Duration::from_secs(2),
+            foreground_latency_target: Duration::from_millis(3),
+            min_transfer_bytes_per_second: 16 << 20,
+            max_transfer_bytes_per_second: 1 << 30,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! State that all tasks of a node share, and the order in which it becomes durable.
+//!
+//! A change of the cluster state or metadata takes effect in memory at once and is queued for the
+//! journal. Every store mutation follows [`NodeContext::wait_for_log_space`], which logs the queue
+//! first, so no crash keeps a mutation without the state that permitted it.
+
+use std::cell::RefCell;
+use std::future::pending;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::inspect::VolumeActivity;
+use qblock_protocol::{AttachEpoch, GroupId, StateUpdate, VolumeId};
+use qblock_quorum::Cluster;
+use qblock_store::{JournalError, LogSequence, Store, WriteError};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::journal::{Change, Journal};
+use crate::membership::{Membership, MetadataChange};
+use crate::pacer::Pacer;
+use crate::reclamation::Reclamation;
+use crate::repair::Repair;
+use crate::service::SessionRegistry;
+use crate::{NodeConfig, NodeCounters};
+
+/// Delay before a journal write that the store refused as busy is repeated.
+const JOURNAL_RETRY_DELAY: Duration = Duration::from_millis(1);
+
+pub(crate) struct NodeContext {
+    pub config: NodeConfig,
+    pub store: Store,
+    pub cluster: Rc<Cluster>,
+    pub journal: Journal,
+    pub membership: Membership,
+    pub pacer: Pacer,
+    pub sessions: SessionRegistry,
+    pub reclamation: Reclamation,
+    pub repair: Repair,
+    pub resolution_needed: Notify,
+    pub counters: RefCell<NodeCounters>,
+    pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
+}
+
+impl NodeContext {
+    pub fn new(
+        config: NodeConfig,
+        store: Store,
+        cluster: Rc<Cluster>,
+        journal: Journal,
+    ) -> Rc<Self> {
+        store.set_limits(cluster.state().settings());
+        let node = Rc::new(Self {
+            pacer: Pacer::new(&config),
+            config,
+            store,
+            cluster,
+            journal,
+            membership: Membership::default(),
+            sessions: SessionRegistry::default(),
+            reclamation: Reclamation::default(),
+            repair: Repair::default(),
+            resolution_needed: Notify::new(),
+            counters: RefCell::default(),
+            volume_activity: RefCell::default(),
+        });
+        let observer = Rc::downgrade(&node);
+        node.cluster.add_state_observer(move |update| {
+            if let Some(node) = observer.upgrade() {
+                node.handle_state_update(update);
+            }
+        });
+        node
+    }
+
+    fn handle_state_update(&self, update: &StateUpdate) {
+        self.journal.append_state(update);
+        if let Some(settings) = &update.settings {
+            self.store.set_limits(&settings.value);
+            self.reclamation.demotion_needed.notify_one();
+        }
+        if let Some(deleted) = &update.deleted_volumes {
+            let mut activity = self.volume_activity.borrow_mut();
+            activity.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+        }
+        if update.deleted_volumes.is_some()
+            || update.volumes.iter().any(|volume| self.needs_layer_sweep(volume))
+        {
+            self.reclamation.collection_needed.notify_one();
+        }
+        if update.volumes.iter().any(|volume| volume.unclean_epoch.is_some()) {
+            self.resolution_needed.notify_one();
+        }
+    }
+
+    /// Schedules reclamation, resolution and repair for the entries that a join has installed.
+    pub fn handle_group_joined(&self) {
+        self.reclamation.demotion_needed.notify_one();
+        self.reclamation.collection_needed.notify_one();
+        self.resolution_needed.notify_one();
+        self.repair.payload_needed.notify_one();
+    }
+
+    /// Applies `change` in memory and queues it for the journal.
+    pub fn append_metadata(&self, change: MetadataChange) {
+        self.journal.append(Change::Membership(change));
+    }
+
+    /// Returns the group's absence floors in ascending order of their volumes.
+    pub fn list_floors(&self, group_id: GroupId) -> Vec<(VolumeId, AttachEpoch)> {
+        self.journal.list_floors(group_id)
+    }
+
+    /// Replaces the absence floors of a group in which this node does not vote (R8).
+    pub fn replace_floors(
+        &self,
+        group_id: GroupId,
+        floors: impl IntoIterator<Item = (VolumeId, AttachEpoch)>,
+    ) {
+        for (volume_id, _) in self.list_floors(group_id) {
+            self.journal.append(Change::Floor { volume_id, group_id, floor: AttachEpoch::ZERO });
+        }
+        for (volume_id, floor) in floors {
+            if self.get_unclean_epoch(volume_id).is_some() {
+                self.journal.append(Change::Floor { volume_id, group_id, floor });
+            }
+        }
+    }
+
+    pub fn get_unclean_epoch(&self, volume_id: VolumeId) -> Option<AttachEpoch> {
+        self.cluster.state().get_volume(volume_id)?.unclean_epoch
+    }
+
+    /// Logs the queued journal changes, then waits like `Store::wait_for_log_space`.
+    ///
+    /// Like the other waits here, it never returns after a failure that stops the node.
+    pub async fn wait_for_log_space(&self, mutation_count: usize, data_bytes: usize) {
+        loop {
+            self.wait_until_journal_logged().await;
+            suspend_on_error(self.store.wait_for_log_space(mutation_count, data_bytes).await).await;
+            if self.journal.get_queued_bytes() == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Waits until `sequence` and the present cluster state and metadata are durable.
+    pub async fn wait_until_durable(&self, sequence: LogSequence) {
+        self.wait_until_journal_logged().await;
+        let sequence = sequence.max(self.journal.get_sequence());
+        suspend_on_error(self.store.wait_until_durable(sequence).await).await;
+    }
+
+    /// Waits until the present cluster state and metadata are durable.
+    pub async fn wait_until_metadata_durable(&self) {
+        self.wait_until_durable(LogSequence::default()).await;
+    }
+
+    /// Waits until the present entries, cluster state and metadata are durable.
+    pub async fn wait_until_all_durable(&self) {
+        self.wait_until_durable(self.store.get_latest_sequence()).await;
+    }
+
+    /// Makes changes durable that no request waits for. Returns the error that stops the node.
+    pub async fn run_journal_writer(&self) -> JournalError {
+        loop {
+            if let Err(error) = self.log_journal_changes().await {
+                return error;
+            }
+            if let Err(failure) = self.store.wait_until_durable(self.journal.get_sequence()).await {
+                return WriteError::from(failure).into();
+            }
+            self.journal.wait_for_change().await;
+        }
+    }
+
+    async fn wait_until_journal_logged(&self) {
+        if self.journal.get_queued_bytes() > 0 {
+            // Boxed to keep the futures of the request handlers small.
+            suspend_on_error(Box::pin(self.log_journal_changes()).await).await;
+        }
+    }
+
+    async fn log_journal_changes(&self) -> Result<(), JournalError> {
+        while let queued_bytes @ 1.. = self.journal.get_queued_bytes() {
+            self.store.wait_for_log_space(1, queued_bytes).await.map_err(WriteError::from)?;
+            let result = self.journal.write_queue(&self.store, &self.cluster.state());
+            match result {
+                Err(JournalError::Write(WriteError::Busy { .. })) => {
+                    sleep(JOURNAL_RETRY_DELAY).await;
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns 75% to 125% of `interval`, so that nodes that started together drift apart.
+    pub fn add_jitter(&self, interval: Duration) -> Duration {
+        interval.mul_f64(0.75 + (self.cluster.generate_random() % 1024) as f64 / 2048.0)
+    }
+
+    /// Waits for `event`, or for about `interval`.
+    pub async fn wait_for_event(&self, event: &Notify, interval: Duration) {
+        timeout(self.add_jitter(interval), event.notified()).await.ok();
+    }
+}
+
+/// `Node::run` reports the error. Nothing becomes durable after it, so no reply may follow.
+async fn suspend_on_error<E>(result: Result<(), E>) {
+    if result.is_err() {
+        pending().await
+    }
+}

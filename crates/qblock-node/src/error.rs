@@ -1,0 +1,22 @@
+//! Reasons for which a node cannot start or must stop.
+
+use qblock_store::{JournalError, OpenError, StoreFailed};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Open(#[from] OpenError),
+    #[error(transparent)]
+    StoreFailed(#[from] StoreFailed),
+    #[error(
+        "the metadata journal has format version {stored_version}, but this build supports \
+         version {supported_version}; run the qblock release that wrote it"
+    )]
+    UnsupportedJournalVersion { stored_version: u32, supported_version: u32 },
+    #[error("cannot decode the metadata journal")]
+    MalformedJournal(#[from] postcard::Error),
+    #[error("cannot write the cluster state to the metadata journal")]
+    Journal(#[from] JournalError),
+    #[error("this node was removed; it can return only with an empty data directory")]
+    Removed,
+}

@@ -1,0 +1,212 @@
+//! The cluster state and the node's metadata, as kept in the store's metadata journal.
+//!
+//! A snapshot and a record have one layout: the format version, then a sequence of `Item`s, all
+//! encoded with postcard. A snapshot holds the whole state and contents; a record holds changes.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
+use std::mem;
+
+use bytes::Bytes;
+use qblock_protocol::{AttachEpoch, ClusterState, GroupId, Revision, StateUpdate, VolumeId};
+use qblock_store::{JournalError, LogSequence, Recovery, Store};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::NodeError;
+use crate::membership::{Metadata, MetadataChange};
+
+const JOURNAL_FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+enum Item<S, C, D> {
+    State(S),
+    Contents(C),
+    Change(D),
+}
+
+type OwnedItem = Item<StateUpdate, Contents, Change>;
+type BorrowedItem<'a> = Item<&'a StateUpdate, &'a Contents, &'a Change>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Change {
+    Membership(MetadataChange),
+    /// A floor of zero removes the floor.
+    Floor {
+        volume_id: VolumeId,
+        group_id: GroupId,
+        floor: AttachEpoch,
+    },
+    /// The volume held no unreachable entry when it had this many merged layers.
+    SweptLayers {
+        volume_id: VolumeId,
+        merged_layer_count: u32,
+    },
+}
+
+/// Everything in the journal except the cluster state.
+#[derive(Default, Serialize, Deserialize)]
+struct Contents {
+    floors: BTreeMap<VolumeId, BTreeMap<GroupId, AttachEpoch>>,
+    swept_layer_counts: BTreeMap<VolumeId, u32>,
+    membership: Metadata,
+}
+
+impl Contents {
+    fn apply_change(&mut self, change: Change) {
+        match change {
+            Change::Membership(change) => self.membership.apply(change),
+            Change::Floor { volume_id, group_id, floor: AttachEpoch::ZERO } => {
+                self.floors.get_mut(&volume_id).and_then(|floors| floors.remove(&group_id));
+            }
+            Change::Floor { volume_id, group_id, floor } => {
+                self.floors.entry(volume_id).or_default().insert(group_id, floor);
+            }
+            Change::SweptLayers { volume_id, merged_layer_count } => {
+                self.swept_layer_counts.insert(volume_id, merged_layer_count);
+            }
+        }
+    }
+
+    /// A volume loses its unclean mark only after every record that a floor had to outrank was
+    /// resolved with entries on a majority (R5), so its floors are then redundant.
+    fn apply_state(&mut self, update: &StateUpdate) {
+        for volume in update.volumes.iter().filter(|volume| volume.unclean_epoch.is_none()) {
+            self.floors.remove(&volume.volume_id);
+        }
+        if let Some(deleted) = &update.deleted_volumes {
+            self.floors.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+            self.swept_layer_counts.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Journal {
+    contents: RefCell<Contents>,
+    /// The next record: changes that are applied in memory but not yet logged.
+    queue: RefCell<Vec<u8>>,
+    /// Covers all logged changes.
+    sequence: Cell<LogSequence>,
+    changed: Notify,
+}
+
+impl Journal {
+    /// Replays the recovered journal and passes its cluster state to `merge_state`.
+    pub fn recover(
+        recovery: &Recovery,
+        mut merge_state: impl FnMut(StateUpdate),
+    ) -> Result<Self, NodeError> {
+        let mut contents = Contents::default();
+        for record in recovery.journal_snapshot.iter().chain(&recovery.journal_records) {
+            let (stored_version, mut remainder) = postcard::take_from_bytes(record)?;
+            if stored_version != JOURNAL_FORMAT_VERSION {
+                let supported_version = JOURNAL_FORMAT_VERSION;
+                return Err(NodeError::UnsupportedJournalVersion {
+                    stored_version,
+                    supported_version,
+                });
+            }
+            while !remainder.is_empty() {
+                let item: OwnedItem;
+                (item, remainder) = postcard::take_from_bytes(remainder)?;
+                match item {
+                    Item::State(update) => {
+                        contents.apply_state(&update);
+                        merge_state(update);
+                    }
+                    Item::Contents(snapshot) => contents = snapshot,
+                    Item::Change(change) => contents.apply_change(change),
+                }
+            }
+        }
+        Ok(Self { contents: RefCell::new(contents), ..Self::default() })
+    }
+
+    pub fn metadata(&self) -> Ref<'_, Metadata> {
+        Ref::map(self.contents.borrow(), |contents| &contents.membership)
+    }
+
+    pub fn get_floor(&self, volume_id: VolumeId, group_id: GroupId) -> AttachEpoch {
+        let contents = self.contents.borrow();
+        let floor = contents.floors.get(&volume_id).and_then(|floors| floors.get(&group_id));
+        floor.copied().unwrap_or_default()
+    }
+
+    pub fn list_floors(&self, group_id: GroupId) -> Vec<(VolumeId, AttachEpoch)> {
+        (self.contents.borrow().floors.iter())
+            .filter_map(|(&volume_id, floors)| Some((volume_id, *floors.get(&group_id)?)))
+            .collect()
+    }
+
+    pub fn count_floors(&self) -> usize {
+        self.contents.borrow().floors.values().map(BTreeMap::len).sum()
+    }
+
+    pub fn get_swept_layer_count(&self, volume_id: VolumeId) -> u32 {
+        self.contents.borrow().swept_layer_counts.get(&volume_id).copied().unwrap_or_default()
+    }
+
+    /// Applies `change` and queues it.
+    pub fn append(&self, change: Change) {
+        self.queue_item(&Item::Change(&change));
+        self.contents.borrow_mut().apply_change(change);
+    }
+
+    /// Queues entries that were just merged into the cluster state.
+    pub fn append_state(&self, update: &StateUpdate) {
+        self.queue_item(&Item::State(update));
+        self.contents.borrow_mut().apply_state(update);
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.borrow().len()
+    }
+
+    pub fn get_sequence(&self) -> LogSequence {
+        self.sequence.get()
+    }
+
+    /// Returns once a change was queued since the previous call returned.
+    pub async fn wait_for_change(&self) {
+        self.changed.notified().await;
+    }
+
+    /// Logs the queue as one record, or as a snapshot of `state` and the contents.
+    pub fn write_queue(&self, store: &Store, state: &ClusterState) -> Result<(), JournalError> {
+        let mut queue = self.queue.borrow_mut();
+        if queue.is_empty() {
+            return Ok(());
+        }
+        self.sequence.set(match store.append_journal(Bytes::copy_from_slice(&queue)) {
+            Err(JournalError::SnapshotRequired { .. }) => {
+                store.replace_journal(self.encode_snapshot(state))?
+            }
+            result => result?,
+        });
+        // The first update holds the whole cluster map, so the allocation is not kept.
+        *queue = Vec::new();
+        Ok(())
+    }
+
+    fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
+        let mut snapshot = Vec::new();
+        encode_item(&mut snapshot, &Item::State(&state.create_update(Revision::ZERO)));
+        encode_item(&mut snapshot, &Item::Contents(&self.contents.borrow()));
+        snapshot.into()
+    }
+
+    fn queue_item(&self, item: &BorrowedItem) {
+        encode_item(&mut self.queue.borrow_mut(), item);
+        self.changed.notify_one();
+    }
+}
+
+fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
+    let result = if record.is_empty() {
+        postcard::to_stdvec(&(JOURNAL_FORMAT_VERSION, item))
+    } else {
+        postcard::to_extend(item, mem::take(record))
+    };
+    *record = result.expect("journal items are encodable");
+}

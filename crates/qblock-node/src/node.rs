@@ -1,0 +1,100 @@
+//! The public handle of a node: start, serve, inspect.
+
+use std::rc::Rc;
+
+use qblock_disk::Disk;
+use qblock_protocol::message::control::NodeReport;
+use qblock_protocol::{AttachEpoch, GroupId, Member, VolumeId};
+use qblock_quorum::Cluster;
+use qblock_rpc::{Listener, Network};
+use qblock_store::Store;
+use tokio::task::JoinSet;
+
+use crate::context::NodeContext;
+use crate::journal::Journal;
+use crate::{
+    NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, service,
+};
+
+/// A storage node. Clones share it. Its futures need a tokio `LocalSet`.
+#[derive(Clone)]
+pub struct Node(Rc<NodeContext>);
+
+impl Node {
+    /// Recovers the node from `disk`. `seed` must differ at every start.
+    pub async fn open(
+        config: NodeConfig,
+        network: Rc<dyn Network>,
+        disk: Rc<dyn Disk>,
+        seed: u64,
+    ) -> Result<Self, NodeError> {
+        let (store, recovery) = Store::open(disk, config.store.clone()).await?;
+        let cluster = Cluster::new(network, config.cluster.clone(), seed);
+        let journal = Journal::recover(&recovery, |update| {
+            cluster.merge_state(update);
+        })?;
+        let node = NodeContext::new(config, store, cluster, journal);
+        membership::start(&node, &recovery).await?;
+        Ok(Self(node))
+    }
+
+    /// Serves `listener` and runs the background tasks until the node must stop, and returns the
+    /// reason. Dropping the future stops them too. Call it once.
+    pub async fn run(&self, listener: Box<dyn Listener>) -> NodeError {
+        let node = &self.0;
+        let mut tasks = JoinSet::new();
+        tasks.spawn_local(service::create_router(node).serve(listener));
+        tasks.spawn_local(service::run_session_expiry(node.clone()));
+        tasks.spawn_local(reclamation::run_demotion(node.clone()));
+        tasks.spawn_local(reclamation::run_garbage_collection(node.clone()));
+        tasks.spawn_local(resolution::run_resolution(node.clone()));
+        tasks.spawn_local(repair::run_hint_delivery(node.clone()));
+        tasks.spawn_local(repair::run_digest_comparison(node.clone()));
+        tasks.spawn_local(repair::run_payload_repair(node.clone()));
+        tasks.spawn_local(repair::run_scrub(node.clone()));
+        tokio::select! {
+            biased;
+            failure = node.store.wait_for_failure() => failure.into(),
+            error = node.run_journal_writer() => error.into(),
+            error = membership::run(node.clone()) => error,
+        }
+    }
+
+    /// The node's storage, for inspection and for a flush before shutdown.
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// The node's cached cluster state and its connections.
+    pub fn cluster(&self) -> &Rc<Cluster> {
+        &self.0.cluster
+    }
+
+    /// Returns the node's current incarnation, if it has one.
+    pub fn get_member(&self) -> Option<Member> {
+        self.0.membership.get_member()
+    }
+
+    pub fn is_voting(&self, group_id: GroupId) -> bool {
+        self.0.get_voting_group(group_id).is_some()
+    }
+
+    /// Returns the absence floor; see `BlockState::from_floor`.
+    pub fn get_floor(&self, volume_id: VolumeId, group_id: GroupId) -> AttachEpoch {
+        self.0.journal.get_floor(volume_id, group_id)
+    }
+
+    /// Returns the number of reserved slots that back the unspent credits of open connections.
+    pub fn count_credits(&self) -> u32 {
+        self.0.sessions.count_credits()
+    }
+
+    pub fn get_counters(&self) -> NodeCounters {
+        *self.0.counters.borrow()
+    }
+
+    /// Returns the node's space, repair backlog and counters.
+    pub fn get_report(&self) -> NodeReport {
+        self.0.create_report()
+    }
+}

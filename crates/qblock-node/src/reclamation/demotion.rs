@@ -1,0 +1,54 @@
+//! Drops surplus and cached copies, oldest first, from high water down to low water.
+
+use std::rc::Rc;
+
+use qblock_store::{DropEvidence, SpaceUsage};
+use tokio::time::sleep;
+
+use super::{DROP_BATCH_DELAY, DROP_BATCH_SIZE};
+use crate::context::NodeContext;
+
+/// Returns by how many copies the slots, or the rows of the record table, exceed `water_mark`.
+fn count_excess_copies(usage: &SpaceUsage, water_mark: f64) -> usize {
+    let count_excess =
+        |count: u32, capacity: u32| count.saturating_sub((f64::from(capacity) * water_mark) as u32);
+    let excess_slots = count_excess(usage.count_copies(), usage.capacity_slots);
+    excess_slots.max(count_excess(usage.row_count, usage.max_row_count)) as usize
+}
+
+impl NodeContext {
+    /// Starts demotion if it is due. Call it after storing a copy.
+    pub fn check_high_water(&self) {
+        let usage = self.store.get_usage();
+        if usage.surplus_slots + usage.cached_slots > 0 && self.is_above_high_water(&usage) {
+            self.reclamation.demotion_needed.notify_one();
+        }
+    }
+
+    fn is_above_high_water(&self, usage: &SpaceUsage) -> bool {
+        count_excess_copies(usage, self.cluster.state().settings().high_water) > 0
+    }
+}
+
+pub(crate) async fn run_demotion(node: Rc<NodeContext>) {
+    loop {
+        if node.is_above_high_water(&node.store.get_usage()) {
+            while demote_batch(&node).await > 0 {
+                sleep(DROP_BATCH_DELAY).await;
+            }
+        }
+        // No event reports that another program has filled the filesystem.
+        node.wait_for_event(&node.reclamation.demotion_needed, node.config.maintenance_interval)
+            .await;
+    }
+}
+
+/// Returns the number of copies that it dropped.
+async fn demote_batch(node: &NodeContext) -> usize {
+    node.wait_for_log_space(DROP_BATCH_SIZE, 0).await;
+    let low_water = node.cluster.state().settings().low_water;
+    let excess_count = count_excess_copies(&node.store.get_usage(), low_water);
+    (node.store.select_oldest_copies(excess_count.min(DROP_BATCH_SIZE)).into_iter())
+        .filter(|&candidate| node.store.drop_copy(candidate, DropEvidence::Demotion).is_ok())
+        .count()
+}

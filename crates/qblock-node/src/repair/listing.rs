@@ -1,0 +1,107 @@
+//! Reads a partner's entries and applies them to this node's.
+
+use std::mem;
+
+use qblock_protocol::message::repair::{
+    Entry, EntryPage, GroupHeader, ListEntries, ReadEntries, Selection,
+};
+use qblock_protocol::{BlockKey, NodeId, Revision};
+use qblock_quorum::CallError;
+use qblock_store::WriteError;
+use tokio::task::yield_now;
+
+use super::RepairError;
+use crate::context::NodeContext;
+use crate::entries::{LISTING_PAGE_SIZE, MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
+
+/// A listing of a partner's entries, which the partner serves only as a voter of `group`.
+pub(crate) struct EntryPager<'a> {
+    node: &'a NodeContext,
+    partner_id: NodeId,
+    /// `None` after the last page.
+    request: Option<ListEntries>,
+}
+
+impl<'a> EntryPager<'a> {
+    pub fn new(
+        node: &'a NodeContext,
+        partner_id: NodeId,
+        group: GroupHeader,
+        selection: Selection,
+    ) -> Self {
+        let request = ListEntries { group, known_revision: Revision::ZERO, selection, after: None };
+        Self { node, partner_id, request: Some(request) }
+    }
+
+    /// Returns the next page, or `None` at the end. Merges the partner's newer cluster state.
+    pub async fn fetch_page(&mut self) -> Result<Option<EntryPage>, CallError> {
+        let Some(request) = &mut self.request else { return Ok(None) };
+        let cluster = &self.node.cluster;
+        request.known_revision = cluster.state().revision();
+        let volume_id = match request.selection {
+            Selection::Volume { volume_id, .. } => Some(volume_id),
+            Selection::Buckets(_) | Selection::Unsettled => None,
+        };
+        let connection = cluster.connect_node(self.partner_id)?;
+        let mut page = cluster
+            .call_with_state(&connection, request, &[request.group.group_id], volume_id.as_slice())
+            .await?;
+        cluster.merge_state(mem::take(&mut page.update));
+        self.node.counters.borrow_mut().listed_entry_count += page.entries.len() as u64;
+        request.after = page.next;
+        self.request.take_if(|request| request.after.is_none());
+        Ok(Some(page))
+    }
+}
+
+/// Calls `apply` for each of the partner's selected entries, as long as this node votes in `group`.
+pub(crate) async fn apply_partner_listing(
+    node: &NodeContext,
+    partner_id: NodeId,
+    group: GroupHeader,
+    selection: Selection,
+    apply: fn(&NodeContext, &Entry) -> Result<(), WriteError>,
+) -> Result<(), RepairError> {
+    let mut pager = EntryPager::new(node, partner_id, group, selection);
+    while let Some(page) = pager.fetch_page().await? {
+        for entries in page.entries.chunks(MUTATION_BATCH_SIZE) {
+            node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
+            if !node.is_voting_in(group) {
+                return Err(RepairError::EpochChanged);
+            }
+            entries.iter().try_for_each(|entry| apply(node, entry))?;
+            yield_now().await;
+        }
+    }
+    Ok(())
+}
+
+/// Takes the commit marks and newer committed records that the partner has for `keys`.
+pub(crate) async fn synchronize_keys(
+    node: &NodeContext,
+    partner_id: NodeId,
+    keys: &[BlockKey],
+) -> Result<(), CallError> {
+    for keys in keys.chunks(LISTING_PAGE_SIZE) {
+        let keys = (keys.iter())
+            .filter_map(|&key| {
+                Some((key, node.get_voting_group(node.compute_group_id(key))?.epoch))
+            })
+            .collect();
+        let request = ReadEntries { known_revision: node.cluster.state().revision(), keys };
+        let reply = node.cluster.call_node(partner_id, &request).await?;
+        node.cluster.merge_state(reply.update);
+        for entries in reply.entries.chunks(MUTATION_BATCH_SIZE) {
+            node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
+            for &(ref entry, group_epoch) in entries {
+                let group_id = node.compute_group_id(entry.key);
+                if node.is_voting_in(GroupHeader { group_id, group_epoch }) {
+                    // The next digest comparison finds an entry that the store refuses now.
+                    node.apply_partner_entry(entry).ok();
+                }
+            }
+            yield_now().await;
+        }
+    }
+    Ok(())
+}

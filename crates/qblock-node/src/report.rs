@@ -1,0 +1,116 @@
+//! Counters, and the report that heartbeats and operators receive.
+
+use std::collections::BTreeMap;
+
+use qblock_protocol::message::control::{NodeReport, SpaceReport};
+use qblock_protocol::{BLOCK_BYTES, VolumeId};
+use qblock_store::SpaceClass;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::context::NodeContext;
+
+/// Activity since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct NodeCounters {
+    /// Quorum read requests, with or without pages.
+    pub read_vote_count: u64,
+    /// Requests of clients that returned pages, from a copy of any class.
+    pub read_count: u64,
+    pub read_bytes: u64,
+    /// The part of `read_count` that was not a vote: mostly reads of cached copies.
+    pub copy_read_count: u64,
+    pub cached_copy_count: u64,
+    /// Accept requests in which at least one proposal was accepted.
+    pub write_count: u64,
+    pub written_bytes: u64,
+    pub staged_block_count: u64,
+    pub prepare_count: u64,
+    pub rejected_ballot_count: u64,
+    pub block_required_count: u64,
+    pub out_of_space_count: u64,
+    pub accepted_without_payload_count: u64,
+    /// Connections that were closed to revoke their credits.
+    pub credit_revocation_count: u64,
+    pub raised_floor_count: u64,
+    /// Pending records that a partner's entry proved to be committed.
+    pub recovered_commit_mark_count: u64,
+    /// Pending records that needed both Paxos phases.
+    pub resolved_block_count: u64,
+    pub delivered_hint_count: u64,
+    pub compared_digest_count: u64,
+    /// Entries received in listings from partners.
+    pub listed_entry_count: u64,
+    pub repaired_record_count: u64,
+    pub repaired_block_count: u64,
+    pub repaired_bytes: u64,
+    /// The part of `repaired_block_count` that had a single reachable copy.
+    pub repaired_last_copy_count: u64,
+    pub scrubbed_block_count: u64,
+}
+
+pub(crate) fn convert_slots_to_bytes(slot_count: u32) -> u64 {
+    u64::from(slot_count) * BLOCK_BYTES as u64
+}
+
+impl NodeContext {
+    pub fn record_read(&self, volume_id: VolumeId, read_bytes: usize) {
+        let mut counters = self.counters.borrow_mut();
+        counters.read_count += 1;
+        counters.read_bytes += read_bytes as u64;
+        let mut volume_activity = self.volume_activity.borrow_mut();
+        let activity = volume_activity.entry(volume_id).or_default();
+        activity.read_count += 1;
+        activity.read_bytes += read_bytes as u64;
+    }
+
+    pub fn record_write(&self, volume_id: VolumeId, written_bytes: usize) {
+        let mut counters = self.counters.borrow_mut();
+        counters.write_count += 1;
+        counters.written_bytes += written_bytes as u64;
+        let mut volume_activity = self.volume_activity.borrow_mut();
+        let activity = volume_activity.entry(volume_id).or_default();
+        activity.write_count += 1;
+        activity.written_bytes += written_bytes as u64;
+    }
+
+    /// Returns a report of space, repair and counters. `membership` adds the other fields.
+    pub fn create_report(&self) -> NodeReport {
+        let mut counters = BTreeMap::new();
+        flatten_counters(String::new(), json!(*self.counters.borrow()), &mut counters);
+        flatten_counters(String::new(), json!(self.store.get_counters()), &mut counters);
+        NodeReport {
+            space: self.create_space_report(),
+            repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
+            wait_reasons: self.describe_repair_wait().into_iter().collect(),
+            counters,
+            ..NodeReport::default()
+        }
+    }
+
+    pub fn create_space_report(&self) -> SpaceReport {
+        let usage = self.store.get_usage();
+        let available_slots = self.store.count_available_slots(SpaceClass::NewBlock);
+        SpaceReport {
+            capacity_bytes: convert_slots_to_bytes(usage.capacity_slots),
+            file_bytes: usage.file_bytes,
+            required_bytes: convert_slots_to_bytes(usage.required_slots),
+            reserved_bytes: convert_slots_to_bytes(usage.reserved_slots),
+            surplus_bytes: convert_slots_to_bytes(usage.surplus_slots),
+            cached_bytes: convert_slots_to_bytes(usage.cached_slots),
+            unreferenced_bytes: convert_slots_to_bytes(usage.unreferenced_slots),
+            available_bytes: convert_slots_to_bytes(available_slots),
+        }
+    }
+}
+
+/// Adds the numbers in `value` to `counters`. The names of nested fields are joined by `_`.
+pub(crate) fn flatten_counters(name: String, value: Value, counters: &mut BTreeMap<String, u64>) {
+    match value {
+        Value::Object(fields) => fields.into_iter().for_each(|(field, value)| {
+            let name = if name.is_empty() { field } else { format!("{name}_{field}") };
+            flatten_counters(name, value, counters);
+        }),
+        value => counters.extend(value.as_u64().map(|count| (name, count))),
+    }
+}

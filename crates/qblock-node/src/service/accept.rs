@@ -1,0 +1,202 @@
+//! The acceptor: prepare, accept and commit marks (R1, R3).
+
+use std::rc::Rc;
+
+use qblock_protocol::message::block::{
+    Accept, Admission, BlockError, Commit, Prepare, Proposal, Vote, VoteResult, WriteReply,
+};
+use qblock_protocol::{BlockState, Content, VolumeEntry};
+use qblock_store::{LogSequence, Reservation, WriteError};
+use smallvec::SmallVec;
+use tokio::time::Instant;
+
+use super::Session;
+use super::admission::{get_pages, verify_content};
+use super::validation::{validate_ballot, validate_blocks, validate_proposals};
+use crate::context::NodeContext;
+use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
+
+pub(super) async fn handle_prepare(
+    session: Rc<Session>,
+    request: Prepare,
+) -> VoteResult<Result<BlockState, BlockError>> {
+    let node = &session.node;
+    let Prepare { header, key, ballot } = request;
+    validate_blocks(header, node.config.store.group_count, [key.block_index].into_iter())?;
+    node.wait_for_log_space(1, 0).await;
+    let volume = node.check_header(header)?;
+    validate_ballot(&volume, key, ballot)?;
+    node.counters.borrow_mut().prepare_count += 1;
+    let result = node.check_ballot(&volume, key, ballot).and_then(|state| {
+        node.store.prepare(key, ballot, state).map_err(|error| node.convert_write_error(error))?;
+        Ok(node.get_block_state(key))
+    });
+    Ok(node.cast_vote(node.store.get_block_sequence(key), result).await)
+}
+
+/// Waits for slots and log space first, then checks the header and accepts all proposals in one
+/// step. A request that is refused as a whole has therefore changed no record.
+pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
+    let node = &session.node;
+    let start_time = Instant::now();
+    let Accept { header, admission, credits, proposals } = request;
+    if let Some(update) = credits {
+        session.space.borrow_mut().credits.spend(update, start_time);
+    }
+    let volume = node.check_header(header)?;
+    validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    node.apply_carried_marks(&proposals).await;
+
+    let mut reservations = SmallVec::<[_; 1]>::with_capacity(proposals.len());
+    let mut patch_bytes = 0;
+    for proposal in &proposals {
+        reservations.push(session.admit_proposal(proposal, admission).await);
+        patch_bytes += session.get_patch_bytes(proposal);
+    }
+    node.wait_for_log_space(proposals.len(), patch_bytes).await;
+
+    let volume = node.check_header(header)?;
+    let mut sequence = LogSequence::default();
+    let mut written_bytes = 0;
+    let mut results = Vec::with_capacity(proposals.len());
+    for (proposal, reservation) in proposals.into_iter().zip(reservations) {
+        let result = session.accept_proposal(&volume, proposal, admission, reservation);
+        results.push(result.map(|(proposal_sequence, content_bytes)| {
+            sequence = sequence.max(proposal_sequence);
+            written_bytes += content_bytes;
+        }));
+    }
+    node.count_refusals(&results);
+    if results.iter().any(Result::is_ok) {
+        node.record_write(header.volume_id, written_bytes);
+        node.check_high_water();
+    }
+
+    let Vote { position, value: results } = node.cast_vote(sequence, results).await;
+    let end_time = Instant::now();
+    node.pacer.record_foreground_latency(end_time - start_time);
+    Ok(Vote { position, value: WriteReply { credits: session.refill_credits(end_time), results } })
+}
+
+pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
+    let node = &session.node;
+    for witness in request.witnesses {
+        if node.cluster.state().get_node(witness.member.node_id).is_some() {
+            node.cluster.record_witness(witness);
+        }
+    }
+    for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
+        node.wait_for_log_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        for mark in marks {
+            if node.apply_commit_mark(mark.key, mark.ballot)
+                && let Some(partner_id) = mark.missed_by
+            {
+                node.queue_hint(partner_id, mark.key);
+            }
+        }
+    }
+}
+
+impl NodeContext {
+    /// Applies the commit marks that `proposals` carry. They can free the slots that these need.
+    pub(super) async fn apply_carried_marks(&self, proposals: &[Proposal]) {
+        for proposal in proposals {
+            if let Some(ballot) = proposal.committed_ballot {
+                self.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
+                self.apply_commit_mark(proposal.key, ballot);
+            }
+        }
+    }
+}
+
+impl Session {
+    /// Verifies the content and returns a slot for it, unless it needs none or has one staged.
+    async fn admit_proposal(
+        &self,
+        proposal: &Proposal,
+        admission: Admission,
+    ) -> Result<Reservation, BlockError> {
+        let node = &self.node;
+        let (key, version) = (proposal.key, proposal.record.version);
+        verify_content(proposal)?;
+        let mut reservation = Reservation::default();
+        if !self.is_staged(key, version) && !matches!(admission, Admission::WriteBack { .. }) {
+            reservation = self.take_credit_slot(proposal);
+            if admission == Admission::Unreserved && reservation.slot_count() == 0 {
+                node.admit_record(key)?;
+            }
+        }
+        if reservation.slot_count() == 0
+            && matches!(proposal.content, Content::Block(_))
+            && node.lacks_payload(proposal)
+            && !self.has_staged_slot(key, version)
+        {
+            return self.reserve_slot(key, admission).await;
+        }
+        Ok(reservation)
+    }
+
+    /// Returns the size of the pages that accepting `proposal` writes to the log.
+    fn get_patch_bytes(&self, proposal: &Proposal) -> usize {
+        match &proposal.content {
+            Content::Block(_) => 0,
+            Content::Patch { pages, .. } => pages.data().len(),
+            Content::Omitted => (self.space.borrow().staged)
+                .get(&(proposal.key, proposal.record.version))
+                .map_or(0, |block| block.patch_bytes),
+        }
+    }
+
+    /// Returns the sequence that must be durable before the reply, and the size of the content.
+    fn accept_proposal(
+        &self,
+        volume: &VolumeEntry,
+        proposal: Proposal,
+        admission: Admission,
+        reservation: Result<Reservation, BlockError>,
+    ) -> Result<(LogSequence, usize), BlockError> {
+        let node = &self.node;
+        let Proposal { key, ballot, record, .. } = proposal;
+        let staged = self.take_staged(key, record.version);
+        node.check_ballot(volume, key, ballot)?;
+        match reservation.and_then(|slot| self.store_proposal(proposal, slot, staged)) {
+            Err(_) if admission == (Admission::WriteBack { is_version_committed: true }) => {
+                let sequence = (node.store.accept_without_payload(key, ballot, record))
+                    .map_err(|error| node.convert_write_error(error))?;
+                node.counters.borrow_mut().accepted_without_payload_count += 1;
+                node.queue_payload_repair(key);
+                Ok((sequence, 0))
+            }
+            result => result,
+        }
+    }
+
+    fn store_proposal(
+        &self,
+        proposal: Proposal,
+        mut reservation: Reservation,
+        staged: Option<(Content, Reservation)>,
+    ) -> Result<(LogSequence, usize), BlockError> {
+        let Proposal { key, ballot, record, mut content, .. } = proposal;
+        if let Some((staged_content, staged_slot)) = staged {
+            reservation.merge(staged_slot);
+            if matches!(content, Content::Omitted) {
+                content = staged_content;
+            }
+        }
+        match self.node.store.accept(key, ballot, record, &content, &mut reservation) {
+            Ok(sequence) => {
+                Ok((sequence, get_pages(&content).map_or(0, |pages| pages.data().len())))
+            }
+            Err(error) => {
+                // The write stays admitted (R2), so its slot is kept for the repeated proposal.
+                if reservation.slot_count() > 0
+                    && matches!(error, WriteError::BlockRequired { .. } | WriteError::Busy { .. })
+                {
+                    self.insert_staged(key, record.version, content, reservation).ok();
+                }
+                Err(self.node.convert_write_error(error))
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Reports of the node's actual copies and usage.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::stream;
+use qblock_protocol::message::control::NodeReport;
+use qblock_protocol::message::inspect::{
+    CopyClass, CopyCursor, CopyPage, CopyReport, GetNodeReport, GetVolumeUsage, LayerUsage,
+    ListCopies, LocateBlock, VolumeUsage,
+};
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, LayerId, PayloadStatus, Record, RecordKind, VolumeId,
+};
+use qblock_store::{ReadError, Scope};
+
+use super::Session;
+use crate::context::NodeContext;
+use crate::entries::LISTING_PAGE_SIZE;
+use crate::report::convert_slots_to_bytes;
+
+/// Number of copies in a verified page: 16 MiB of disk reads.
+const VERIFIED_PAGE_SIZE: usize = 256;
+const CONCURRENT_VERIFICATIONS: usize = 8;
+
+pub(super) async fn handle_list_copies(session: Rc<Session>, request: ListCopies) -> CopyPage {
+    let node = &session.node;
+    let ListCopies { start, end_group_id, is_verified } = request;
+    let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
+    let mut page = CopyPage::default();
+    for group_id in node.store.list_group_ids() {
+        if !(start.group_id..end_group_id).contains(&group_id) {
+            continue;
+        }
+        let after = start.after.filter(|_| group_id == start.group_id);
+        let limit = page_size - page.copies.len();
+        let entries = node.store.list_entries(&Scope::Group(group_id), after, limit);
+        page.copies.extend(entries.into_iter().map(|(key, state)| report_entry(node, key, state)));
+        if let Some(last) = page.copies.get(page_size - 1) {
+            page.next = Some(CopyCursor { group_id, after: Some(last.key) });
+            break;
+        }
+    }
+    if is_verified {
+        stream::iter(&mut page.copies)
+            .for_each_concurrent(CONCURRENT_VERIFICATIONS, |copy| verify_copy(node, copy))
+            .await;
+    }
+    node.wait_until_all_durable().await;
+    page
+}
+
+fn report_entry(node: &NodeContext, key: BlockKey, state: BlockState) -> CopyReport {
+    let is_surplus = node.store.is_group_surplus(node.compute_group_id(key));
+    let class = if is_surplus { CopyClass::Surplus } else { CopyClass::Required };
+    let committed_predecessor =
+        node.create_entry(key, state).committed_predecessor.filter(|record| {
+            record.kind != RecordKind::Payload || node.store.has_payload(key, record.version)
+        });
+    CopyReport { key, class, state, committed_predecessor }
+}
+
+async fn verify_copy(node: &NodeContext, copy: &mut CopyReport) {
+    let BlockState { record, payload_status, .. } = copy.state;
+    if copy.class == CopyClass::Required
+        && record.kind == RecordKind::Payload
+        && payload_status == PayloadStatus::Present
+        && let Err(ReadError::Damaged { .. }) =
+            node.read_block_uncached(copy.key, record.version).await
+    {
+        copy.state.payload_status = PayloadStatus::Damaged;
+    }
+}
+
+pub(super) async fn handle_locate_block(
+    session: Rc<Session>,
+    request: LocateBlock,
+) -> Vec<CopyReport> {
+    let node = &session.node;
+    let LocateBlock { volume_id, block_index } = request;
+    let create_key = |layer_id| BlockKey { volume_id, block_index, layer_id };
+    let entries = (node.store.get_layers(volume_id, block_index).into_iter())
+        .map(|(layer_id, state)| report_entry(node, create_key(layer_id), state));
+    let head_layer_id =
+        node.cluster.state().get_volume(volume_id).map(|volume| volume.head_layer_id);
+    let cached_copies = (0..=head_layer_id.unwrap_or_default().get())
+        .rev()
+        .filter_map(|layer_id| node.store.select_cached_copy(create_key(LayerId::new(layer_id))))
+        .map(|copy| CopyReport {
+            key: copy.key,
+            class: CopyClass::Cached,
+            state: BlockState {
+                prepared: Ballot::ZERO,
+                ballot: copy.version.to_ballot(),
+                record: Record { version: copy.version, kind: RecordKind::Payload },
+                is_committed: true,
+                payload_status: PayloadStatus::Present,
+            },
+            committed_predecessor: None,
+        });
+    entries.chain(cached_copies).collect()
+}
+
+pub(super) async fn handle_get_node_report(session: Rc<Session>, _: GetNodeReport) -> NodeReport {
+    session.node.create_report()
+}
+
+pub(super) async fn handle_get_volume_usage(
+    session: Rc<Session>,
+    request: GetVolumeUsage,
+) -> Vec<VolumeUsage> {
+    let node = &session.node;
+    let mut usages = BTreeMap::<VolumeId, VolumeUsage>::new();
+    for (volume_id, layer_id, counts) in node.store.list_layer_counts() {
+        usages.entry(volume_id).or_default().layers.push(LayerUsage {
+            layer_id,
+            entry_count: counts.entry_count.into(),
+            required_bytes: convert_slots_to_bytes(counts.slot_count),
+        });
+    }
+    for (&volume_id, &activity) in node.volume_activity.borrow().iter() {
+        usages.entry(volume_id).or_default().activity = activity;
+    }
+    (usages.into_iter())
+        .filter(|&(volume_id, _)| request.volume_id.is_none_or(|selected| selected == volume_id))
+        .map(|(volume_id, usage)| VolumeUsage { volume_id, ..usage })
+        .collect()
+}

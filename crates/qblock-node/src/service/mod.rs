@@ -1,0 +1,57 @@
+//! Request handlers, and the state that belongs to one connection.
+
+mod accept;
+mod admission;
+mod copies;
+mod credits;
+mod floor;
+mod inspect;
+mod read;
+mod session;
+mod stage;
+mod validation;
+
+use std::rc::Rc;
+
+use qblock_protocol::StateUpdate;
+use qblock_protocol::message::session::{FetchState, PushState};
+use qblock_rpc::Router;
+
+pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
+use crate::context::NodeContext;
+use crate::{membership, repair};
+
+pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
+    let node = node.clone();
+    let router = Router::new(move |connection| Session::new(&node, connection))
+        .route(handle_fetch_state)
+        .route(handle_push_state)
+        .route(read::handle_read)
+        .route(read::handle_list_stripes)
+        .route(accept::handle_prepare)
+        .route(accept::handle_accept)
+        .route(accept::handle_commit)
+        .route(stage::handle_stage)
+        .route(stage::handle_release)
+        .route(credits::handle_update_credits)
+        .route(floor::handle_raise_floor)
+        .route(copies::handle_read_copy)
+        .route(copies::handle_cache_copy)
+        .route(inspect::handle_list_copies)
+        .route(inspect::handle_locate_block)
+        .route(inspect::handle_get_node_report)
+        .route(inspect::handle_get_volume_usage);
+    membership::add_routes(repair::add_routes(router))
+}
+
+async fn handle_fetch_state(session: Rc<Session>, request: FetchState) -> StateUpdate {
+    session.node.cluster.state().create_update(request.known_revision)
+}
+
+async fn handle_push_state(session: Rc<Session>, mut request: PushState) {
+    let node = &session.node;
+    // A node without a map takes the first complete one, which must have this cluster's size.
+    request.update.group_count = node.config.store.group_count;
+    node.cluster.merge_state(request.update);
+    node.wait_until_metadata_durable().await;
+}

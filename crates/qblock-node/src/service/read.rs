@@ -1,0 +1,179 @@
+//! Votes on reads: the records and pages of blocks, and the list of written stripes (R4).
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use qblock_protocol::message::block::{
+    BlockQuery, BlockReport, ListStripes, Read, ReadReply, StripeList, VoteError, VoteResult,
+};
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::{
+    BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, StripeIndex, VolumeEntry, VolumeId,
+};
+use qblock_store::{ReadError, Scope};
+use rustc_hash::FxHashSet;
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+use super::Session;
+use super::validation::validate_blocks;
+use crate::context::NodeContext;
+use crate::entries::LISTING_PAGE_SIZE;
+
+/// Number of times that a read starts if commits keep superseding the version that it reads.
+const MAX_READ_ATTEMPTS: usize = 3;
+/// `ListStripes` ends at the first stripe boundary after this many entries.
+const MAX_LISTED_ENTRIES: usize = 64 * 1024;
+
+pub(super) async fn handle_read(session: Rc<Session>, request: Read) -> VoteResult<ReadReply> {
+    let node = &session.node;
+    let start_time = Instant::now();
+    let Read { header, top_layer_id, blocks: queries } = request;
+    let volume_id = header.volume_id;
+    let block_indexes = queries.iter().map(|query| query.block_index);
+    validate_blocks(header, node.config.store.group_count, block_indexes.clone())?;
+    node.counters.borrow_mut().read_vote_count += 1;
+    let mut attempt_count = 0;
+    let (sequence, reply) = loop {
+        let volume = node.check_header(header)?;
+        if !volume.iter_top_layers().any(|layer_id| layer_id == top_layer_id) {
+            return Err(node.create_sender_behind(Some(header.group_id), Some(volume_id)));
+        }
+        let floor = node.journal.get_floor(volume_id, header.group_id);
+        let mut blocks: Vec<_> =
+            queries.iter().map(|query| report_layers(node, &volume, top_layer_id, query)).collect();
+        let sequence = (block_indexes.clone())
+            .map(|block_index| BlockKey { volume_id, block_index, layer_id: top_layer_id })
+            .map(|key| node.store.get_block_sequence(key))
+            .max()
+            .unwrap_or_default();
+
+        let is_current = if let ([query], [report]) = (&*queries, &mut *blocks) {
+            add_pages(node, volume_id, query, report).await
+        } else {
+            let reads = (queries.iter().zip(&mut blocks))
+                .map(|(query, report)| add_pages(node, volume_id, query, report));
+            !join_all(reads).await.contains(&false)
+        };
+        attempt_count += 1;
+        if is_current || attempt_count == MAX_READ_ATTEMPTS {
+            break (sequence, ReadReply { floor, blocks });
+        }
+    };
+    let vote = node.cast_vote(sequence, reply).await;
+    let pages = vote.value.blocks.iter().filter_map(|report| report.pages.as_ref());
+    if let Some(read_bytes) = pages.map(|pages| pages.data().len()).reduce(|sum, size| sum + size) {
+        node.record_read(volume_id, read_bytes);
+        node.pacer.record_foreground_latency(start_time.elapsed());
+    }
+    Ok(vote)
+}
+
+fn report_layers(
+    node: &NodeContext,
+    volume: &VolumeEntry,
+    top_layer_id: LayerId,
+    query: &BlockQuery,
+) -> BlockReport {
+    let mut layers = node.store.get_layers(volume.volume_id, query.block_index);
+    layers.retain(|&mut (layer_id, _)| volume.is_in_chain(layer_id, top_layer_id));
+    let hiding_index = layers
+        .iter()
+        .position(|(_, state)| state.is_committed && state.record.kind != RecordKind::Absent);
+    layers.truncate(hiding_index.map_or(usize::MAX, |index| index + 1));
+    BlockReport { layers, pages: None }
+}
+
+/// Adds the requested pages to `report`. Returns `false` if its version was dropped meanwhile.
+async fn add_pages(
+    node: &NodeContext,
+    volume_id: VolumeId,
+    query: &BlockQuery,
+    report: &mut BlockReport,
+) -> bool {
+    if !query.pages.is_empty()
+        && let Some((layer_id, state)) =
+            report.layers.iter_mut().find(|(_, state)| state.record.kind != RecordKind::Absent)
+        && state.record.kind == RecordKind::Payload
+        && state.payload_status == PayloadStatus::Present
+        && query.cached_version != Some(state.record.version)
+    {
+        let key = BlockKey { volume_id, block_index: query.block_index, layer_id: *layer_id };
+        match node.read_pages(key, state.record.version, query.pages).await {
+            Ok(pages) => report.pages = Some(pages),
+            Err(ReadError::Damaged { .. }) => state.payload_status = PayloadStatus::Damaged,
+            Err(ReadError::NotFound { .. }) => return false,
+        }
+    }
+    true
+}
+
+pub(super) async fn handle_list_stripes(
+    session: Rc<Session>,
+    request: ListStripes,
+) -> Result<StripeList, VoteError> {
+    let node = &session.node;
+    let check_epochs = || {
+        let volume = node.check_fence(request.volume_id, request.attach_epoch)?;
+        let headers = (request.groups.iter())
+            .map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
+        match headers.clone().try_for_each(|header| node.check_group(header)) {
+            Err(VoteError::SenderBehind(_)) => {
+                let refused = headers.filter(|&header| !node.is_voting_in(header));
+                let group_ids = refused.map(|header| header.group_id);
+                Err(VoteError::SenderBehind(
+                    node.cluster.state().select_entries(group_ids, []).into(),
+                ))
+            }
+            result => result.map(|()| volume),
+        }
+    };
+    let volume = check_epochs()?;
+    let list = list_stripes(node, &volume, &request).await;
+    // Epochs only rise, so they were also current between the two checks.
+    check_epochs()?;
+    node.wait_until_all_durable().await;
+    Ok(list)
+}
+
+async fn list_stripes(
+    node: &NodeContext,
+    volume: &VolumeEntry,
+    request: &ListStripes,
+) -> StripeList {
+    let mut block_masks = Vec::<(StripeIndex, u16)>::new();
+    let end_index = request.stripe_indexes.end;
+    if request.stripe_indexes.is_empty() {
+        return StripeList { block_masks, end_index };
+    }
+    let group_ids: FxHashSet<GroupId> =
+        request.groups.iter().map(|&(group_id, _)| group_id).collect();
+    let scope = Scope::Volume(request.volume_id, request.stripe_indexes.clone());
+    let mut after: Option<BlockKey> = None;
+    let mut entry_count = 0;
+    loop {
+        let entries = node.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
+        for &(key, state) in &entries {
+            let stripe_index = key.block_index.to_stripe_index();
+            let previous_index = after.replace(key).map(|key| key.block_index.to_stripe_index());
+            entry_count += 1;
+            if entry_count > MAX_LISTED_ENTRIES && previous_index != Some(stripe_index) {
+                return StripeList { block_masks, end_index: stripe_index };
+            }
+            let is_final = state.is_committed && volume.is_stable(state.ballot);
+            if (state.record.kind == RecordKind::Payload || !is_final)
+                && group_ids.contains(&node.compute_group_id(key))
+            {
+                let block_bit = 1 << key.block_index.to_stripe_offset();
+                match block_masks.last_mut() {
+                    Some((last_index, mask)) if *last_index == stripe_index => *mask |= block_bit,
+                    _ => block_masks.push((stripe_index, block_bit)),
+                }
+            }
+        }
+        if entries.len() < LISTING_PAGE_SIZE {
+            return StripeList { block_masks, end_index };
+        }
+        yield_now().await;
+    }
+}

@@ -1,0 +1,101 @@
+//! The space that one connection holds, and its expiry.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use qblock_protocol::{BlockKey, Version};
+use qblock_rpc::ServerConnection;
+use tokio::time::{Instant, sleep};
+
+use super::credits::Credits;
+use super::stage::StagedBlock;
+use crate::context::NodeContext;
+
+/// Shortest time between two searches of all sessions for space.
+const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
+
+/// State of one accepted connection.
+pub(crate) struct Session {
+    pub node: Rc<NodeContext>,
+    pub connection: ServerConnection,
+    pub(super) space: Rc<RefCell<SessionSpace>>,
+}
+
+/// Dropping it releases all its reservations.
+pub(super) struct SessionSpace {
+    connection: ServerConnection,
+    pub credits: Credits,
+    pub staged: BTreeMap<(BlockKey, Version), StagedBlock>,
+}
+
+impl Session {
+    pub(super) fn new(node: &Rc<NodeContext>, connection: ServerConnection) -> Self {
+        let space = Rc::new(RefCell::new(SessionSpace {
+            connection: connection.clone(),
+            credits: Credits::new(Instant::now()),
+            staged: BTreeMap::new(),
+        }));
+        node.sessions.spaces.borrow_mut().push(Rc::downgrade(&space));
+        Self { node: node.clone(), connection, space }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SessionRegistry {
+    spaces: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
+    last_reclaim_time: Cell<Option<Instant>>,
+}
+
+impl SessionRegistry {
+    pub fn count_credits(&self) -> u32 {
+        let mut credit_count = 0;
+        self.visit_spaces(|space| credit_count += space.credits.count_unspent());
+        credit_count
+    }
+
+    fn visit_spaces(&self, mut visit: impl FnMut(&mut SessionSpace)) {
+        (self.spaces.borrow_mut())
+            .retain(|space| space.upgrade().map(|space| visit(&mut space.borrow_mut())).is_some());
+    }
+}
+
+impl NodeContext {
+    /// Takes back the space of idle and paused clients. Call it when a request finds no space.
+    ///
+    /// A client relies on its credits until their connection ends (R2), so the node revokes them
+    /// by closing it.
+    pub fn reclaim_session_space(&self) {
+        let now = Instant::now();
+        if self.sessions.last_reclaim_time.get().is_some_and(|time| now < time + RECLAIM_INTERVAL) {
+            return;
+        }
+        self.sessions.last_reclaim_time.set(Some(now));
+        self.expire_staged_space(now);
+        self.sessions.visit_spaces(|space| {
+            if space.credits.has_credits_older_than(self.config.credit_timeout, now)
+                && !space.connection.is_closed()
+            {
+                tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
+                space.connection.close();
+                self.counters.borrow_mut().credit_revocation_count += 1;
+            }
+        });
+    }
+
+    fn expire_staged_space(&self, now: Instant) {
+        let timeout = self.config.stage_timeout;
+        self.sessions.visit_spaces(|space| {
+            space.staged.retain(|_, block| now < block.stage_time + timeout);
+            space.credits.expire_spent(self.config.credit_timeout, now);
+        });
+    }
+}
+
+pub(crate) async fn run_session_expiry(node: Rc<NodeContext>) {
+    loop {
+        sleep(node.add_jitter(node.config.maintenance_interval)).await;
+        node.expire_staged_space(Instant::now());
+    }
+}

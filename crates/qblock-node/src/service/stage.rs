@@ -1,0 +1,108 @@
+//! The first round trip of a write without credits: reserve space and hold the content (R2).
+
+use std::rc::Rc;
+
+use qblock_protocol::message::block::{
+    Admission, BlockError, Proposal, Release, Stage, VoteResult, WriteReply,
+};
+use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
+use qblock_store::{LogSequence, Reservation, StagedContent, WriteError};
+use tokio::time::Instant;
+
+use super::Session;
+use super::admission::verify_content;
+use super::validation::validate_proposals;
+
+pub(super) struct StagedBlock {
+    pub content: StagedContent,
+    pub has_slot: bool,
+    /// Size of the pages if the content is a patch.
+    pub patch_bytes: usize,
+    pub stage_time: Instant,
+}
+
+pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
+    let node = &session.node;
+    let Stage { header, credits, proposals } = request;
+    session.space.borrow_mut().credits.spend(credits, Instant::now());
+    let volume = node.check_header(header)?;
+    validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    let mut results = Vec::with_capacity(proposals.len());
+    for proposal in proposals {
+        results.push(session.stage_proposal(&volume, proposal).await);
+    }
+    node.count_refusals(&results);
+    let credits = session.refill_credits(Instant::now());
+    Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results }).await)
+}
+
+pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
+    let mut space = session.space.borrow_mut();
+    for version in &request.versions {
+        space.staged.remove(version);
+    }
+}
+
+impl Session {
+    async fn stage_proposal(
+        &self,
+        volume: &VolumeEntry,
+        proposal: Proposal,
+    ) -> Result<(), BlockError> {
+        let node = &self.node;
+        let Proposal { key, ballot, record, .. } = proposal;
+        node.apply_carried_marks(std::slice::from_ref(&proposal)).await;
+        node.check_ballot(volume, key, ballot)?;
+        verify_content(&proposal)?;
+        let has_base = matches!(proposal.content, Content::Patch { base_version, .. }
+            if node.store.has_payload(key, base_version));
+        let mut reservation = match self.take_staged(key, record.version) {
+            Some((_, reservation)) => reservation,
+            None => self.take_credit_slot(&proposal),
+        };
+        if reservation.slot_count() == 0 {
+            node.admit_record(key)?;
+            if node.lacks_payload(&proposal) && !has_base {
+                reservation = self.reserve_slot(key, Admission::Unreserved).await?;
+            }
+        }
+        self.insert_staged(key, record.version, proposal.content, reservation)
+            .map_err(|error| node.convert_write_error(error))?;
+        node.counters.borrow_mut().staged_block_count += 1;
+        Ok(())
+    }
+
+    pub(super) fn insert_staged(
+        &self,
+        key: BlockKey,
+        version: Version,
+        content: Content,
+        reservation: Reservation,
+    ) -> Result<(), WriteError> {
+        let has_slot = reservation.slot_count() > 0;
+        let patch_bytes = match &content {
+            Content::Patch { pages, .. } => pages.data().len(),
+            Content::Omitted | Content::Block(_) => 0,
+        };
+        let content = self.node.store.stage(content, reservation)?;
+        let block = StagedBlock { content, has_slot, patch_bytes, stage_time: Instant::now() };
+        self.space.borrow_mut().staged.insert((key, version), block);
+        Ok(())
+    }
+
+    pub(super) fn is_staged(&self, key: BlockKey, version: Version) -> bool {
+        self.space.borrow().staged.contains_key(&(key, version))
+    }
+
+    pub(super) fn has_staged_slot(&self, key: BlockKey, version: Version) -> bool {
+        self.space.borrow().staged.get(&(key, version)).is_some_and(|block| block.has_slot)
+    }
+
+    pub(super) fn take_staged(
+        &self,
+        key: BlockKey,
+        version: Version,
+    ) -> Option<(Content, Reservation)> {
+        Some(self.space.borrow_mut().staged.remove(&(key, version))?.content.into_parts())
+    }
+}

@@ -1,0 +1,111 @@
+//! Whether this node may vote on a request: the epoch and fence checks (R3, R6).
+//!
+//! A check holds only until the next `await`. Callers repeat it in the step that uses the store.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use qblock_protocol::message::block::{Vote, VoteError, VoteHeader};
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::{
+    AttachEpoch, BlockKey, GroupEntry, GroupId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId,
+};
+use qblock_store::LogSequence;
+use smallvec::SmallVec;
+
+use crate::context::NodeContext;
+
+impl NodeContext {
+    pub fn compute_group_id(&self, key: BlockKey) -> GroupId {
+        key.compute_group_id(self.config.store.group_count)
+    }
+
+    /// Returns the group's current entry if this node votes in it.
+    pub fn get_voting_group(&self, group_id: GroupId) -> Option<GroupEntry> {
+        self.cluster
+            .state()
+            .get_group(group_id)
+            .copied()
+            .filter(|group| self.membership.may_vote(group))
+    }
+
+    /// Returns the voters of `group` other than this node.
+    pub fn list_voting_partners(&self, group: &GroupEntry) -> SmallVec<[NodeId; REPLICA_COUNT]> {
+        let member = self.membership.get_member();
+        group
+            .iter_voters()
+            .filter(|&voter| Some(voter) != member)
+            .map(|voter| voter.node_id)
+            .collect()
+    }
+
+    /// Returns whether this node votes in exactly that group epoch.
+    pub fn is_voting_in(&self, header: GroupHeader) -> bool {
+        self.get_voting_group(header.group_id)
+            .is_some_and(|group| group.epoch == header.group_epoch)
+    }
+
+    /// Like [`Self::is_voting_in`], with the reason for a refusal.
+    pub fn check_group(&self, header: GroupHeader) -> Result<(), VoteError> {
+        let GroupHeader { group_id, group_epoch } = header;
+        let group_count = self.config.store.group_count;
+        if group_id.get() >= group_count {
+            return Err(VoteError::Invalid(format!(
+                "group_id={group_id} is not below group_count={group_count}"
+            )));
+        }
+        let state = self.cluster.state();
+        let group = state.get_group(group_id).ok_or(VoteError::NodeBehind)?;
+        match group_epoch.cmp(&group.epoch) {
+            Ordering::Less => Err(self.create_sender_behind(Some(group_id), None)),
+            Ordering::Greater => Err(VoteError::NodeBehind),
+            Ordering::Equal if self.membership.may_vote(group) => Ok(()),
+            Ordering::Equal => Err(VoteError::Abstained),
+        }
+    }
+
+    /// Returns the volume's entry if this node's fence is `attach_epoch`.
+    pub fn check_fence(
+        &self,
+        volume_id: VolumeId,
+        attach_epoch: AttachEpoch,
+    ) -> Result<Arc<VolumeEntry>, VoteError> {
+        let state = self.cluster.state();
+        let is_sender_behind = match state.get_volume(volume_id) {
+            Some(volume) if volume.attach_epoch == attach_epoch => return Ok(volume.clone()),
+            Some(volume) => volume.attach_epoch > attach_epoch,
+            None => state.is_volume_deleted(volume_id),
+        };
+        Err(if is_sender_behind {
+            self.create_sender_behind(None, Some(volume_id))
+        } else {
+            VoteError::NodeBehind
+        })
+    }
+
+    /// Checks both epochs of `header`. A sender that is behind in one receives both entries.
+    pub fn check_header(&self, header: VoteHeader) -> Result<Arc<VolumeEntry>, VoteError> {
+        let VoteHeader { group_id, group_epoch, volume_id, attach_epoch } = header;
+        let group_result = self.check_group(GroupHeader { group_id, group_epoch });
+        match (group_result, self.check_fence(volume_id, attach_epoch)) {
+            (Err(VoteError::SenderBehind(_)), _) | (_, Err(VoteError::SenderBehind(_))) => {
+                Err(self.create_sender_behind(Some(group_id), Some(volume_id)))
+            }
+            (group_result, volume_result) => group_result.and(volume_result),
+        }
+    }
+
+    pub fn create_sender_behind(
+        &self,
+        group_id: Option<GroupId>,
+        volume_id: Option<VolumeId>,
+    ) -> VoteError {
+        VoteError::SenderBehind(Box::new(self.cluster.state().select_entries(group_id, volume_id)))
+    }
+
+    /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.
+    pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
+        self.wait_until_durable(sequence).await;
+        Vote { position: self.membership.get_position(), value }
+    }
+}

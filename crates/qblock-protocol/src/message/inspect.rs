@@ -1,0 +1,99 @@
+//! Messages that report what one node holds. None of them is a vote or changes a record.
+
+use serde::{Deserialize, Serialize};
+
+use super::control::NodeReport;
+use crate::{BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeId, define_methods};
+
+define_methods! {
+    220: ListCopies => CopyPage, [Admin];
+    221: LocateBlock => Vec<CopyReport>, [Admin];
+    222: GetNodeReport => NodeReport, [Admin, Controller];
+    223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyClass {
+    Required,
+    Surplus,
+    Cached,
+}
+
+/// A key's entry, or its cached copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub key: BlockKey,
+    pub class: CopyClass,
+    /// A cached copy is reported as committed under the first ballot of its version.
+    pub state: BlockState,
+    /// The committed record that the node keeps, with any payload, while `state` is pending.
+    pub committed_predecessor: Option<Record>,
+}
+
+/// Lists required and surplus entries by group and then by key, from `start` up to but excluding
+/// `end_group_id`. It includes entries of deleted volumes and layers that are not yet dropped.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCopies {
+    pub start: CopyCursor,
+    pub end_group_id: GroupId,
+    /// Reads each required payload from the disk, so that `payload_status` shows any damage.
+    pub is_verified: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyCursor {
+    pub group_id: GroupId,
+    pub after: Option<BlockKey>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CopyPage {
+    pub copies: Vec<CopyReport>,
+    /// The next request's `start`; `None` at the end.
+    pub next: Option<CopyCursor>,
+}
+
+/// Lists the node's copies of one block, in all layers and classes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LocateBlock {
+    pub volume_id: VolumeId,
+    pub block_index: BlockIndex,
+}
+
+/// Asks for the current `space`, `repair_backlog_count` and `counters`, without a heartbeat's delay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNodeReport;
+
+/// Lists the volumes that have required entries or activity on the node, in ascending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetVolumeUsage {
+    /// Restricts the reply to one volume.
+    pub volume_id: Option<VolumeId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeUsage {
+    pub volume_id: VolumeId,
+    pub layers: Vec<LayerUsage>,
+    pub activity: VolumeActivity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LayerUsage {
+    pub layer_id: LayerId,
+    /// Entries of all kinds.
+    pub entry_count: u64,
+    /// Size of the required copies, pending versions included.
+    pub required_bytes: u64,
+}
+
+/// Totals since the node started. Every member counts a write; the one that returns pages counts a
+/// read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeActivity {
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub write_count: u64,
+    pub written_bytes: u64,
+}
