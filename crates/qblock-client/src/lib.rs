@@ -1,6 +1,43 @@
 //! Volume and administration API.
+//!
+//! A [`Client`] belongs to one thread and runs in a tokio `LocalSet`. It opens [`Volume`]s, whose
+//! reads and writes go directly to the storage nodes.
+//!
+//! ```no_run
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! use qblock_client::{Client, ClientConfig, ClusterDirectory};
+//!
+//! let directory = ClusterDirectory::open("/etc/qblock/admin".as_ref())?;
+//! let client = Client::new(directory.connect(None)?, ClientConfig::default());
+//! let volume = client.open_volume("scratch").await?;
+//! volume.write(1000, "durable on return".into()).await?;
+//! assert_eq!(volume.read_bytes(1000, 7).await?, "durable");
+//! volume.close().await;
+//! # Ok(())
+//! # }
+//! ```
 
 pub mod admin;
+mod attachment;
+mod block_range;
+mod client;
+mod config;
+mod context;
+mod counters;
 mod directory;
+mod error;
+mod join;
+mod pending_set;
+mod read;
+mod session;
+mod volume;
+mod volume_state;
+mod write;
 
+pub use client::Client;
+pub use config::{ClientConfig, WritePath};
+pub use counters::{ClientCounters, LatencyHistogram, RequestCounters};
 pub use directory::{ClusterDescription, ClusterDirectory, DirectoryError};
+pub use error::{ErrorKind, VolumeError};
+pub use read::{Extent, Segment};
+pub use volume::{MAX_REQUEST_BYTES, Volume};

@@ -24,7 +24,7 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const REMOTE_RACK_CALL_COUNT: usize = 4;
 
 /// The layer at which a read starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum ReadTarget {
     /// The current head, even if the cached entry predates a seal or revert.
     Head,

@@ -1,0 +1,199 @@
+//! Taking, renewing and ending the attachment under which a client writes to a volume.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
+use qblock_protocol::{AttachEpoch, LayerId, Version};
+use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::VolumeError;
+use crate::volume_state::VolumeState;
+
+/// Time for which closing a volume waits for third members, and again for commit marks.
+const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Attachment {
+    pub epoch: AttachEpoch,
+    /// The head layer, which is the same throughout an attach epoch.
+    pub layer_id: LayerId,
+    pub has_parent: bool,
+    last_sequence: Cell<u64>,
+}
+
+impl Attachment {
+    pub fn allocate_version(&self) -> Version {
+        self.last_sequence.update(|sequence| sequence + 1);
+        Version { attach_epoch: self.epoch, sequence: self.last_sequence.get() }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct AttachmentState {
+    /// The latest attachment for which no `Detach` was sent. It may have been fenced since.
+    latest: RefCell<Option<Rc<Attachment>>>,
+    /// Shared by each write from before it attaches until it ends, and exclusive while the
+    /// attachment is ended. The lock is fair, so a hand-over waits for earlier writes only.
+    drain_lock: RwLock<()>,
+    /// Held by the one write that calls the controllers.
+    attach_lock: Mutex<()>,
+}
+
+/// What follows the end of an attachment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DetachMode {
+    /// The client detaches even if the volume is open.
+    Release,
+    /// The attachment continues if the volume is open.
+    ReleaseIfClosed,
+    /// The client takes the next attachment if the volume is open.
+    RenewIfOpen,
+}
+
+impl VolumeState {
+    /// Returns the attachment, unless the cached state shows that it has ended.
+    pub fn get_attachment(&self) -> Option<Rc<Attachment>> {
+        self.attachment.latest.borrow().clone().filter(|latest| self.is_epoch_current(latest.epoch))
+    }
+
+    pub fn is_epoch_current(&self, attach_epoch: AttachEpoch) -> bool {
+        let state = self.context.cluster.state();
+        state.get_volume(self.volume_id).is_some_and(|entry| entry.attach_epoch == attach_epoch)
+    }
+
+    /// Success also shows that every earlier read since the attach used this attachment's epoch.
+    pub fn check_attachment(&self, attachment: &Attachment) -> Result<(), VolumeError> {
+        let attach_epoch = attachment.epoch;
+        if self.is_epoch_current(attach_epoch) {
+            Ok(())
+        } else {
+            Err(VolumeError::Fenced { attach_epoch })
+        }
+    }
+
+    /// Returns the attach epoch if the catalog names this client as the holder. That includes an
+    /// attachment whose reply or whose `Detach` was lost.
+    pub fn get_held_epoch(&self) -> Option<AttachEpoch> {
+        let entry = self.context.get_volume(self.volume_id).ok()?;
+        (entry.holder.as_ref() == Some(&self.context.holder)).then_some(entry.attach_epoch)
+    }
+
+    /// Attaches if necessary. This client does not end the attachment while the guard exists.
+    pub async fn acquire_attachment(
+        &self,
+        deadline: Instant,
+    ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
+        let guard = self.attachment.drain_lock.read().await;
+        if let Some(attachment) = self.get_attachment() {
+            return Ok((attachment, guard));
+        }
+        // Boxed to keep the future of the common case small.
+        match Box::pin(timeout_at(deadline, self.request_attachment(deadline))).await {
+            Ok(Some(result)) => Ok((result?, guard)),
+            Ok(None) | Err(_) => {
+                let timeout = self.context.cluster.config().quorum_timeout;
+                Err(VolumeError::AttachTimedOut { timeout })
+            }
+        }
+    }
+
+    /// Returns `None` if `deadline` passes.
+    async fn request_attachment(
+        &self,
+        deadline: Instant,
+    ) -> Option<Result<Rc<Attachment>, VolumeError>> {
+        let _guard = self.attachment.attach_lock.lock().await;
+        let mut backoff = self.context.create_backoff(deadline);
+        loop {
+            if let Some(attachment) = self.get_attachment() {
+                return Some(Ok(attachment));
+            }
+            match self.send_attach().await {
+                Ok(()) | Err(VolumeError::ControllersUnavailable(_)) => {}
+                Err(error) => return Some(Err(error)),
+            }
+            if self.get_attachment().is_none() && !backoff.wait_for_retry().await {
+                return None;
+            }
+        }
+    }
+
+    async fn send_attach(&self) -> Result<(), VolumeError> {
+        let request = Attach {
+            volume_id: self.volume_id,
+            holder: self.context.holder.clone(),
+            expected_epoch: self.context.get_volume(self.volume_id)?.attach_epoch,
+        };
+        let reply = self.context.cluster.call_controller(&request).await??;
+        self.install_attachment(reply, request.expected_epoch);
+        Ok(())
+    }
+
+    /// Only an epoch above `previous_epoch` is certain to have no versions yet.
+    fn install_attachment(&self, reply: AttachReply, previous_epoch: AttachEpoch) {
+        self.context.cluster.merge_state(reply.update);
+        if let Ok(entry) = self.context.get_volume(self.volume_id)
+            && reply.attach_epoch == Some(entry.attach_epoch)
+            && entry.attach_epoch > previous_epoch
+        {
+            tracing::debug!(volume = self.name, attach_epoch = %entry.attach_epoch, "attached");
+            self.context.counters.borrow_mut().attach_count += 1;
+            self.attachment.latest.replace(Some(Rc::new(Attachment {
+                epoch: entry.attach_epoch,
+                layer_id: entry.head_layer_id,
+                has_parent: entry.parent.is_some(),
+                last_sequence: Cell::new(0),
+            })));
+        }
+    }
+
+    /// Drains the running writes and ends the attachment, if this client still holds
+    /// `attach_epoch`. Later writes wait, and then use or take the next attachment.
+    pub async fn end_attachment(
+        &self,
+        attach_epoch: AttachEpoch,
+        mode: DetachMode,
+    ) -> Result<(), VolumeError> {
+        let is_required = || {
+            self.get_held_epoch() == Some(attach_epoch)
+                && !(mode == DetachMode::ReleaseIfClosed && self.is_open())
+        };
+        if !is_required() {
+            return Ok(());
+        }
+        let _guard = self.attachment.drain_lock.write().await;
+        if !is_required() {
+            return Ok(());
+        }
+        // The request can take effect even if the call fails, so no later write may use the epoch.
+        self.attachment.latest.take();
+        let is_clean = (self.unresolved_writes.borrow().values())
+            .all(|(_, ballot)| ballot.attach_epoch != attach_epoch);
+        tracing::debug!(volume = self.name, %attach_epoch, is_clean, "detaching");
+        let holder = self.context.holder.clone();
+        let detach = Detach { volume_id: self.volume_id, holder, attach_epoch, is_clean };
+        let cluster = &self.context.cluster;
+        if mode == DetachMode::RenewIfOpen && self.is_open() {
+            let reply = cluster.call_controller(&RenewAttachment { detach }).await??;
+            self.install_attachment(reply, attach_epoch);
+        } else {
+            cluster.merge_state(cluster.call_controller(&detach).await??);
+        }
+        Ok(())
+    }
+
+    /// Finishes the earlier writes on all members and detaches, so that the process can exit
+    /// without leaving repair work. A failure only makes the next holder's takeover unclean.
+    pub async fn flush_and_detach(&self, mode: DetachMode) {
+        self.pending_requests.wait_for_earlier_operations().await;
+        let Some(attach_epoch) = self.get_held_epoch() else { return };
+        let replicas = self.pending_replicas.wait_for_earlier_operations();
+        timeout(CLOSE_FLUSH_TIMEOUT, replicas).await.ok();
+        timeout(CLOSE_FLUSH_TIMEOUT, self.context.cluster.flush_commit_marks()).await.ok();
+        if let Err(error) = self.end_attachment(attach_epoch, mode).await {
+            tracing::warn!(volume = self.name, %attach_epoch, %error, "detach failed");
+        }
+    }
+}

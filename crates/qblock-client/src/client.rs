@@ -1,0 +1,141 @@
+//! The entry point: finding and opening volumes.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::control::{ControlError, FetchLatestState};
+use qblock_protocol::{Snapshot, VolumeEntry};
+use qblock_quorum::Cluster;
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::timeout;
+
+use crate::attachment::DetachMode;
+use crate::context::ClientContext;
+use crate::session::Session;
+use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
+
+/// Time after which a catalog lookup does without the controllers' leader.
+const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// One session with a cluster. Clones share it, and it ends with the last clone and [`Volume`].
+#[derive(Clone)]
+pub struct Client {
+    session: Rc<Session>,
+    _poll_task: Rc<AbortOnDrop>,
+}
+
+struct AbortOnDrop(AbortHandle);
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Client {
+    /// Starts the session in the current `LocalSet`.
+    ///
+    /// Credits are counted per connection, so no other client may ever use `cluster`.
+    pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Self {
+        let session = Session::new(ClientContext::new(cluster, config));
+        let poll_task = spawn_local(Rc::clone(&session).poll_controllers());
+        Self { session, _poll_task: Rc::new(AbortOnDrop(poll_task.abort_handle())) }
+    }
+
+    pub fn cluster(&self) -> &Rc<Cluster> {
+        &self.session.context.cluster
+    }
+
+    /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It takes no attachment,
+    /// and works without the controllers.
+    pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
+        let (entry, snapshot) = self.fetch_export(export_name).await?;
+        if entry.is_incomplete {
+            return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
+        }
+        Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
+    }
+
+    /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
+    pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
+        let (entry, snapshot) = self.fetch_export(name).await?;
+        Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
+    }
+
+    /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster
+    /// is unreachable.
+    pub async fn list_exports(&self) -> Vec<String> {
+        if !self.fetch_leader_state().await
+            && let Err(error) = self.cluster().refresh_state().await
+        {
+            tracing::warn!(%error, "listing the cached catalog");
+        }
+        let mut names = Vec::new();
+        for entry in self.cluster().state().iter_volumes().filter(|entry| !entry.is_incomplete) {
+            names.push(entry.name.clone());
+            let format_name = |snapshot: &Snapshot| format!("{}@{}", entry.name, snapshot.name);
+            names.extend(entry.snapshots.iter().map(format_name));
+        }
+        names
+    }
+
+    /// Finishes the earlier writes and ends all attachments, for use before the process exits.
+    pub async fn detach_volumes(&self) {
+        let volumes: Vec<_> = self.session.volumes.borrow().values().cloned().collect();
+        join_all(volumes.iter().map(|volume| volume.flush_and_detach(DetachMode::Release))).await;
+    }
+
+    pub fn get_counters(&self) -> ClientCounters {
+        let volumes = (self.session.volumes.borrow().values())
+            .map(|volume| (volume.name.clone(), *volume.counters.borrow()))
+            .collect();
+        ClientCounters { volumes, ..self.session.context.counters.borrow().clone() }
+    }
+
+    /// Looks up a name at the leader, else at the other controllers, else at the nodes.
+    async fn fetch_export(
+        &self,
+        export_name: &str,
+    ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), VolumeError> {
+        if !self.fetch_leader_state().await {
+            let refresh_result = self.cluster().refresh_state().await;
+            if !self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete) {
+                let node_result = self.cluster().refresh_state_from_nodes().await;
+                node_result.or(refresh_result).map_err(VolumeError::ClusterUnreachable)?;
+            }
+        }
+        Ok(self.find_export(export_name)?)
+    }
+
+    /// Returns whether the cached state now includes every command that completed before the call.
+    async fn fetch_leader_state(&self) -> bool {
+        if self.session.is_leader_silent() {
+            return false;
+        }
+        let request = FetchLatestState { known_revision: self.cluster().state().revision() };
+        let reply = timeout(LEADER_LOOKUP_TIMEOUT, self.cluster().call_controller(&request)).await;
+        let Ok(Ok(Ok(update))) = reply else { return false };
+        self.cluster().merge_state(update);
+        true
+    }
+
+    fn find_export(
+        &self,
+        export_name: &str,
+    ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), ControlError> {
+        let (name, snapshot_name) = export_name.split_once('@').unzip();
+        let name = name.unwrap_or(export_name);
+        let entry = (self.cluster().state().find_volume(name).cloned())
+            .ok_or_else(|| ControlError::VolumeNotFound { name: name.to_owned() })?;
+        let find_snapshot = |snapshot_name: &str| {
+            entry.find_snapshot(snapshot_name).cloned().ok_or_else(|| {
+                let (name, snapshot_name) = (name.to_owned(), snapshot_name.to_owned());
+                ControlError::SnapshotNotFound { name, snapshot_name }
+            })
+        };
+        let snapshot = snapshot_name.map(find_snapshot).transpose()?;
+        Ok((entry, snapshot))
+    }
+}

@@ -1,0 +1,54 @@
+//! The state that all volumes of one client share.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use qblock_protocol::{Holder, NodeId, VolumeEntry, VolumeId};
+use qblock_quorum::{Backoff, Cluster, QuorumError};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::read::ReadCache;
+use crate::write::{CreditLedger, VersionCache};
+use crate::{ClientConfig, ClientCounters};
+
+pub(crate) struct ClientContext {
+    pub cluster: Rc<Cluster>,
+    pub config: ClientConfig,
+    pub holder: Holder,
+    pub credits: Rc<CreditLedger>,
+    /// Size of the acknowledged writes that each node has yet to answer.
+    pub backlog_bytes: RefCell<FxHashMap<NodeId, usize>>,
+    pub versions: RefCell<VersionCache>,
+    pub read_cache: RefCell<ReadCache>,
+    pub counters: RefCell<ClientCounters>,
+}
+
+impl ClientContext {
+    pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Rc<Self> {
+        Rc::new(Self {
+            holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
+            credits: CreditLedger::new(Rc::clone(&cluster), &config),
+            backlog_bytes: RefCell::default(),
+            versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
+            read_cache: RefCell::new(ReadCache::new(&config)),
+            counters: RefCell::default(),
+            cluster,
+            config,
+        })
+    }
+
+    pub fn get_volume(&self, volume_id: VolumeId) -> Result<Arc<VolumeEntry>, QuorumError> {
+        self.cluster.state().get_volume(volume_id).cloned().ok_or(QuorumError::NotFound(volume_id))
+    }
+
+    /// Returns the time until which an operation that starts now is retried.
+    pub fn compute_deadline(&self) -> Instant {
+        Instant::now() + self.cluster.config().quorum_timeout
+    }
+
+    pub fn create_backoff(&self, deadline: Instant) -> Backoff {
+        self.cluster.create_backoff(deadline.saturating_duration_since(Instant::now()))
+    }
+}

@@ -1,0 +1,129 @@
+//! Totals since the client was created, for metrics and benchmarks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+const BUCKET_COUNT: usize = 22;
+const FIRST_BUCKET_MICROSECONDS: u64 = 64;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ClientCounters {
+    /// Requests to all volumes.
+    pub requests: RequestCounters,
+    /// Requests to each open or recently closed volume and its snapshots, by volume name.
+    pub volumes: BTreeMap<String, RequestCounters>,
+    pub read_latency: LatencyHistogram,
+    pub write_latency: LatencyHistogram,
+
+    /// Batches of requests that were reserved by credits.
+    pub one_round_trip_write_count: u64,
+    /// Batches of requests that were reserved by staging.
+    pub staged_write_count: u64,
+    /// Requests that shared the batch of an earlier request.
+    pub merged_request_count: u64,
+    /// Committed blocks, by the form in which they were proposed.
+    pub whole_block_count: u64,
+    pub patch_count: u64,
+    pub tombstone_count: u64,
+    /// Whole blocks sent to a member that lacked a patch's base or the staged content.
+    pub resent_block_count: u64,
+    /// Committed blocks that one member refused or did not answer.
+    pub missed_block_count: u64,
+    /// Repeated reservations and accepts, for any reason.
+    pub write_retry_count: u64,
+    /// Reservations that were repeated because a node expected to free space.
+    pub space_wait_count: u64,
+    /// Quorum reads that a write needed to learn its base versions.
+    pub version_read_count: u64,
+    pub out_of_space_count: u64,
+    pub indeterminate_count: u64,
+    pub attach_count: u64,
+
+    /// Payload read from members of the block's group.
+    pub member_read_bytes: u64,
+    /// Payload read from cached copies in the client's rack.
+    pub copy_read_bytes: u64,
+    /// Payload read from the client's memory.
+    pub memory_read_bytes: u64,
+    /// The part of `member_read_bytes` that is not known to come from the client's rack.
+    pub cross_rack_read_bytes: u64,
+    /// Cached copies that a node admitted.
+    pub created_copy_count: u64,
+}
+
+/// Failed requests count only in `error_count`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestCounters {
+    pub read_count: u64,
+    pub read_bytes: u64,
+    pub write_count: u64,
+    pub write_bytes: u64,
+    pub discard_count: u64,
+    pub discard_bytes: u64,
+    pub error_count: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum RequestKind {
+    Read,
+    Write,
+    Discard,
+}
+
+impl RequestCounters {
+    pub(crate) fn record_request(&mut self, kind: RequestKind, length_bytes: u64, is_ok: bool) {
+        let (count, total_bytes) = match kind {
+            _ if !is_ok => return self.error_count += 1,
+            RequestKind::Read => (&mut self.read_count, &mut self.read_bytes),
+            RequestKind::Write => (&mut self.write_count, &mut self.write_bytes),
+            RequestKind::Discard => (&mut self.discard_count, &mut self.discard_bytes),
+        };
+        *count += 1;
+        *total_bytes = total_bytes.wrapping_add(length_bytes);
+    }
+}
+
+/// Latencies in buckets whose upper bounds double from 64 µs. The last bucket has no bound.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LatencyHistogram {
+    pub bucket_counts: [u64; BUCKET_COUNT],
+    pub total_microseconds: u64,
+}
+
+impl LatencyHistogram {
+    /// Iterates over the inclusive upper bound and the count of each bucket.
+    pub fn iter_buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
+        self.bucket_counts.iter().enumerate().map(|(index, &count)| {
+            let bound = Duration::from_micros(FIRST_BUCKET_MICROSECONDS << index);
+            ((index + 1 < BUCKET_COUNT).then_some(bound), count)
+        })
+    }
+
+    pub(crate) fn record_latency(&mut self, latency: Duration) {
+        let microseconds = latency.as_micros() as u64;
+        let index = microseconds.div_ceil(FIRST_BUCKET_MICROSECONDS).next_power_of_two().ilog2();
+        self.bucket_counts[(index as usize).min(BUCKET_COUNT - 1)] += 1;
+        self.total_microseconds += microseconds;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Duration, LatencyHistogram};
+
+    #[test]
+    fn counts_latency_in_first_bucket_that_bounds_it() {
+        let mut histogram = LatencyHistogram::default();
+        for microseconds in [0, 64, 65, 128, 129, 3_600_000_000] {
+            histogram.record_latency(Duration::from_micros(microseconds));
+        }
+
+        let buckets: Vec<_> = (histogram.iter_buckets().filter(|&(_, count)| count > 0))
+            .map(|(bound, count)| (bound.map(|bound| bound.as_micros()), count))
+            .collect();
+
+        assert_eq!(buckets, [(Some(64), 2), (Some(128), 2), (Some(256), 1), (None, 1)]);
+    }
+}

@@ -1,0 +1,85 @@
+//! Errors of volume operations.
+
+use std::time::Duration;
+
+use qblock_protocol::AttachEpoch;
+use qblock_protocol::message::control::ControlError;
+use qblock_quorum::{CallError, ControllersUnavailable, QuorumError};
+
+use crate::MAX_REQUEST_BYTES;
+
+/// Class of a [`VolumeError`], which selects the `errno` of a block device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The volume or snapshot does not exist, or no longer does.
+    NotFound,
+    /// `EINVAL`.
+    InvalidArgument,
+    /// `EPERM`.
+    NotPermitted,
+    /// `ENOSPC`.
+    OutOfSpace,
+    /// `EIO`.
+    Io,
+}
+
+/// A failed write or discard has changed nothing, unless the error is [`Self::Indeterminate`].
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum VolumeError {
+    #[error(
+        "offset_bytes={offset_bytes} plus length_bytes={length_bytes} exceeds \
+         size_bytes={size_bytes}"
+    )]
+    OutOfRange { offset_bytes: u64, length_bytes: u64, size_bytes: u64 },
+    #[error("length_bytes={length_bytes} exceeds the limit of {MAX_REQUEST_BYTES} bytes")]
+    RequestTooLarge { length_bytes: usize },
+    #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
+    ReadOnly,
+    #[error("out of space on node {node_name:?}; discard data, delete volumes or add nodes")]
+    OutOfSpace { node_name: String },
+    #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
+    ClusterUnreachable(CallError),
+    #[error("the controllers did not attach the volume within timeout={timeout:?}")]
+    AttachTimedOut { timeout: Duration },
+    #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]
+    Fenced { attach_epoch: AttachEpoch },
+    #[error(transparent)]
+    Refused(#[from] ControlError),
+    #[error(transparent)]
+    ControllersUnavailable(#[from] ControllersUnavailable),
+    #[error(transparent)]
+    Quorum(#[from] QuorumError),
+    /// Each block of the request is wholly old or wholly new. The client's next read of a block
+    /// decides which.
+    #[error("the request may have been applied to some or all of its blocks: {0}")]
+    Indeterminate(Box<VolumeError>),
+}
+
+impl VolumeError {
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::OutOfRange { .. } | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
+            Self::ReadOnly
+            | Self::Refused(
+                ControlError::VolumeInUse { .. } | ControlError::PermissionDenied { .. },
+            ) => ErrorKind::NotPermitted,
+            Self::Quorum(QuorumError::NotFound(_))
+            | Self::Refused(
+                ControlError::VolumeNotFound { .. }
+                | ControlError::VolumeDeleted { .. }
+                | ControlError::VolumeIncomplete { .. }
+                | ControlError::SnapshotNotFound { .. },
+            ) => ErrorKind::NotFound,
+            Self::OutOfSpace { .. } => ErrorKind::OutOfSpace,
+            _ => ErrorKind::Io,
+        }
+    }
+
+    pub fn is_indeterminate(&self) -> bool {
+        matches!(self, Self::Indeterminate(_))
+    }
+
+    pub(crate) fn into_indeterminate(self) -> Self {
+        if self.is_indeterminate() { self } else { Self::Indeterminate(Box::new(self)) }
+    }
+}

@@ -1,0 +1,195 @@
+//! Finding the blocks of a large range that may hold data, with one request per node.
+//!
+//! A block that no member of a majority lists has no committed payload. After an unclean detach it
+//! must also be unable to gain one from the dead writer (R5): either all three members omit it, or
+//! two members omit it after raising their absence floors.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
+use std::ops::Range;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
+use qblock_protocol::{
+    BLOCKS_PER_STRIPE, BlockIndex, GroupId, Member, QUORUM_SIZE, REPLICA_COUNT, StripeIndex,
+    compute_group_id,
+};
+use qblock_quorum::{CallError, QuorumError};
+use qblock_rpc::RpcError;
+use tokio::time::{Instant, timeout_at};
+
+use super::Reader;
+
+/// A superset of the blocks that do not read as zeros.
+pub(crate) struct Candidates {
+    block_masks: BTreeMap<StripeIndex, u16>,
+    /// The set is complete below this stripe index, which is above the first requested one.
+    pub end_index: u32,
+}
+
+impl Candidates {
+    /// Iterates over the candidates of each stripe that has any, in ascending order.
+    pub fn iter_stripes(&self) -> impl Iterator<Item = Vec<BlockIndex>> {
+        let stripes = self.block_masks.range(..StripeIndex::new(self.end_index));
+        stripes.filter(|&(_, &mask)| mask != 0).map(|(stripe_index, mask)| {
+            let offsets = (0..BLOCKS_PER_STRIPE).filter(|offset| mask & (1 << offset) != 0);
+            offsets.map(|offset| stripe_index.to_block_index(offset)).collect()
+        })
+    }
+
+    fn merge(&mut self, masks: impl IntoIterator<Item = (StripeIndex, u16)>, end_index: u32) {
+        for (stripe_index, mask) in masks {
+            *self.block_masks.entry(stripe_index).or_default() |= mask;
+        }
+        self.end_index = self.end_index.min(end_index);
+    }
+}
+
+/// The progress of listing one volume.
+struct Listing<'a> {
+    reader: Reader<'a>,
+    start_index: u32,
+    candidates: Candidates,
+    /// Groups for which no attempt has had enough replies.
+    remaining_group_ids: BTreeSet<GroupId>,
+}
+
+impl Reader<'_> {
+    /// Lists a nonempty prefix of `stripe_indexes`, in the volume and all its ancestors.
+    pub async fn list_candidates(
+        self,
+        stripe_indexes: Range<u32>,
+    ) -> Result<Candidates, QuorumError> {
+        // A volume that does not exist ends the chain, and its own listing reports the error.
+        let readers = iter::successors(Some(self), |reader| reader.get_parent_reader().ok()?);
+        let listings = readers.map(|reader| reader.list_volume(stripe_indexes.clone()));
+        let mut union = Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end };
+        for Candidates { block_masks, end_index } in try_join_all(listings).await? {
+            union.merge(block_masks, end_index);
+        }
+        Ok(union)
+    }
+
+    async fn list_volume(self, stripe_indexes: Range<u32>) -> Result<Candidates, QuorumError> {
+        let group_count = self.context.cluster.state().group_count();
+        if group_count == 0 {
+            return Err(QuorumError::NotInitialized);
+        }
+        let compute_id =
+            |index| compute_group_id(self.volume_id, StripeIndex::new(index), group_count);
+        let mut listing = Listing {
+            reader: self,
+            start_index: stripe_indexes.start,
+            candidates: Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end },
+            remaining_group_ids: if stripe_indexes.len() > 4 * group_count as usize {
+                (0..group_count).map(GroupId::new).collect()
+            } else {
+                stripe_indexes.map(compute_id).collect()
+            },
+        };
+        let mut backoff = self.context.create_backoff(self.context.compute_deadline());
+        let mut is_retry = false;
+        loop {
+            match listing.list_remaining_groups(is_retry).await {
+                Ok(()) => return Ok(listing.candidates),
+                Err(QuorumError::NoQuorum { .. })
+                    if !is_retry || backoff.wait_for_retry().await => {}
+                Err(error) => return Err(error),
+            }
+            is_retry = true;
+        }
+    }
+}
+
+impl Listing<'_> {
+    /// Asks every voter of the remaining groups once. Floors are raised only in a retry, because
+    /// that writes to the nodes' disks.
+    async fn list_remaining_groups(&mut self, is_retry: bool) -> Result<(), QuorumError> {
+        let reader = self.reader;
+        let cluster = &reader.context.cluster;
+        let is_unclean = reader.context.get_volume(reader.volume_id)?.unclean_epoch.is_some();
+        let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
+        let requests = self.create_requests()?;
+        let mut calls: FuturesUnordered<_> = (requests.iter())
+            .map(async |(&member, request)| {
+                (request, list_member(reader, member, request, is_unclean && is_retry).await)
+            })
+            .collect();
+
+        let mut reply_counts = BTreeMap::<GroupId, usize>::new();
+        let mut minority_count = self.remaining_group_ids.len();
+        let mut last_error = CallError::TimedOut(cluster.get_hedge_delay());
+        let mut deadline = reader.context.compute_deadline();
+        while let Some(&group_id) = self.remaining_group_ids.first() {
+            let Ok(Some((request, result))) = timeout_at(deadline, calls.next()).await else {
+                return Err(QuorumError::NoQuorum { group_id, source: last_error });
+            };
+            let is_refused = matches!(result, Err(CallError::Refused(_)));
+            match result {
+                Ok(StripeList { block_masks, end_index }) => {
+                    self.candidates.merge(block_masks, end_index.get());
+                    for (group_id, _) in &request.groups {
+                        let reply_count = reply_counts.entry(*group_id).or_default();
+                        *reply_count += 1;
+                        minority_count -= usize::from(*reply_count == QUORUM_SIZE);
+                        if *reply_count == required_count {
+                            self.remaining_group_ids.remove(group_id);
+                        }
+                    }
+                }
+                Err(error) => last_error = error,
+            }
+            // A retry may succeed without the members that are still silent.
+            if !is_retry && (minority_count == 0 || is_refused) {
+                deadline = deadline.min(Instant::now() + cluster.get_hedge_delay());
+            }
+        }
+        Ok(())
+    }
+
+    fn create_requests(&self) -> Result<BTreeMap<Member, ListStripes>, QuorumError> {
+        let Reader { context, volume_id, .. } = self.reader;
+        let empty_request = ListStripes {
+            volume_id,
+            attach_epoch: context.get_volume(volume_id)?.attach_epoch,
+            groups: Vec::new(),
+            stripe_indexes: StripeIndex::new(self.start_index)
+                ..StripeIndex::new(self.candidates.end_index),
+        };
+        let state = context.cluster.state();
+        let mut requests = BTreeMap::new();
+        for &group_id in &self.remaining_group_ids {
+            let group = state.get_group(group_id).expect("group_id is below group_count");
+            for voter in group.iter_voters() {
+                let request = requests.entry(voter).or_insert_with(|| empty_request.clone());
+                request.groups.push((group_id, group.epoch));
+            }
+        }
+        Ok(requests)
+    }
+}
+
+async fn list_member(
+    reader: Reader<'_>,
+    member: Member,
+    request: &ListStripes,
+    needs_floors: bool,
+) -> Result<StripeList, CallError> {
+    let cluster = &reader.context.cluster;
+    let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes } = *request;
+    let connection = cluster.connect_node(member.node_id)?;
+    if needs_floors {
+        try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {
+            let header = VoteHeader { group_id, group_epoch, volume_id, attach_epoch };
+            cluster.request_vote(&connection, member, &RaiseFloor { header }).await
+        }))
+        .await?;
+    }
+    let group_ids: Vec<_> = groups.iter().map(|&(group_id, _)| group_id).collect();
+    let list = cluster.call_with_state(&connection, request, &group_ids, &[volume_id]).await?;
+    let is_valid = list.end_index > stripe_indexes.start
+        && list.block_masks.iter().all(|(index, _)| stripe_indexes.contains(index));
+    if is_valid { Ok(list) } else { Err(RpcError::MalformedReply { method: "ListStripes" }.into()) }
+}

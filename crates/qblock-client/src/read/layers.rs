@@ -1,0 +1,160 @@
+//! Reading blocks of one stripe through one volume's layers, from the nearest payload source.
+
+use futures::future::{join, join_all};
+use qblock_protocol::message::block::BlockQuery;
+use qblock_protocol::{BlockIndex, NodeId, PAGE_BYTES, PageMask, RecordKind};
+use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
+use smallvec::SmallVec;
+
+use super::cache::{LocatedRecord, ReadPlan};
+use super::{BlockData, BlockRequest, Reader, StripeData};
+
+/// The progress of one block's read.
+struct BlockRead {
+    block_index: BlockIndex,
+    plan: ReadPlan,
+    /// The block's current record, once it is confirmed. `plan.pages` then belongs to it.
+    confirmed_record: Option<LocatedRecord>,
+    source: PayloadSource,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PayloadSource {
+    Memory,
+    RackCopy,
+    /// The node is unknown if the payload needed a separate fetch.
+    Member(Option<NodeId>),
+}
+
+impl BlockRead {
+    fn is_complete(&self) -> bool {
+        self.confirmed_record.is_some_and(|(_, record)| {
+            record.kind != RecordKind::Payload
+                || self.plan.mask.is_empty()
+                || !matches!(self.source, PayloadSource::Member(_))
+                || self.plan.pages.is_some()
+        })
+    }
+
+    fn to_query(&self) -> BlockQuery {
+        let has_other_source = !matches!(self.source, PayloadSource::Member(_));
+        let expected_version = self.plan.expected_record.map(|(_, record)| record.version);
+        let cached_version = expected_version.filter(|_| has_other_source);
+        BlockQuery { block_index: self.block_index, pages: self.plan.mask, cached_version }
+    }
+
+    /// Applies the members' reply to `query`.
+    fn apply_value(&mut self, query: &BlockQuery, value: BlockValue) {
+        self.confirmed_record = Some((value.key, value.record));
+        if query.cached_version.is_none() || self.confirmed_record != self.plan.expected_record {
+            (self.plan.pages, self.source) = (value.pages, PayloadSource::Member(value.source));
+        }
+    }
+}
+
+impl Reader<'_> {
+    /// Reads blocks of one stripe, given in ascending order. Does not read the parent.
+    pub(super) async fn read_layers(
+        self,
+        requests: &[BlockRequest],
+    ) -> Result<StripeData, QuorumError> {
+        let mut reads: SmallVec<[BlockRead; 1]> =
+            requests.iter().map(|&(block_index, mask)| self.plan_read(block_index, mask)).collect();
+        let mut needs_copies = reads.iter().any(|read| read.source == PayloadSource::RackCopy);
+        // A second pass fetches the payloads that the rack's nodes did not supply.
+        while needs_copies || !reads.iter().all(BlockRead::is_complete) {
+            let queries: SmallVec<[BlockQuery; 1]> =
+                reads.iter().filter(|read| !read.is_complete()).map(BlockRead::to_query).collect();
+            let values = if std::mem::take(&mut needs_copies) {
+                // Boxed to keep the future of the common case small.
+                Box::pin(join(self.read_members(&queries), self.read_copies(&mut reads))).await.0?
+            } else {
+                self.read_members(&queries).await?
+            };
+            for (query, value) in queries.iter().zip(values) {
+                let index = reads.partition_point(|read| read.block_index < query.block_index);
+                reads[index].apply_value(query, value);
+            }
+        }
+        Ok(reads.into_iter().map(|read| self.finish_read(read)).collect())
+    }
+
+    fn plan_read(self, block_index: BlockIndex, mask: PageMask) -> BlockRead {
+        let history_key = (self.volume_id, self.target, block_index);
+        let mut cache = self.context.read_cache.borrow_mut();
+        let plan = cache.plan_read(history_key, mask, |key| self.select_copy_node(key));
+        let source = match plan.copy_node_id.zip(plan.expected_record) {
+            _ if plan.pages.is_some() => PayloadSource::Memory,
+            Some((node_id, (key, _))) if self.is_copy_node_usable(node_id, key) => {
+                PayloadSource::RackCopy
+            }
+            _ => PayloadSource::Member(None),
+        };
+        // Every read of a snapshot follows its seal, so one confirmation is final.
+        let confirmed_record = plan.expected_record.filter(|_| self.target != ReadTarget::Head);
+        BlockRead { block_index, plan, confirmed_record, source }
+    }
+
+    async fn read_members(self, queries: &[BlockQuery]) -> Result<Vec<BlockValue>, QuorumError> {
+        if queries.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(self.context.cluster.read_blocks(self.volume_id, self.target, queries).await?.blocks)
+    }
+
+    async fn read_copies(self, reads: &mut [BlockRead]) {
+        let reads = reads.iter_mut().filter(|read| read.source == PayloadSource::RackCopy);
+        join_all(reads.map(async |BlockRead { plan, source, .. }| {
+            if let Some((node_id, record)) = plan.copy_node_id.zip(plan.expected_record) {
+                plan.pages = self.read_rack_copy(node_id, record, plan.mask).await;
+            }
+            if plan.pages.is_none() {
+                *source = PayloadSource::Member(None);
+            }
+        }))
+        .await;
+    }
+
+    /// Updates the counters and caches, and returns the result of a complete read.
+    fn finish_read(self, read: BlockRead) -> BlockData {
+        let BlockRead { block_index, plan, confirmed_record, source } = read;
+        let located_record = confirmed_record.expect("a complete read has a record");
+        if let Some(pages) = &plan.pages {
+            self.count_payload(source, ((pages.mask() & plan.mask).len() * PAGE_BYTES) as u64);
+        }
+        if confirmed_record != plan.expected_record {
+            // A scan of the records must not evict the history of the blocks that are in use.
+            if !plan.mask.is_empty() {
+                let history_key = (self.volume_id, self.target, block_index);
+                self.context.read_cache.borrow_mut().replace_record(history_key, located_record);
+            }
+        } else if let Some(pages) = &plan.pages {
+            if let Some(node_id) = plan.offer_node_id.filter(|_| source != PayloadSource::RackCopy)
+            {
+                self.offer_copy(node_id, located_record, pages);
+            }
+            if plan.is_retained {
+                self.context.read_cache.borrow_mut().insert_block(located_record, pages.clone());
+            }
+        }
+        match located_record.1.kind {
+            RecordKind::Absent => BlockData::Absent,
+            RecordKind::Tombstone => BlockData::Zeros,
+            RecordKind::Payload => BlockData::Payload(plan.pages.unwrap_or_default()),
+        }
+    }
+
+    fn count_payload(self, source: PayloadSource, payload_bytes: u64) {
+        let mut counters = self.context.counters.borrow_mut();
+        match source {
+            PayloadSource::Memory => counters.memory_read_bytes += payload_bytes,
+            PayloadSource::RackCopy => counters.copy_read_bytes += payload_bytes,
+            PayloadSource::Member(node_id) => {
+                counters.member_read_bytes += payload_bytes;
+                if !node_id.is_some_and(|node_id| self.is_in_own_rack(node_id)) {
+                    counters.cross_rack_read_bytes += payload_bytes;
+                }
+            }
+        }
+    }
+}

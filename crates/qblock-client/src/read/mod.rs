@@ -1,0 +1,53 @@
+//! The read path: byte ranges (`segments`), parents (`chain`), one volume's layers (`layers`),
+//! cached payload (`cache`, `copies`) and allocation (`candidates`, `extents`).
+
+mod cache;
+mod candidates;
+mod chain;
+mod copies;
+mod extents;
+mod layers;
+mod segments;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use qblock_protocol::{BlockIndex, PageMask, Pages, VolumeId};
+use qblock_quorum::ReadTarget;
+use smallvec::SmallVec;
+
+pub(crate) use self::cache::ReadCache;
+pub use self::extents::Extent;
+pub use self::segments::Segment;
+pub(crate) use self::segments::concatenate_segments;
+use crate::context::ClientContext;
+
+/// Reads the head or one snapshot of a volume.
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    pub context: &'a Rc<ClientContext>,
+    pub volume_id: VolumeId,
+    pub target: ReadTarget,
+    /// Predicts whether a block falls through to the parent. Each read updates it.
+    pub is_parent_expected: Option<&'a Cell<bool>>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(context: &'a Rc<ClientContext>, volume_id: VolumeId, target: ReadTarget) -> Self {
+        Self { context, volume_id, target, is_parent_expected: None }
+    }
+}
+
+/// A block and the pages to read from it.
+pub(crate) type BlockRequest = (BlockIndex, PageMask);
+
+pub(crate) enum BlockData {
+    /// No layer that was read has a record. At the end of the chain this means zeros.
+    Absent,
+    Zeros,
+    /// Includes all requested pages that are not zeros, and can include other pages.
+    Payload(Pages),
+}
+
+/// One value for each request, in order.
+pub(crate) type StripeData = SmallVec<[BlockData; 1]>;

@@ -1,0 +1,128 @@
+//! The long poll through which the controllers see that a client is alive and send it requests.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::control::{
+    DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply, PollSession,
+};
+use qblock_protocol::{VolumeEntry, VolumeId};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, sleep};
+
+use crate::VolumeError;
+use crate::attachment::DetachMode;
+use crate::context::ClientContext;
+use crate::volume_state::VolumeState;
+
+const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Session {
+    pub context: Rc<ClientContext>,
+    /// The volumes that are open, attached or recently closed.
+    pub volumes: RefCell<BTreeMap<VolumeId, Rc<VolumeState>>>,
+    last_reply_time: Cell<Instant>,
+    running_request_ids: RefCell<BTreeSet<u64>>,
+}
+
+impl Session {
+    pub fn new(context: Rc<ClientContext>) -> Rc<Self> {
+        Rc::new(Self {
+            context,
+            volumes: RefCell::default(),
+            last_reply_time: Cell::new(Instant::now()),
+            running_request_ids: RefCell::default(),
+        })
+    }
+
+    pub fn get_volume_state(&self, entry: &VolumeEntry) -> Rc<VolumeState> {
+        let mut volumes = self.volumes.borrow_mut();
+        let create_state = || VolumeState::new(&self.context, entry);
+        Rc::clone(volumes.entry(entry.volume_id).or_insert_with(create_state))
+    }
+
+    /// Returns whether the reply to a poll is overdue.
+    pub fn is_leader_silent(&self) -> bool {
+        self.last_reply_time.get().elapsed() > 3 * MAX_CONTROL_WAIT
+    }
+
+    /// Runs until the task is aborted.
+    pub async fn poll_controllers(self: Rc<Self>) {
+        let mut requests = Vec::new();
+        loop {
+            match self.send_poll(&requests).await {
+                Ok(reply) => {
+                    self.last_reply_time.set(Instant::now());
+                    self.context.cluster.merge_state(reply.update);
+                    requests = reply.requests;
+                    requests.iter().for_each(|&request| self.start_request(request));
+                    self.expire_closed_volumes();
+                }
+                Err(error) => {
+                    tracing::debug!(%error, "session poll failed");
+                    sleep(POLL_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn send_poll(&self, known_requests: &[HolderRequest]) -> Result<PollReply, VolumeError> {
+        let ClientContext { cluster, holder, .. } = &*self.context;
+        let request = PollSession {
+            holder: holder.clone(),
+            known_revision: cluster.state().revision(),
+            known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
+        };
+        Ok(cluster.poll_controller(&request, MAX_CONTROL_WAIT).await??)
+    }
+
+    /// A request that fails is started again by the next reply that lists it.
+    fn start_request(self: &Rc<Self>, request: HolderRequest) {
+        if !self.running_request_ids.borrow_mut().insert(request.request_id) {
+            return;
+        }
+        let session = Rc::clone(self);
+        spawn_local(async move {
+            if let Err(error) = session.handle_request(request).await {
+                tracing::warn!(?request, %error, "cannot answer the controllers' request");
+            }
+            session.running_request_ids.borrow_mut().remove(&request.request_id);
+        });
+    }
+
+    async fn handle_request(&self, request: HolderRequest) -> Result<(), VolumeError> {
+        let HolderRequest { request_id, volume_id, attach_epoch, action } = request;
+        let volume = self.get_volume_state(&*self.context.get_volume(volume_id)?);
+        let mode = match action {
+            HolderAction::ReleaseIfClosed if volume.is_open() => {
+                let decline = DeclineRelease { holder: self.context.holder.clone(), request_id };
+                return Ok(self.context.cluster.call_controller(&decline).await??);
+            }
+            HolderAction::ReleaseIfClosed | HolderAction::Release => DetachMode::Release,
+            HolderAction::Seal => DetachMode::RenewIfOpen,
+        };
+        volume.end_attachment(attach_epoch, mode).await
+    }
+
+    /// Detaches the volumes that have been closed for `detach_delay`, and later forgets them. This
+    /// follows a reply, so attachments outlast an outage of the controllers.
+    fn expire_closed_volumes(&self) {
+        let now = Instant::now();
+        self.volumes.borrow_mut().retain(|_, volume| {
+            let is_in_use = Rc::strong_count(volume) > 1;
+            if is_in_use || now < volume.last_close_time.get() + self.context.config.detach_delay {
+                return true;
+            }
+            let is_held = volume.get_held_epoch().is_some();
+            if is_held {
+                let volume = Rc::clone(volume);
+                spawn_local(
+                    async move { volume.flush_and_detach(DetachMode::ReleaseIfClosed).await },
+                );
+            }
+            is_held
+        });
+    }
+}

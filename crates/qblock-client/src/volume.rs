@@ -1,0 +1,232 @@
+//! The handle through which a volume or snapshot is read and written.
+
+use std::cell::Cell;
+use std::fmt;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
+use qblock_quorum::{QuorumError, ReadTarget};
+use tokio::time::Instant;
+
+use crate::attachment::DetachMode;
+use crate::counters::RequestKind;
+use crate::read::{Reader, concatenate_segments};
+use crate::volume_state::VolumeState;
+use crate::{Client, ErrorKind, Extent, Segment, VolumeError};
+
+/// Largest length of a read or write.
+pub const MAX_REQUEST_BYTES: usize = 32 << 20;
+
+/// An open volume or snapshot.
+///
+/// Requests take any byte offset and length, and can run concurrently. Each is atomic within a
+/// 64 KiB block. Writes and discards of up to [`MAX_REQUEST_BYTES`] that touch the same block apply
+/// in the order in which they were first polled, and continue if their future is dropped. A request
+/// that lacks a quorum is retried for the cluster's `quorum_timeout`.
+///
+/// The first write attaches the volume. Other clients' writes then fail with
+/// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
+pub struct Volume {
+    _client: Client,
+    state: Rc<VolumeState>,
+    target: ReadTarget,
+    initial_size_bytes: u64,
+    /// Whether the previous read fell through to the parent snapshot.
+    is_parent_expected: Cell<bool>,
+}
+
+impl Volume {
+    pub(crate) fn new(
+        client: Client,
+        state: Rc<VolumeState>,
+        entry: &VolumeEntry,
+        snapshot: Option<Snapshot>,
+    ) -> Self {
+        let (target, initial_size_bytes) = match snapshot {
+            Some(snapshot) => (ReadTarget::Snapshot(snapshot.layer_id), snapshot.size_bytes),
+            None => {
+                state.open_count.update(|count| count + 1);
+                (ReadTarget::Head, entry.size_bytes)
+            }
+        };
+        let is_parent_expected = Cell::new(true);
+        Self { _client: client, state, target, initial_size_bytes, is_parent_expected }
+    }
+
+    pub fn volume_id(&self) -> VolumeId {
+        self.state.volume_id
+    }
+
+    /// Returns the latest known size. It grows when the volume is resized.
+    pub fn size_bytes(&self) -> u64 {
+        self.get_current_size().unwrap_or(self.initial_size_bytes)
+    }
+
+    /// Returns whether this is a snapshot.
+    pub fn is_read_only(&self) -> bool {
+        self.target != ReadTarget::Head
+    }
+
+    /// Returns consecutive segments whose lengths add up to `length`, without copying payload.
+    pub async fn read(&self, offset: u64, length: usize) -> Result<Vec<Segment>, VolumeError> {
+        let start_time = Instant::now();
+        let result = async {
+            check_length(length)?;
+            let Some(range) = self.check_range(offset, length as u64)? else {
+                return Ok(Vec::new());
+            };
+            Ok(self.prepare_read(&range).await?.read_segments(range).await?)
+        }
+        .await;
+        self.record_request(RequestKind::Read, length as u64, start_time, result)
+    }
+
+    /// Like [`Self::read`], but returns one buffer.
+    pub async fn read_bytes(&self, offset: u64, length: usize) -> Result<Bytes, VolumeError> {
+        Ok(concatenate_segments(&self.read(offset, length).await?))
+    }
+
+    /// Writes `data`, which is durable on a majority of each block's replica set on success.
+    pub async fn write(&self, offset: u64, data: Bytes) -> Result<(), VolumeError> {
+        let (start_time, length) = (Instant::now(), data.len());
+        let result = async {
+            self.check_writable()?;
+            check_length(length)?;
+            let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
+            self.state.submit_request(range, Some(data)).await
+        }
+        .await;
+        self.record_request(RequestKind::Write, length as u64, start_time, result)
+    }
+
+    /// Makes exactly this range read as zeros, durably, and frees the blocks that become all zeros.
+    /// The length is unlimited; the time depends on the number of stored blocks in the range.
+    pub async fn discard(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+        let start_time = Instant::now();
+        let result = async {
+            self.check_writable()?;
+            let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
+            if length <= MAX_REQUEST_BYTES as u64 {
+                self.state.submit_request(range, None).await
+            } else {
+                Box::pin(self.state.discard_stored_blocks(range)).await
+            }
+        }
+        .await;
+        self.record_request(RequestKind::Discard, length, start_time, result)
+    }
+
+    /// Returns consecutive extents that cover a prefix of the range, nonempty unless `length` is
+    /// zero. A block is a hole if no layer or parent supplies a payload for it.
+    pub async fn list_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, VolumeError> {
+        let Some(range) = self.check_range(offset, length)? else { return Ok(Vec::new()) };
+        Ok(Box::pin(self.prepare_read(&range).await?.list_extents(range)).await?)
+    }
+
+    /// Takes the attachment now instead of at the first write.
+    pub async fn attach(&self) -> Result<(), VolumeError> {
+        self.check_writable()?;
+        self.state.acquire_attachment(self.state.context.compute_deadline()).await.map(drop)
+    }
+
+    /// Waits for the writes and discards that any handle of this client has started on the volume.
+    pub async fn drain(&self) {
+        self.state.pending_requests.wait_for_earlier_operations().await;
+    }
+
+    /// Drains the volume and, if this is its last handle, detaches it now. After a plain drop the
+    /// client detaches when another client asks for the volume, or after `detach_delay`.
+    pub async fn close(self) {
+        let state = (!self.is_read_only()).then(|| Rc::clone(&self.state));
+        // The session must stay alive, or the controllers could end the attachment uncleanly.
+        let _client = self._client.clone();
+        drop(self);
+        if let Some(state) = state {
+            state.flush_and_detach(DetachMode::ReleaseIfClosed).await;
+        }
+    }
+
+    async fn prepare_read(&self, range: &Range<u64>) -> Result<Reader<'_>, QuorumError> {
+        if !self.is_read_only() {
+            self.state.resolve_indeterminate_writes(range).await?;
+        }
+        Ok(Reader {
+            is_parent_expected: Some(&self.is_parent_expected),
+            ..Reader::new(&self.state.context, self.volume_id(), self.target)
+        })
+    }
+
+    fn get_current_size(&self) -> Option<u64> {
+        let state = self.state.context.cluster.state();
+        let entry = state.get_volume(self.volume_id())?;
+        match self.target {
+            ReadTarget::Head => Some(entry.size_bytes),
+            ReadTarget::Snapshot(layer_id) => (entry.snapshots.iter())
+                .find(|snapshot| snapshot.layer_id == layer_id)
+                .map(|snapshot| snapshot.size_bytes),
+        }
+    }
+
+    fn check_writable(&self) -> Result<(), VolumeError> {
+        if self.is_read_only() { Err(VolumeError::ReadOnly) } else { Ok(()) }
+    }
+
+    /// Returns `None` for a valid range that is empty.
+    fn check_range(
+        &self,
+        offset_bytes: u64,
+        length_bytes: u64,
+    ) -> Result<Option<Range<u64>>, VolumeError> {
+        let size_bytes = self.get_current_size().ok_or(QuorumError::NotFound(self.volume_id()))?;
+        match offset_bytes.checked_add(length_bytes) {
+            Some(end) if end <= size_bytes => Ok((length_bytes > 0).then_some(offset_bytes..end)),
+            _ => Err(VolumeError::OutOfRange { offset_bytes, length_bytes, size_bytes }),
+        }
+    }
+
+    fn record_request<T>(
+        &self,
+        kind: RequestKind,
+        length_bytes: u64,
+        start_time: Instant,
+        result: Result<T, VolumeError>,
+    ) -> Result<T, VolumeError> {
+        self.state.counters.borrow_mut().record_request(kind, length_bytes, result.is_ok());
+        let counters = &mut *self.state.context.counters.borrow_mut();
+        counters.requests.record_request(kind, length_bytes, result.is_ok());
+        match kind {
+            RequestKind::Read => counters.read_latency.record_latency(start_time.elapsed()),
+            RequestKind::Write => counters.write_latency.record_latency(start_time.elapsed()),
+            RequestKind::Discard => {}
+        }
+        if let Err(error) = &result {
+            counters.out_of_space_count += u64::from(error.kind() == ErrorKind::OutOfSpace);
+            counters.indeterminate_count += u64::from(error.is_indeterminate());
+        }
+        result
+    }
+}
+
+fn check_length(length_bytes: usize) -> Result<(), VolumeError> {
+    if length_bytes > MAX_REQUEST_BYTES {
+        return Err(VolumeError::RequestTooLarge { length_bytes });
+    }
+    Ok(())
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        if !self.is_read_only() {
+            self.state.open_count.update(|count| count - 1);
+        }
+        self.state.last_close_time.set(Instant::now());
+    }
+}
+
+impl fmt::Debug for Volume {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Volume({:?}, {:?})", self.state.name, self.target)
+    }
+}

@@ -1,0 +1,55 @@
+//! The state that all handles of one volume share.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
+use tokio::time::Instant;
+
+use crate::RequestCounters;
+use crate::attachment::AttachmentState;
+use crate::context::ClientContext;
+use crate::pending_set::PendingSet;
+use crate::write::{WriteQueue, WriteRequest};
+
+pub(crate) struct VolumeState {
+    pub context: Rc<ClientContext>,
+    pub volume_id: VolumeId,
+    pub name: String,
+    /// Number of handles of the head. Handles of snapshots do not keep the volume open.
+    pub open_count: Cell<usize>,
+    pub last_close_time: Cell<Instant>,
+    pub attachment: AttachmentState,
+    pub queue: RefCell<WriteQueue<WriteRequest>>,
+    /// Writes and discards that have no result yet.
+    pub pending_requests: PendingSet,
+    /// Acknowledged writes that the third member has yet to answer.
+    pub pending_replicas: PendingSet,
+    /// The highest ballot of each indeterminate write that is not yet resolved (R5).
+    pub unresolved_writes: RefCell<BTreeMap<BlockIndex, (BlockKey, Ballot)>>,
+    pub counters: RefCell<RequestCounters>,
+}
+
+impl VolumeState {
+    pub fn new(context: &Rc<ClientContext>, entry: &VolumeEntry) -> Rc<Self> {
+        Rc::new(Self {
+            context: Rc::clone(context),
+            volume_id: entry.volume_id,
+            name: entry.name.clone(),
+            open_count: Cell::new(0),
+            last_close_time: Cell::new(Instant::now()),
+            attachment: AttachmentState::default(),
+            queue: RefCell::new(WriteQueue::new()),
+            pending_requests: PendingSet::default(),
+            pending_replicas: PendingSet::default(),
+            unresolved_writes: RefCell::default(),
+            counters: RefCell::default(),
+        })
+    }
+
+    /// Returns whether the head has a handle or an unfinished request.
+    pub fn is_open(&self) -> bool {
+        self.open_count.get() > 0 || !self.pending_requests.is_empty()
+    }
+}

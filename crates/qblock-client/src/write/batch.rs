@@ -1,0 +1,132 @@
+//! Running write and discard requests, from the queue to their result.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::slice;
+
+use bytes::Bytes;
+use qblock_protocol::BLOCK_BYTES;
+use qblock_quorum::QuorumError;
+use tokio::sync::oneshot;
+use tokio::task::spawn_local;
+use tokio::time::Instant;
+
+use super::edit::{BlockEdit, collect_edits};
+use super::queue::Batch;
+use super::reserve::AttemptError;
+use crate::VolumeError;
+use crate::block_range::get_touched_indexes;
+use crate::volume_state::VolumeState;
+
+pub(crate) struct WriteRequest {
+    range: Range<u64>,
+    /// `None` for zeros.
+    data: Option<Bytes>,
+    submit_time: Instant,
+    pending_id: u64,
+    result_sender: oneshot::Sender<Result<(), VolumeError>>,
+}
+
+impl VolumeState {
+    /// Queues a write of `data`, or of zeros, to a nonempty range. It runs in a task of its own, so
+    /// dropping this future cannot abandon a write between its phases.
+    pub async fn submit_request(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        data: Option<Bytes>,
+    ) -> Result<(), VolumeError> {
+        let (result_sender, result_receiver) = oneshot::channel();
+        let block_indexes = get_touched_indexes(&range, BLOCK_BYTES);
+        let (submit_time, pending_id) = (Instant::now(), self.pending_requests.begin_operation());
+        let request = WriteRequest { range, data, submit_time, pending_id, result_sender };
+        if let Some(batch) = self.queue.borrow_mut().submit_request(block_indexes, request) {
+            spawn_local(Rc::clone(self).run_batch(batch));
+        }
+        result_receiver.await.expect("a batch answers each of its requests")
+    }
+
+    async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
+        let result = self.apply_requests(&batch.requests).await;
+        // Some of the merged requests may fit by themselves.
+        let needs_separate_attempts =
+            batch.requests.len() > 1 && matches!(result, Err(VolumeError::OutOfSpace { .. }));
+        if !needs_separate_attempts {
+            self.context.counters.borrow_mut().merged_request_count +=
+                batch.requests.len() as u64 - 1;
+        }
+        for request in batch.requests {
+            let result = if needs_separate_attempts {
+                Box::pin(self.apply_requests(slice::from_ref(&request))).await
+            } else {
+                result.clone()
+            };
+            // The submitter may have dropped its future.
+            request.result_sender.send(result).ok();
+            self.pending_requests.end_operation(request.pending_id);
+        }
+        for next_batch in self.queue.borrow_mut().release_blocks(batch.block_indexes) {
+            spawn_local(Rc::clone(&self).run_batch(next_batch));
+        }
+    }
+
+    /// Applies `requests` as one write. Repeats attempts that sent no accept, each with a new
+    /// version and, if necessary, under a new attachment.
+    async fn apply_requests(self: &Rc<Self>, requests: &[WriteRequest]) -> Result<(), VolumeError> {
+        let context = &self.context;
+        for request in requests {
+            self.resolve_indeterminate_writes(&request.range).await?;
+        }
+        let edits =
+            collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
+        let submit_time = requests[requests.len() - 1].submit_time;
+        let deadline = submit_time + context.cluster.config().quorum_timeout;
+        let mut backoff = None;
+        let mut needs_all_bases = false;
+        loop {
+            let Err(AttemptError { error, is_transient }) =
+                self.attempt_write(&edits, needs_all_bases, deadline).await
+            else {
+                return Ok(());
+            };
+            let needs_delay = match error {
+                // A block with an unknown base counts as new, and overwrites have other limits.
+                VolumeError::OutOfSpace { .. } if !needs_all_bases => {
+                    needs_all_bases = true;
+                    false
+                }
+                VolumeError::OutOfSpace { .. } => {
+                    let is_expired = submit_time.elapsed() >= context.config.space_timeout;
+                    if !is_transient || is_expired {
+                        return Err(error);
+                    }
+                    context.counters.borrow_mut().space_wait_count += 1;
+                    true
+                }
+                VolumeError::Fenced { .. } | VolumeError::Quorum(QuorumError::StateChanged) => {
+                    false
+                }
+                _ if is_transient => true,
+                _ => return Err(error),
+            };
+            let backoff = backoff.get_or_insert_with(|| context.create_backoff(deadline));
+            if Instant::now() >= deadline || (needs_delay && !backoff.wait_for_retry().await) {
+                return Err(error);
+            }
+            context.counters.borrow_mut().write_retry_count += 1;
+        }
+    }
+
+    /// After the first accept, the only error is `VolumeError::Indeterminate` (R2).
+    async fn attempt_write(
+        self: &Rc<Self>,
+        edits: &[BlockEdit],
+        needs_all_bases: bool,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        let (attachment, _drain_guard) = self.acquire_attachment(deadline).await?;
+        let stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
+        let rounds = self.reserve_stripes(&attachment, stripes, deadline).await?;
+        let result = self.commit_stripes(&attachment, rounds).await;
+        Ok(result.map_err(VolumeError::into_indeterminate)?)
+    }
+}

@@ -1,0 +1,151 @@
+//! The accept phase of a write: retries until each block is committed, and the third member.
+
+use std::convert::Infallible;
+use std::rc::Rc;
+
+use qblock_protocol::message::block::{Admission, BlockError, CommitMark, Proposal};
+use qblock_protocol::{Content, PAGE_BYTES};
+use qblock_quorum::{NodeConnection, QuorumError};
+use smallvec::SmallVec;
+use tokio::task::spawn_local;
+use tokio::time::Instant;
+
+use super::plan::{BlockWrite, StripeWrite};
+use super::round::{Round, Voter, VoterStatus};
+use super::version_cache::{Base, StripeKey};
+use super::voter_call::Phase;
+use crate::VolumeError;
+use crate::attachment::Attachment;
+use crate::join::try_join_stripes;
+use crate::volume_state::VolumeState;
+
+/// A repeated accept completes a write that was reserved on a majority.
+const RETRY_PHASE: Phase = Phase::Accept(Admission::Reserved);
+/// Memory that an unanswered call is assumed to hold in addition to its payload.
+const CALL_OVERHEAD_BYTES: usize = PAGE_BYTES;
+
+impl VolumeState {
+    /// Commits the blocks of reserved rounds. The failure of one stripe does not stop the others.
+    pub(super) async fn commit_stripes(
+        self: &Rc<Self>,
+        attachment: &Attachment,
+        rounds: SmallVec<[Round; 1]>,
+    ) -> Result<(), VolumeError> {
+        let commit_stripe =
+            async |round| Ok::<_, Infallible>(self.commit_stripe(attachment, round).await);
+        let Ok(results) = try_join_stripes(rounds, &commit_stripe).await;
+        results.into_iter().collect()
+    }
+
+    async fn commit_stripe(
+        self: &Rc<Self>,
+        attachment: &Attachment,
+        mut round: Round,
+    ) -> Result<(), VolumeError> {
+        let deadline = self.context.compute_deadline();
+        let mut backoff = None;
+        round.start_first_accept();
+        loop {
+            let result = round.wait_for_quorum(RETRY_PHASE, deadline).await;
+            for (index, block) in round.iter_blocks().filter(|&(index, _)| round.has_quorum(index))
+            {
+                self.record_commit(&block.proposal);
+                round.queue_commit_mark(index);
+            }
+            let Err(error) = result else {
+                self.complete_third_member(round);
+                return Ok(());
+            };
+            let blocks = round.into_uncommitted_blocks(attachment);
+            let backoff = backoff.get_or_insert_with(|| self.context.create_backoff(deadline));
+            let next_round =
+                if matches!(error, QuorumError::StateChanged) || backoff.wait_for_retry().await {
+                    // Fails under another attach epoch, where a retry could undo a later write.
+                    Round::new(self, attachment, Rc::clone(&blocks))
+                } else {
+                    Err(error.into())
+                };
+            round = next_round.inspect_err(|_| self.record_indeterminate_writes(&blocks))?;
+            round.start_phase(|_| RETRY_PHASE);
+            self.context.counters.borrow_mut().write_retry_count += 1;
+        }
+    }
+
+    fn record_commit(&self, proposal: &Proposal) {
+        let Proposal { key, ballot, record, .. } = *proposal;
+        let payload_base = Base::from_version(record.version, ballot == record.version.to_ballot());
+        let counters = &mut *self.context.counters.borrow_mut();
+        let (base, block_count) = match proposal.content {
+            Content::Omitted => (Base::Zeros, &mut counters.tombstone_count),
+            Content::Block(_) => (payload_base, &mut counters.whole_block_count),
+            Content::Patch { .. } => (payload_base, &mut counters.patch_count),
+        };
+        *block_count += 1;
+        let stripe_key = StripeKey::new(key.volume_id, ballot.attach_epoch, key.block_index);
+        let mut versions = self.context.versions.borrow_mut();
+        versions.get_entry(stripe_key).bases[key.block_index.to_stripe_offset()] = Some(base);
+        self.context.read_cache.borrow_mut().remove_head_block(key.volume_id, key.block_index);
+    }
+
+    /// Continues the call that is still outstanding after the quorum, in the background.
+    fn complete_third_member(self: &Rc<Self>, mut round: Round) {
+        let Some(voter_index) = round.voters.iter().position(Voter::is_waiting) else { return };
+        let Voter { member, ref connection, .. } = round.voters[voter_index];
+        let is_sent = connection.as_ref().is_some_and(NodeConnection::is_ready);
+        let call_bytes = CALL_OVERHEAD_BYTES + round.count_payload_bytes();
+        *self.context.backlog_bytes.borrow_mut().entry(member.node_id).or_default() += call_bytes;
+        let pending_id = self.pending_replicas.begin_operation();
+        let (volume, quorum_time) = (Rc::clone(self), Instant::now());
+        spawn_local(async move {
+            round.receive_result().await;
+            let voter = &round.voters[voter_index];
+            // A member ignores a mark that overtakes its accept.
+            let is_late = !is_sent
+                || matches!(&voter.status, VoterStatus::Replied(reply) if reply.is_resent)
+                || quorum_time.elapsed() > round.context.cluster.config().commit_delay;
+            for index in
+                (0..round.blocks.len()).filter(|&index| is_late || !voter.has_granted(index))
+            {
+                round.queue_commit_mark(index);
+            }
+            let mut backlog_bytes = round.context.backlog_bytes.borrow_mut();
+            *backlog_bytes.entry(member.node_id).or_default() -= call_bytes;
+            volume.pending_replicas.end_operation(pending_id);
+        });
+    }
+}
+
+impl Round {
+    fn queue_commit_mark(&self, index: usize) {
+        let Proposal { key, ballot, .. } = self.blocks[index].proposal;
+        let missed_by = (self.voters.iter())
+            .find(|voter| !voter.is_waiting() && !voter.has_granted(index))
+            .map(|voter| voter.member.node_id);
+        self.context.counters.borrow_mut().missed_block_count += u64::from(missed_by.is_some());
+        self.context.cluster.queue_commit_mark(&self.group, CommitMark { key, ballot, missed_by });
+    }
+
+    fn count_payload_bytes(&self) -> usize {
+        let count_bytes = |block: &BlockWrite| match &block.proposal.content {
+            Content::Omitted => 0,
+            Content::Block(pages) | Content::Patch { pages, .. } => pages.data().len(),
+        };
+        self.blocks.iter().map(count_bytes).sum()
+    }
+
+    /// Returns the proposals to repeat. After a reader's higher promise, a block keeps its version
+    /// and takes the ballot of the next sequence, which is above every round of an earlier one.
+    fn into_uncommitted_blocks(self, attachment: &Attachment) -> StripeWrite {
+        let blocks = self.iter_blocks().filter(|&(index, _)| !self.has_quorum(index));
+        let blocks = blocks.map(|(index, block)| {
+            let mut block = block.clone();
+            let has_rejected =
+                |voter: &Voter| matches!(voter.get_refusal(index), Some(BlockError::Rejected(_)));
+            if self.voters.iter().any(has_rejected) {
+                block.proposal.ballot = attachment.allocate_version().to_ballot();
+            }
+            block
+        });
+        blocks.collect()
+    }
+}

@@ -1,0 +1,214 @@
+//! Reservations that nodes grant in advance, and the window of them that the client requests.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
+use qblock_protocol::{BLOCKS_PER_STRIPE, NodeId};
+use qblock_quorum::{Cluster, NodeConnection};
+use rustc_hash::FxHashMap;
+use tokio::task::spawn_local;
+use tokio::time::sleep;
+
+use crate::ClientConfig;
+
+/// The window as a multiple of the peak number of unanswered blocks.
+const WINDOW_FACTOR: u64 = 2;
+const MAX_WINDOW: u64 = 2048;
+
+pub(crate) struct CreditLedger {
+    cluster: Rc<Cluster>,
+    min_credit_count: u32,
+    return_interval: Duration,
+    accounts: RefCell<FxHashMap<NodeId, (NodeConnection, CreditAccount)>>,
+    is_return_scheduled: Cell<bool>,
+}
+
+/// One request's use of a connection's credits.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CreditUse {
+    pub update: UpdateCredits,
+    /// Whether a credit was spent for each block of the request.
+    pub is_covered: bool,
+    /// Whether the node's latest grant showed that it has room for new blocks.
+    pub has_room: bool,
+    demand_total: u64,
+}
+
+/// The totals of one connection.
+#[derive(Default)]
+struct CreditAccount {
+    granted_total: u64,
+    spent_total: u64,
+    /// Blocks that needed space, with or without a credit.
+    demand_total: u64,
+    /// Value of `demand_total` after the latest request that was answered.
+    answered_total: u64,
+    /// The window that the demand in the current interval needs, and that in the previous one.
+    window: u32,
+    previous_window: u32,
+    has_room: bool,
+}
+
+impl CreditAccount {
+    fn count_credits(&self) -> u64 {
+        self.granted_total - self.spent_total
+    }
+
+    fn spend_credits(&mut self, block_count: u64, min_window: u32) -> CreditUse {
+        let is_covered = block_count <= self.count_credits();
+        self.spent_total += block_count.min(self.count_credits());
+        self.demand_total += block_count;
+        if block_count > 0 {
+            let demand = (self.demand_total - self.answered_total) * WINDOW_FACTOR;
+            self.window = self.window.max(demand.min(MAX_WINDOW) as u32).max(min_window);
+        }
+        let requested_count = self.window.max(self.previous_window);
+        let update = UpdateCredits { spent_total: self.spent_total, requested_count };
+        CreditUse { update, is_covered, has_room: self.has_room, demand_total: self.demand_total }
+    }
+
+    fn record_grant(&mut self, credit_use: CreditUse, grant: CreditGrant) {
+        let UpdateCredits { spent_total, requested_count } = credit_use.update;
+        self.granted_total = self.granted_total.max(grant.granted_total);
+        self.answered_total = self.answered_total.max(credit_use.demand_total);
+        let expected_count = u64::from(requested_count).clamp(1, BLOCKS_PER_STRIPE as u64);
+        self.has_room = grant.granted_total >= spent_total + expected_count;
+    }
+
+    /// Starts a new interval. Returns the update that gives back the credits beyond the window.
+    fn end_interval(&mut self) -> Option<CreditUse> {
+        self.previous_window = std::mem::take(&mut self.window);
+        self.has_room &= self.previous_window > 0;
+        let excess_count = self.count_credits().saturating_sub(self.previous_window.into());
+        self.spent_total += excess_count;
+        // The reply to the last request can have been lost or dropped together with its grant.
+        let is_grant_unknown = self.previous_window == 0 && self.answered_total < self.demand_total;
+        (excess_count > 0 || is_grant_unknown).then(|| self.spend_credits(0, 0))
+    }
+}
+
+impl CreditLedger {
+    pub fn new(cluster: Rc<Cluster>, config: &ClientConfig) -> Rc<Self> {
+        Rc::new(Self {
+            cluster,
+            min_credit_count: config.min_credit_count,
+            return_interval: config.credit_return_interval,
+            accounts: RefCell::default(),
+            is_return_scheduled: Cell::new(false),
+        })
+    }
+
+    /// Spends up to `block_count` credits. The caller sends the returned update to the node.
+    pub(super) fn spend_credits(
+        self: &Rc<Self>,
+        connection: &NodeConnection,
+        block_count: usize,
+    ) -> CreditUse {
+        self.schedule_return();
+        let mut accounts = self.accounts.borrow_mut();
+        let create_entry = || (connection.clone(), CreditAccount::default());
+        let entry = accounts.entry(connection.node_id()).or_insert_with(create_entry);
+        if entry.0.connection_id() != connection.connection_id() {
+            *entry = create_entry();
+        }
+        entry.1.spend_credits(block_count as u64, self.min_credit_count)
+    }
+
+    /// Applies the reply to the request that carried `credit_use`.
+    pub(super) fn record_grant(
+        self: &Rc<Self>,
+        connection: &NodeConnection,
+        credit_use: CreditUse,
+        grant: CreditGrant,
+    ) {
+        if let Some((current, account)) = self.accounts.borrow_mut().get_mut(&connection.node_id())
+            && current.connection_id() == connection.connection_id()
+        {
+            account.record_grant(credit_use, grant);
+            self.schedule_return();
+        }
+    }
+
+    fn schedule_return(self: &Rc<Self>) {
+        if !self.is_return_scheduled.replace(true) {
+            let (ledger, interval) = (Rc::downgrade(self), self.return_interval);
+            spawn_local(async move {
+                sleep(interval).await;
+                Weak::upgrade(&ledger).inspect(Self::return_excess_credits);
+            });
+        }
+    }
+
+    fn return_excess_credits(self: &Rc<Self>) {
+        self.is_return_scheduled.set(false);
+        let mut accounts = self.accounts.borrow_mut();
+        accounts.retain(|_, (connection, _)| !connection.rpc().is_closed());
+        for (connection, account) in accounts.values_mut() {
+            if let Some(credit_use) = account.end_interval() {
+                let (ledger, connection) = (Rc::clone(self), connection.clone());
+                // A timeout closes the connection, which also returns the credits.
+                spawn_local(async move {
+                    let call_timeout = ledger.cluster.config().call_timeout;
+                    if let Ok(grant) = connection.call(&credit_use.update, call_timeout).await {
+                        ledger.record_grant(&connection, credit_use, grant);
+                    }
+                });
+            }
+            if account.previous_window > 0 {
+                self.schedule_return();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{CreditAccount, CreditGrant, CreditUse};
+
+    const MIN_WINDOW: u32 = 8;
+
+    fn grant_in_full(account: &mut CreditAccount, credit_use: CreditUse) {
+        let update = credit_use.update;
+        let granted_total = update.spent_total + u64::from(update.requested_count);
+        account.record_grant(credit_use, CreditGrant { granted_total });
+    }
+
+    #[test]
+    fn covers_repeated_burst_after_first_grant() {
+        let mut account = CreditAccount::default();
+        let first_burst = [16; 4].map(|count| account.spend_credits(count, MIN_WINDOW));
+        first_burst.into_iter().for_each(|credit_use| grant_in_full(&mut account, credit_use));
+
+        let second_burst = [16; 4].map(|count| account.spend_credits(count, MIN_WINDOW));
+
+        assert_eq!(first_burst.map(|credit_use| credit_use.is_covered), [false; 4]);
+        assert_eq!(second_burst.map(|credit_use| credit_use.is_covered), [true; 4]);
+    }
+
+    #[test]
+    fn returns_all_credits_after_interval_without_demand() {
+        let mut account = CreditAccount::default();
+        let credit_use = account.spend_credits(1, MIN_WINDOW);
+        grant_in_full(&mut account, credit_use);
+
+        assert!(account.end_interval().is_none());
+        let update = account.end_interval().expect("the credits are idle").update;
+
+        assert_eq!((update.spent_total, update.requested_count), (MIN_WINDOW.into(), 0));
+        assert!(!account.spend_credits(1, MIN_WINDOW).has_room);
+    }
+
+    #[test]
+    fn asks_for_totals_when_idle_after_lost_reply() {
+        let mut account = CreditAccount::default();
+        account.spend_credits(1, MIN_WINDOW);
+        account.end_interval();
+
+        let credit_use = account.end_interval().expect("the node may have granted credits");
+        account.record_grant(credit_use, CreditGrant { granted_total: 8 });
+
+        assert_eq!(account.end_interval().map(|credit_use| credit_use.update.spent_total), Some(8));
+    }
+}

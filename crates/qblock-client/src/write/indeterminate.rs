@@ -1,0 +1,60 @@
+//! Resolving this client's own indeterminate writes before their blocks are used again (R5).
+
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_protocol::{BLOCK_BYTES, Ballot, BlockIndex, BlockKey};
+use qblock_quorum::QuorumError;
+
+use super::plan::BlockWrite;
+use super::version_cache::StripeKey;
+use crate::block_range::get_touched_indexes;
+use crate::volume_state::VolumeState;
+
+const MAX_CONCURRENT_RESOLUTIONS: usize = 16;
+
+impl VolumeState {
+    pub(super) fn record_indeterminate_writes(&self, blocks: &[BlockWrite]) {
+        let entries = (blocks.iter().map(|block| &block.proposal))
+            .map(|proposal| (proposal.key.block_index, (proposal.key, proposal.ballot)));
+        self.unresolved_writes.borrow_mut().extend(entries);
+    }
+
+    /// On success, no earlier indeterminate write in `range` can change its block any more.
+    pub async fn resolve_indeterminate_writes(
+        &self,
+        range: &Range<u64>,
+    ) -> Result<(), QuorumError> {
+        let Range { start, end } = get_touched_indexes(range, BLOCK_BYTES);
+        let writes: Vec<_> = (self.unresolved_writes.borrow())
+            .range(BlockIndex::new(start)..BlockIndex::new(end))
+            .map(|(_, &write)| write)
+            .collect();
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let resolutions = stream::iter(writes).map(|(key, ballot)| self.resolve_write(key, ballot));
+        resolutions.buffer_unordered(MAX_CONCURRENT_RESOLUTIONS).try_collect().await
+    }
+
+    async fn resolve_write(&self, key: BlockKey, ballot: Ballot) -> Result<(), QuorumError> {
+        let is_unresolved =
+            || self.unresolved_writes.borrow().get(&key.block_index) == Some(&(key, ballot));
+        let mut backoff = self.context.create_backoff(self.context.compute_deadline());
+        // A later attach epoch follows an unclean detach, after which every read is stable.
+        while is_unresolved()
+            && self.is_epoch_current(ballot.attach_epoch)
+            && let Err(error) = self.context.cluster.resolve_block(key, ballot).await
+        {
+            if !backoff.wait_for_retry().await {
+                return Err(error);
+            }
+        }
+        if is_unresolved() {
+            self.unresolved_writes.borrow_mut().remove(&key.block_index);
+            let stripe_key = StripeKey::new(key.volume_id, ballot.attach_epoch, key.block_index);
+            self.context.versions.borrow_mut().remove_entry(stripe_key);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,20 @@
+//! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
+//! (`credits`, `reserve`) and committing (`round`, `voter_call`, `commit`).
+
+mod batch;
+mod commit;
+mod credits;
+mod discard;
+mod edit;
+mod indeterminate;
+mod plan;
+mod queue;
+mod reserve;
+mod round;
+mod version_cache;
+mod voter_call;
+
+pub(crate) use batch::WriteRequest;
+pub(crate) use credits::CreditLedger;
+pub(crate) use queue::WriteQueue;
+pub(crate) use version_cache::VersionCache;

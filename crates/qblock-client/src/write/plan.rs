@@ -1,0 +1,221 @@
+//! Turning edits into proposals: whole blocks, patches or tombstones.
+
+use std::rc::Rc;
+
+use qblock_protocol::message::block::{BlockQuery, Proposal};
+use qblock_protocol::{
+    BLOCKS_PER_STRIPE, BlockKey, Content, PageMask, Pages, Record, RecordKind, Version,
+};
+use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
+use smallvec::SmallVec;
+
+use super::edit::BlockEdit;
+use super::version_cache::{Base, StripeEntry, StripeKey};
+use crate::VolumeError;
+use crate::attachment::Attachment;
+use crate::join::try_join_stripes;
+use crate::read::{BlockData, Reader};
+use crate::volume_state::VolumeState;
+
+#[derive(Clone)]
+pub(super) struct BlockWrite {
+    pub proposal: Proposal,
+    /// Whether the record is known to replace a payload of the head layer.
+    pub is_overwrite: bool,
+}
+
+impl BlockWrite {
+    /// A tombstone that frees a payload needs no space (R14).
+    pub fn needs_space(&self) -> bool {
+        !self.is_overwrite || self.proposal.record.kind == RecordKind::Payload
+    }
+}
+
+/// The proposals for one stripe, in ascending order of blocks.
+pub(super) type StripeWrite = Rc<[BlockWrite]>;
+
+/// One block's edit with what is known about its previous content.
+struct BlockPlan<'a> {
+    edit: &'a BlockEdit,
+    /// Can be unknown only if the edit covers the block.
+    base: Option<Base>,
+    /// The version to patch. A patch never crosses layers.
+    patched_version: Option<Version>,
+}
+
+impl VolumeState {
+    /// Returns the proposals for `edits`, without the blocks that they leave unchanged. With
+    /// `needs_all_bases`, every overwrite is recognized as one.
+    pub(super) async fn plan_stripes(
+        &self,
+        attachment: &Attachment,
+        edits: &[BlockEdit],
+        needs_all_bases: bool,
+    ) -> Result<SmallVec<[StripeWrite; 1]>, VolumeError> {
+        let get_stripe_index = |edit: &BlockEdit| edit.block_index.to_stripe_index();
+        let stripe_edits =
+            edits.chunk_by(|left, right| get_stripe_index(left) == get_stripe_index(right));
+        let plan_stripe = |edits| self.plan_stripe(attachment, edits, needs_all_bases);
+        let mut stripes = try_join_stripes(stripe_edits, plan_stripe).await?;
+        self.check_attachment(attachment)?;
+        stripes.retain(|blocks| !blocks.is_empty());
+        Ok(stripes)
+    }
+
+    async fn plan_stripe(
+        &self,
+        attachment: &Attachment,
+        edits: &[BlockEdit],
+        needs_all_bases: bool,
+    ) -> Result<StripeWrite, QuorumError> {
+        let stripe_key = StripeKey::new(self.volume_id, attachment.epoch, edits[0].block_index);
+        let mut plans =
+            self.create_plans(edits, self.context.versions.borrow_mut().get_entry(stripe_key));
+        // The reads are boxed to keep the future of the common case small.
+        if plans.iter().any(|plan| plan.needs_record(needs_all_bases)) {
+            let entry = Box::pin(self.read_bases(attachment, stripe_key, edits)).await?;
+            plans = self.create_plans(edits, &entry);
+        }
+        let requests: Vec<_> = (plans.iter())
+            .filter_map(|plan| Some((plan.edit.block_index, plan.get_required_pages()?)))
+            .collect();
+        let mut previous_blocks = SmallVec::new();
+        if !requests.is_empty() {
+            let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+            previous_blocks = Box::pin(reader.read_chain(&requests)).await?;
+        }
+
+        let mut previous_blocks = previous_blocks.into_iter();
+        let version = attachment.allocate_version();
+        let blocks = plans.iter().filter_map(|plan| {
+            let (block_index, layer_id) = (plan.edit.block_index, attachment.layer_id);
+            let key = BlockKey { volume_id: self.volume_id, block_index, layer_id };
+            let previous = plan.get_required_pages().and_then(|_| previous_blocks.next());
+            plan.build_write(key, version, previous)
+        });
+        Ok(blocks.collect())
+    }
+
+    fn create_plans<'a>(
+        &self,
+        edits: &'a [BlockEdit],
+        entry: &StripeEntry,
+    ) -> SmallVec<[BlockPlan<'a>; 2]> {
+        let create_plan = |edit: &'a BlockEdit| {
+            let base = entry.bases[edit.block_index.to_stripe_offset()];
+            let is_small = edit.changed != PageMask::ALL
+                && edit.changed.len() <= self.context.config.max_patch_pages;
+            let patched_version = base.and_then(Base::get_version).filter(|_| is_small);
+            BlockPlan { edit, base, patched_version }
+        };
+        edits.iter().map(create_plan).collect()
+    }
+
+    /// Reads the records of the edited blocks, and of the stripe's other uncached blocks that no
+    /// batch is writing. The read is stable (R5).
+    async fn read_bases(
+        &self,
+        attachment: &Attachment,
+        stripe_key: StripeKey,
+        edits: &[BlockEdit],
+    ) -> Result<StripeEntry, QuorumError> {
+        let mut entry = *self.context.versions.borrow_mut().get_entry(stripe_key);
+        let stripe_index = edits[0].block_index.to_stripe_index();
+        let queries: Vec<_> = (0..BLOCKS_PER_STRIPE)
+            .map(|offset| stripe_index.to_block_index(offset))
+            .filter(|&block_index| {
+                edits.iter().any(|edit| edit.block_index == block_index)
+                    || (entry.bases[block_index.to_stripe_offset()].is_none()
+                        && !self.queue.borrow().is_locked(block_index.get()))
+            })
+            .map(|block_index| BlockQuery {
+                block_index,
+                pages: PageMask::EMPTY,
+                cached_version: None,
+            })
+            .collect();
+        self.context.counters.borrow_mut().version_read_count += 1;
+        let cluster = &self.context.cluster;
+        for value in cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries).await?.blocks {
+            let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;
+            entry.bases[key.block_index.to_stripe_offset()] = Some(match kind {
+                RecordKind::Payload if key.layer_id == attachment.layer_id => {
+                    Base::from_version(version, ballot == version.to_ballot())
+                }
+                RecordKind::Payload => Base::Inherited,
+                RecordKind::Absent if attachment.has_parent => Base::Inherited,
+                RecordKind::Absent | RecordKind::Tombstone => Base::Zeros,
+            });
+        }
+        self.context.versions.borrow_mut().fill_entry(stripe_key, entry.generation, &entry.bases);
+        Ok(entry)
+    }
+}
+
+impl BlockPlan<'_> {
+    /// Zeros over zeros send no accept, so only a read can show that the client is not fenced.
+    fn needs_record(&self, needs_base: bool) -> bool {
+        match self.base {
+            None => needs_base || self.edit.is_zero || self.edit.covered != PageMask::ALL,
+            Some(base) => base == Base::Zeros && self.edit.is_zero,
+        }
+    }
+
+    /// Returns the pages to read first. An empty mask asks only whether the chain has a payload.
+    fn get_required_pages(&self) -> Option<PageMask> {
+        let BlockEdit { changed, covered, is_zero, .. } = *self.edit;
+        match self.base? {
+            Base::Zeros => None,
+            base if covered == PageMask::ALL => {
+                (is_zero && base == Base::Inherited).then_some(PageMask::EMPTY)
+            }
+            // The block may stay unchanged, or become all zeros.
+            _ if is_zero => Some(PageMask::ALL),
+            _ if self.patched_version.is_some() => (changed != covered).then(|| changed & !covered),
+            _ => Some(!covered),
+        }
+    }
+
+    /// `previous` is the result of reading the required pages. Returns `None` for zeros over zeros.
+    fn build_write(
+        &self,
+        key: BlockKey,
+        version: Version,
+        previous: Option<BlockData>,
+    ) -> Option<BlockWrite> {
+        let BlockEdit { changed, covered, is_zero, .. } = *self.edit;
+        let (is_range_zero, previous) = match previous {
+            None => (self.base == Some(Base::Zeros), Pages::default()),
+            Some(BlockData::Absent | BlockData::Zeros) => (true, Pages::default()),
+            Some(BlockData::Payload(pages)) => {
+                (covered != PageMask::ALL && (pages.mask() & changed).is_empty(), pages)
+            }
+        };
+        if is_zero && is_range_zero {
+            return None;
+        }
+        let selection = if self.patched_version.is_some() { changed } else { PageMask::ALL };
+        let pages = self.edit.build_pages(key, selection, &previous);
+        let is_block_known = is_zero || selection == PageMask::ALL;
+        let is_block_zero =
+            is_block_known && (pages.mask() | (previous.mask() & !changed)).is_empty();
+        let (kind, content) = match self.patched_version {
+            _ if is_block_zero => (RecordKind::Tombstone, Content::Omitted),
+            Some(base_version) => {
+                (RecordKind::Payload, Content::Patch { base_version, changed, pages })
+            }
+            None => (RecordKind::Payload, Content::Block(pages)),
+        };
+        let base_version = self.base.and_then(Base::get_version);
+        let is_ballot_known =
+            matches!(self.base, Some(Base::Payload { is_first_ballot_committed: true, .. }));
+        let proposal = Proposal {
+            key,
+            ballot: version.to_ballot(),
+            record: Record { version, kind },
+            content,
+            committed_ballot: base_version.filter(|_| is_ballot_known).map(Version::to_ballot),
+        };
+        Some(BlockWrite { proposal, is_overwrite: base_version.is_some() })
+    }
+}

@@ -1,0 +1,178 @@
+//! Block locks that keep one version in flight per block, and merging of the requests that wait.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
+
+/// Merging never extends a batch beyond this many blocks, which always fit the overwrite share.
+const MAX_MERGED_BLOCKS: usize = 32;
+
+/// Requests that run as one write. The batch holds the locks of `block_indexes`.
+pub(crate) struct Batch<T> {
+    pub block_indexes: Range<u32>,
+    /// Requests that share a block are in the order of their submission.
+    pub requests: SmallVec<[T; 1]>,
+}
+
+/// A request joins the queues of all its blocks at once and starts when it is first in each, so
+/// requests cannot deadlock or starve.
+pub(crate) struct WriteQueue<T> {
+    /// Has an entry for each block that is locked or awaited.
+    blocks: FxHashMap<u32, BlockQueue>,
+    waiting_requests: FxHashMap<u64, (Range<u32>, T)>,
+    last_request_id: u64,
+}
+
+#[derive(Default)]
+struct BlockQueue {
+    is_locked: bool,
+    request_ids: VecDeque<u64>,
+}
+
+impl<T> WriteQueue<T> {
+    pub fn new() -> Self {
+        let (blocks, waiting_requests) = Default::default();
+        Self { blocks, waiting_requests, last_request_id: 0 }
+    }
+
+    pub fn is_locked(&self, block_index: u32) -> bool {
+        self.blocks.get(&block_index).is_some_and(|block| block.is_locked)
+    }
+
+    /// Returns the request as a batch if it can start now. `block_indexes` must not be empty.
+    pub fn submit_request(&mut self, block_indexes: Range<u32>, request: T) -> Option<Batch<T>> {
+        if !block_indexes.clone().any(|index| self.blocks.contains_key(&index)) {
+            for index in block_indexes.clone() {
+                self.blocks.entry(index).or_default().is_locked = true;
+            }
+            return Some(Batch { block_indexes, requests: smallvec![request] });
+        }
+        self.last_request_id += 1;
+        for index in block_indexes.clone() {
+            self.blocks.entry(index).or_default().request_ids.push_back(self.last_request_id);
+        }
+        self.waiting_requests.insert(self.last_request_id, (block_indexes, request));
+        None
+    }
+
+    /// Unlocks the blocks of a finished batch, and returns the batches that can start now.
+    pub fn release_blocks(&mut self, block_indexes: Range<u32>) -> Vec<Batch<T>> {
+        for index in block_indexes.clone() {
+            let block = self.blocks.get_mut(&index).expect("a locked block has an entry");
+            block.is_locked = false;
+            if block.request_ids.is_empty() {
+                self.blocks.remove(&index);
+            }
+        }
+        block_indexes.filter_map(|index| self.collect_batch(index)).collect()
+    }
+
+    /// Starts the first request of a block, with every request that waits only for this batch.
+    fn collect_batch(&mut self, block_index: u32) -> Option<Batch<T>> {
+        let mut batch = Batch { block_indexes: block_index..block_index, requests: smallvec![] };
+        if !self.extend_batch(&mut batch, block_index) {
+            return None;
+        }
+        while batch.block_indexes.clone().any(|index| self.extend_batch(&mut batch, index)) {}
+        Some(batch)
+    }
+
+    /// Moves the first request of a block into `batch`. Returns `false` if it has to wait.
+    fn extend_batch(&mut self, batch: &mut Batch<T>, block_index: u32) -> bool {
+        let get_first_id = |index| self.blocks.get(&index)?.request_ids.front().copied();
+        let Some(request_id) = get_first_id(block_index) else { return false };
+        let indexes = self.waiting_requests[&request_id].0.clone();
+        let locked = &batch.block_indexes;
+        let merged = locked.start.min(indexes.start)..locked.end.max(indexes.end);
+        let is_too_large = !locked.is_empty() && merged.len() > locked.len().max(MAX_MERGED_BLOCKS);
+        let is_available = |index| {
+            get_first_id(index) == Some(request_id)
+                && (locked.contains(&index) || !self.is_locked(index))
+        };
+        if is_too_large || !indexes.clone().all(is_available) {
+            return false;
+        }
+        for index in indexes {
+            let block = self.blocks.entry(index).or_default();
+            block.is_locked = true;
+            block.request_ids.pop_front();
+        }
+        batch.block_indexes = merged;
+        batch
+            .requests
+            .extend(self.waiting_requests.remove(&request_id).map(|(_, request)| request));
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::proptest;
+
+    use super::{Batch, Range, WriteQueue};
+
+    /// Submits the ranges in order, and returns the batches that follow the first one.
+    fn list_second_batches(ranges: &[Range<u32>]) -> Vec<Vec<usize>> {
+        let mut queue = WriteQueue::new();
+        for (request, range) in ranges.iter().enumerate() {
+            queue.submit_request(range.clone(), request);
+        }
+        let batches = queue.release_blocks(ranges[0].clone());
+        batches.into_iter().map(|batch| batch.requests.into_vec()).collect()
+    }
+
+    #[test]
+    fn merges_waiting_requests_that_share_blocks() {
+        assert_eq!(list_second_batches(&[0..4, 0..1, 0..2, 3..4, 1..2]), [vec![1, 2, 4], vec![3]]);
+    }
+
+    #[test]
+    fn keeps_request_behind_earlier_request_that_waits_for_another_block() {
+        assert!(list_second_batches(&[0..1, 1..2, 0..2, 0..1]).is_empty());
+    }
+
+    #[test]
+    fn stops_merging_at_block_limit() {
+        assert_eq!(list_second_batches(&[0..1, 0..20, 19..32, 31..33]), [vec![1, 2]]);
+    }
+
+    proptest! {
+        #[test]
+        fn runs_every_request_in_order_under_exclusive_locks(
+            steps in vec((0u32..60, 1u32..24, 0usize..8), 1..80),
+        ) {
+            let mut queue = WriteQueue::new();
+            let mut running: Vec<Batch<usize>> = Vec::new();
+            let mut finished = Vec::new();
+            let ranges: Vec<_> = steps.iter().map(|&(start, count, _)| start..start + count).collect();
+            for (request, &(_, _, finished_index)) in steps.iter().enumerate() {
+                running.extend(queue.submit_request(ranges[request].clone(), request));
+                if finished_index < running.len() {
+                    let batch = running.remove(finished_index);
+                    finished.extend(batch.requests);
+                    running.extend(queue.release_blocks(batch.block_indexes));
+                }
+                for index in 0..84 {
+                    let holders = running.iter().filter(|batch| {
+                        batch.requests.iter().any(|&request| ranges[request].contains(&index))
+                    });
+                    assert_eq!(holders.count(), usize::from(queue.is_locked(index)));
+                }
+            }
+            while let Some(batch) = running.pop() {
+                finished.extend(batch.requests);
+                running.extend(queue.release_blocks(batch.block_indexes));
+            }
+
+            assert_eq!(finished.len(), steps.len());
+            assert!(queue.blocks.is_empty());
+            for index in 0..84 {
+                let writers = finished.iter().filter(|&&request| ranges[request].contains(&index));
+                assert!(writers.is_sorted(), "index={index} finished={finished:?}");
+            }
+        }
+    }
+}
