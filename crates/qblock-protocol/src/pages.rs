@@ -150,7 +150,8 @@ impl Pages {
         (self.mask & PageMask::from_range(0..page_index)).len()
     }
 
-    fn collect_pages<'a>(mask: PageMask, get_page: impl Fn(usize) -> Option<Page<'a>>) -> Self {
+    /// Copies the pages in `mask`, each of which `get_page` must return, into one buffer.
+    pub fn collect_pages<'a>(mask: PageMask, get_page: impl Fn(usize) -> Option<Page<'a>>) -> Self {
         let mut data = Vec::with_capacity(mask.len() * PAGE_BYTES);
         let mut checksums = PageChecksums::new();
         for page in mask.iter().filter_map(get_page) {

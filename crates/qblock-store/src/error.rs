@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use qblock_protocol::{BlockKey, ClusterId, Version};
+use qblock_protocol::{Ballot, BlockKey, ClusterId, Version};
 
 use crate::{CopyClass, DropEvidence, SpaceClass};
 
@@ -62,6 +62,9 @@ pub enum WriteError {
     /// pending patch.
     #[error("the whole block is required: {key} version={version}")]
     BlockRequired { key: BlockKey, version: Version },
+    /// The key has accepted a higher ballot, or another record under this ballot.
+    #[error("ballot={ballot:?} conflicts with the accepted record of {key}")]
+    BallotConflict { key: BlockKey, ballot: Ballot },
     /// The payload needs a slot and the reservation has none left.
     #[error("no slot is reserved for {key}")]
     NotReserved { key: BlockKey },

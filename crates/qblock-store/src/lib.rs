@@ -4,22 +4,25 @@
 //! make all decisions without I/O, and `engine` performs the I/O. `docs/disk-format.md` describes
 //! the files and the crash ordering.
 
-#![allow(unused, clippy::todo)]
-
 mod config;
 mod copy;
+mod engine;
 mod error;
+mod format;
+mod index;
 mod report;
 mod reservation;
 mod scope;
+mod state;
 mod store;
 
 pub use config::StoreConfig;
 pub use copy::{CopyClass, DropCandidate, DropEvidence};
 pub use error::{DropError, JournalError, OpenError, ReadError, StoreFailed, WriteError};
+pub use format::{DATA_FILE_NAME, DISK_FORMAT_VERSION, TABLE_FILE_NAME};
 pub use report::{
     DropCounts, EntryCounts, LogSequence, Recovery, RecoveryOutcome, SpaceUsage, StoreCounters,
 };
 pub use reservation::{Reservation, SpaceClass, StagedContent};
-pub use scope::{DIGEST_BUCKET_COUNT, Scope};
+pub use scope::{DIGEST_BUCKET_COUNT, Scope, compute_bucket_index};
 pub use store::Store;

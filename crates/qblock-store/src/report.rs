@@ -4,7 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Number of log entries since the store was formatted. Entries become durable in this order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct LogSequence(pub(crate) u64);
 
 impl LogSequence {
@@ -45,7 +47,7 @@ pub struct EntryCounts {
     pub slot_count: u32,
     pub tombstone_count: u32,
     pub absent_count: u32,
-    /// Entries that are not known committed.
+    /// Entries that are not known committed, or have prepared a ballot above the accepted one.
     pub pending_count: u32,
     /// Entries whose payload is missing or damaged.
     pub incomplete_count: u32,

@@ -32,6 +32,8 @@ pub enum SpaceClass {
 pub(crate) struct ReservationTotals {
     pub reserved_slots: Cell<u32>,
     pub overwrite_slots: Cell<u32>,
+    /// Slots that are admitted, but whose reservation still waits for them to become free.
+    pub waiting_slots: Cell<u32>,
     pub staged_bytes: Cell<u64>,
     pub abandoned_count: Cell<u64>,
 }
@@ -85,6 +87,25 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.set_slot_count(0);
+    }
+}
+
+/// Counts slots as admitted while a reservation waits for them.
+pub(crate) struct WaitingSlots {
+    totals: Rc<ReservationTotals>,
+    slot_count: u32,
+}
+
+impl WaitingSlots {
+    pub fn new(totals: &Rc<ReservationTotals>, slot_count: u32) -> Self {
+        totals.waiting_slots.update(|total| total + slot_count);
+        Self { totals: Rc::clone(totals), slot_count }
+    }
+}
+
+impl Drop for WaitingSlots {
+    fn drop(&mut self) {
+        self.totals.waiting_slots.update(|total| total - self.slot_count);
     }
 }
 

@@ -18,13 +18,15 @@ pub enum Scope {
     GroupVolume(GroupId, VolumeId),
     /// The volume's entries in the stripe range, in required and surplus groups.
     Volume(VolumeId, Range<StripeIndex>),
-    /// Entries of required groups that are not known committed.
+    /// Entries of required groups that are not known committed, or have prepared a ballot above the
+    /// accepted one.
     Pending,
     /// Entries of required groups whose payload is missing or damaged.
     Incomplete,
 }
 
-pub(crate) fn compute_bucket_index(volume_id: VolumeId, stripe_index: StripeIndex) -> usize {
+/// Returns the digest bucket of a stripe.
+pub fn compute_bucket_index(volume_id: VolumeId, stripe_index: StripeIndex) -> usize {
     // The third word makes this hash independent of the placement hash.
     let words = [volume_id.get(), stripe_index.get(), 1].map(u32::to_le);
     xxh3_64(words.as_bytes()) as usize % DIGEST_BUCKET_COUNT

@@ -5,6 +5,7 @@
 
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version};
 
+use crate::state::ReadMode;
 use crate::{LogSequence, ReadError, Reservation, Store, WriteError};
 
 impl Store {
@@ -16,7 +17,7 @@ impl Store {
         ballot: Ballot,
         initial_state: BlockState,
     ) -> Result<LogSequence, WriteError> {
-        todo!()
+        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state))
     }
 
     /// Accepts `record` under `ballot` as pending. Earlier versions stay until a commit (R11).
@@ -25,8 +26,6 @@ impl Store {
     /// Otherwise `Content::Omitted` gives `BlockRequired`. Repeating an accept changes nothing, but
     /// refills a missing or damaged payload. Only a whole block needs a slot, and a key that has an
     /// entry needs no other space (R14).
-    ///
-    /// Panics if `ballot` is below the key's accepted ballot.
     pub fn accept(
         &self,
         key: BlockKey,
@@ -35,7 +34,9 @@ impl Store {
         content: &Content,
         reservation: &mut Reservation,
     ) -> Result<LogSequence, WriteError> {
-        todo!()
+        self.engine.update_block(key, |state| {
+            state.accept(key, ballot, record, Some(content), reservation)
+        })
     }
 
     /// Accepts a version that is known committed, under `ballot`. Unless the store holds that
@@ -46,13 +47,14 @@ impl Store {
         ballot: Ballot,
         record: Record,
     ) -> Result<LogSequence, WriteError> {
-        todo!()
+        let reservation = &mut Reservation::default();
+        self.engine.update_block(key, |state| state.accept(key, ballot, record, None, reservation))
     }
 
     /// Applies a commit mark, and drops the versions that it supersedes. Returns whether the store
     /// holds a record accepted under exactly `ballot`. Starts no sync unless space is awaited.
     pub fn commit(&self, key: BlockKey, ballot: Ballot) -> Result<bool, WriteError> {
-        todo!()
+        self.engine.update_state(|state| state.commit(key, ballot))
     }
 
     /// Installs a record that is committed under `ballot`, whatever the promise, which stays in
@@ -68,7 +70,9 @@ impl Store {
         block: Option<&Pages>,
         reservation: &mut Reservation,
     ) -> Result<LogSequence, WriteError> {
-        todo!()
+        self.engine.update_block(key, |state| {
+            state.install_committed(key, ballot, record, block, reservation)
+        })
     }
 
     /// Overwrites the key's entry with `new_state`, even with a lower ballot or a pending record,
@@ -82,7 +86,8 @@ impl Store {
         block: Option<&Pages>,
         reservation: &mut Reservation,
     ) -> Result<LogSequence, WriteError> {
-        todo!()
+        self.engine
+            .update_block(key, |state| state.replace_state(key, new_state, block, reservation))
     }
 
     /// Stores or renews a cached copy of a committed version. A key has at most one; a higher
@@ -94,7 +99,7 @@ impl Store {
         block: &Pages,
         reservation: &mut Reservation,
     ) -> Result<bool, WriteError> {
-        todo!()
+        self.engine.update_state(|state| state.insert_cached_copy(key, version, block, reservation))
     }
 
     /// Returns the verified, nonzero pages in `selection` of `version`, from a pending, required,
@@ -105,7 +110,7 @@ impl Store {
         version: Version,
         selection: PageMask,
     ) -> Result<Pages, ReadError> {
-        todo!()
+        self.engine.read_pages(key, version, selection, ReadMode::Foreground).await
     }
 
     /// Reads and verifies a whole block without using the payload cache or renewing the copy. For
@@ -115,6 +120,6 @@ impl Store {
         key: BlockKey,
         version: Version,
     ) -> Result<Pages, ReadError> {
-        todo!()
+        self.engine.read_pages(key, version, PageMask::ALL, ReadMode::Background).await
     }
 }

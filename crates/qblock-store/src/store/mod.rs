@@ -9,7 +9,9 @@ use std::rc::Rc;
 use bytes::Bytes;
 use qblock_disk::Disk;
 use qblock_protocol::BlockKey;
+use tokio::task::JoinSet;
 
+use crate::engine::{Engine, open_engine};
 use crate::{JournalError, LogSequence, OpenError, Recovery, StoreConfig, StoreFailed};
 
 /// A node's storage. Clones share it, and dropping the last one stops it as a crash would.
@@ -19,7 +21,11 @@ use crate::{JournalError, LogSequence, OpenError, Recovery, StoreConfig, StoreFa
 /// journal updates included, and keeps or loses those of one synchronous step together. Call
 /// [`Self::wait_for_log_space`] last before such a step, or it can fail with `WriteError::Busy`.
 #[derive(Clone)]
-pub struct Store {}
+pub struct Store {
+    engine: Rc<Engine>,
+    /// Aborts the background tasks when dropped.
+    _tasks: Rc<JoinSet<Result<(), StoreFailed>>>,
+}
 
 impl Store {
     /// Recovers the store on `disk`, or formats one, and spawns its tasks on the `LocalSet`.
@@ -28,22 +34,23 @@ impl Store {
         disk: Rc<dyn Disk>,
         config: StoreConfig,
     ) -> Result<(Self, Recovery), OpenError> {
-        todo!()
+        let (engine, tasks, recovery) = open_engine(disk, config).await?;
+        Ok((Self { engine, _tasks: Rc::new(tasks) }, recovery))
     }
 
     /// Makes all mutations durable, then stops later opens from reporting the damage that this one
     /// found. Call it after recording the need for a new incarnation in the journal.
     pub async fn acknowledge_damage(&self) -> Result<(), StoreFailed> {
-        todo!()
+        self.engine.acknowledge_damage().await
     }
 
     /// Returns the failure that took the store out of service, if any.
     pub fn get_failure(&self) -> Option<StoreFailed> {
-        todo!()
+        self.engine.state().log.check_failure().err()
     }
 
     pub async fn wait_for_failure(&self) -> StoreFailed {
-        todo!()
+        self.engine.wait_for_failure().await
     }
 
     /// Waits until the log has room for `mutation_count` mutations that carry `data_bytes` of patch
@@ -54,44 +61,44 @@ impl Store {
         mutation_count: usize,
         data_bytes: usize,
     ) -> Result<(), StoreFailed> {
-        todo!()
+        self.engine.wait_for_log_space(mutation_count, data_bytes).await
     }
 
     /// Waits until all mutations up to `sequence` are durable, starting a sync if none covers them.
     /// Returns without yielding if they already are.
     pub async fn wait_until_durable(&self, sequence: LogSequence) -> Result<(), StoreFailed> {
-        todo!()
+        self.engine.wait_until_durable(sequence).await
     }
 
     /// Returns a sequence that covers the present state of every layer of `key`'s block. It leaves
     /// out commit marks, which are true whether or not they are durable.
     pub fn get_block_sequence(&self, key: BlockKey) -> LogSequence {
-        todo!()
+        self.engine.state().log.get_block_sequence(key)
     }
 
     /// Returns a sequence that covers all mutations so far, except commit marks and cached copies.
     pub fn get_latest_sequence(&self) -> LogSequence {
-        todo!()
+        self.engine.state().log.get_reportable_sequence()
     }
 
     /// Returns the durable end of the log. No later open of an intact disk recovers less.
     pub fn get_durable_sequence(&self) -> LogSequence {
-        todo!()
+        self.engine.state().log.get_durable_sequence()
     }
 
     /// Makes everything durable, commit marks included, with a proof of the sync. For shutdown.
     pub async fn flush(&self) -> Result<(), StoreFailed> {
-        todo!()
+        self.engine.flush().await
     }
 
     /// Appends an opaque record to the metadata journal. It needs no free space. Records may total
     /// a sixteenth of the log; beyond that the result is `JournalError::SnapshotRequired`.
     pub fn append_journal(&self, record: Bytes) -> Result<LogSequence, JournalError> {
-        todo!()
+        self.engine.update_state(|state| state.append_journal(record))
     }
 
     /// Atomically replaces the journal's snapshot and all its records. It needs no free space.
     pub fn replace_journal(&self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
-        todo!()
+        self.engine.update_state(|state| state.replace_journal(snapshot))
     }
 }

@@ -1,6 +1,8 @@
 //! Queries that the in-memory index answers. Their results may not be durable yet (R1).
 
-use qblock_protocol::{BlockIndex, BlockKey, BlockState, GroupId, LayerId, Version, VolumeId};
+use qblock_protocol::{
+    Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Version, VolumeId,
+};
 use smallvec::SmallVec;
 
 use crate::{DIGEST_BUCKET_COUNT, EntryCounts, Scope, Store, StoreCounters};
@@ -8,7 +10,14 @@ use crate::{DIGEST_BUCKET_COUNT, EntryCounts, Scope, Store, StoreCounters};
 impl Store {
     /// Returns the key's state with its highest accepted ballot, or `None` if it has no entry.
     pub fn get_state(&self, key: BlockKey) -> Option<BlockState> {
-        todo!()
+        self.engine.state().index.get_state(key)
+    }
+
+    /// Returns the key's latest record that is known committed, also below pending ones. The ballot
+    /// is the one under which this store accepted it, which need not be the committed one.
+    pub fn get_committed_record(&self, key: BlockKey) -> Option<(Ballot, Record)> {
+        let base = self.engine.state().index.get_entry(key)?.base;
+        base.is_committed.then_some((base.ballot, base.record))
     }
 
     /// Returns the state of every stored layer of a block, highest layer first.
@@ -17,18 +26,19 @@ impl Store {
         volume_id: VolumeId,
         block_index: BlockIndex,
     ) -> SmallVec<[(LayerId, BlockState); 1]> {
-        todo!()
+        self.engine.state().index.get_layers(volume_id, block_index)
     }
 
     /// Returns whether the key's entry has the payload of `version`, not known to be damaged. Then
     /// accepting or installing that version needs no slot, and neither does a patch of it.
     pub fn has_payload(&self, key: BlockKey, version: Version) -> bool {
-        todo!()
+        let entry = self.engine.state().index.get_entry(key);
+        entry.is_some_and(|entry| entry.find_intact_payload(version).is_some())
     }
 
     /// Returns whether the key's entry occupies a slot, which makes a whole block an overwrite.
     pub fn has_slot(&self, key: BlockKey) -> bool {
-        todo!()
+        self.engine.state().index.get_entry(key).is_some_and(|entry| entry.count_slots() > 0)
     }
 
     /// Returns the first `limit` entries of `scope` whose keys are above `after`, in key order. A
@@ -39,45 +49,45 @@ impl Store {
         after: Option<BlockKey>,
         limit: usize,
     ) -> Vec<(BlockKey, BlockState)> {
-        todo!()
+        self.engine.state().index.list_entries(scope, after, limit)
     }
 
     /// Returns the groups that have entries, required or surplus, in ascending order.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
-        todo!()
+        self.engine.state().index.list_group_ids()
     }
 
     /// Returns the volumes that have entries or cached copies, in ascending order.
     pub fn list_volume_ids(&self) -> Vec<VolumeId> {
-        todo!()
+        self.engine.state().index.list_volume_ids()
     }
 
     /// Returns a hash of the keys and accepted ballots of the group's entries; 0 if it has none.
     /// Promises, commit marks and payload status do not affect it.
     pub fn get_group_digest(&self, group_id: GroupId) -> u64 {
-        todo!()
+        self.get_bucket_digests(group_id).iter().fold(0, |digest, bucket| digest ^ bucket)
     }
 
     /// Returns the digests whose XOR is [`Self::get_group_digest`]. See [`Scope::GroupBuckets`].
     pub fn get_bucket_digests(&self, group_id: GroupId) -> [u64; DIGEST_BUCKET_COUNT] {
-        todo!()
+        self.engine.state().index.totals().get_bucket_digests(group_id)
     }
 
     pub fn get_group_counts(&self, group_id: GroupId) -> EntryCounts {
-        todo!()
+        self.engine.state().index.totals().get_group_counts(group_id)
     }
 
     /// Returns the totals of all required groups.
     pub fn get_required_counts(&self) -> EntryCounts {
-        todo!()
+        self.engine.state().index.totals().required
     }
 
     /// Returns the totals of each layer that has entries in required groups, in ascending order.
     pub fn list_layer_counts(&self) -> Vec<(VolumeId, LayerId, EntryCounts)> {
-        todo!()
+        self.engine.state().index.totals().list_layer_counts()
     }
 
     pub fn get_counters(&self) -> StoreCounters {
-        todo!()
+        self.engine.state().get_counters()
     }
 }

@@ -16,7 +16,7 @@ impl Store {
         class: SpaceClass,
         slot_count: u32,
     ) -> Result<Reservation, WriteError> {
-        todo!()
+        self.engine.reserve(class, slot_count).await
     }
 
     /// Like [`Self::reserve`], but gives `WriteError::Busy` instead of waiting. The store then
@@ -26,12 +26,12 @@ impl Store {
         class: SpaceClass,
         slot_count: u32,
     ) -> Result<Reservation, WriteError> {
-        todo!()
+        self.engine.update_state(|state| state.try_reserve(class, slot_count))
     }
 
     /// Returns the largest `slot_count` that [`Self::reserve`] would admit for `class`.
     pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
-        todo!()
+        self.engine.state().count_available_slots(class)
     }
 
     /// Holds `content` and its reservation for a later accept. Gives `WriteError::Busy` at
@@ -41,52 +41,52 @@ impl Store {
         content: Content,
         reservation: Reservation,
     ) -> Result<StagedContent, WriteError> {
-        todo!()
+        self.engine.state().stage(content, reservation)
     }
 
     pub fn get_usage(&self) -> SpaceUsage {
-        todo!()
+        self.engine.state().get_usage()
     }
 
     /// Applies `high_water`, `write_limit` and `repair_limit` to later reservations.
     pub fn set_limits(&self, settings: &Settings) {
-        todo!()
+        self.engine.update_state(|state| state.space.settings = settings.clone());
     }
 
     /// Changes the capacity at once. Files above the quota shrink in the background, as far as the
     /// caller's demotion and relocation allow. The capacity never falls below the recovery reserve.
     pub fn set_quota(&self, quota_bytes: u64) {
-        todo!()
+        self.engine.update_state(|state| state.set_quota(quota_bytes));
     }
 
     /// Makes all entries of a group surplus, once an activated replica set excludes this node, or
     /// required again. This is not stored: the node repeats it after each open.
     pub fn set_group_surplus(&self, group_id: GroupId, is_surplus: bool) {
-        todo!()
+        self.engine.update_state(|state| state.index.set_group_surplus(group_id, is_surplus));
     }
 
     pub fn is_group_surplus(&self, group_id: GroupId) -> bool {
-        todo!()
+        self.engine.state().index.is_group_surplus(group_id)
     }
 
     /// Selects the key's required or surplus entry.
     pub fn select_entry(&self, key: BlockKey) -> Option<DropCandidate> {
-        todo!()
+        self.engine.state().index.select_entry(key)
     }
 
     pub fn select_cached_copy(&self, key: BlockKey) -> Option<DropCandidate> {
-        todo!()
+        self.engine.state().index.select_cached_copy(key)
     }
 
     /// Selects up to `limit` entries and cached copies of a volume. Drop them to get the next ones.
     pub fn select_volume_copies(&self, volume_id: VolumeId, limit: usize) -> Vec<DropCandidate> {
-        todo!()
+        self.engine.state().index.select_volume_copies(volume_id, limit)
     }
 
     /// Selects up to `limit` surplus entries and cached copies, longest since renewal first. A
     /// surplus entry counts as renewed when its group became surplus.
     pub fn select_oldest_copies(&self, limit: usize) -> Vec<DropCandidate> {
-        todo!()
+        self.engine.state().index.select_oldest_copies(limit)
     }
 
     /// Removes the selected entry with all its versions and its promise, or the selected cached
@@ -97,6 +97,6 @@ impl Store {
         candidate: DropCandidate,
         evidence: DropEvidence,
     ) -> Result<LogSequence, DropError> {
-        todo!()
+        self.engine.update_state(|state| state.drop_copy(candidate, evidence))
     }
 }

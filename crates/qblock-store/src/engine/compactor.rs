@@ -1,0 +1,124 @@
+//! Compaction: writes committed patches to their slots and rows to the table, syncs both, and then
+//! truncates the log.
+//!
+//! Only proven entries reach the slots and the table, so recovery never discards a frame whose
+//! effects are already there.
+
+use std::rc::Rc;
+
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_disk::{AlignedBuffer, Durability};
+use qblock_protocol::PAGE_BYTES;
+use tokio::task::yield_now;
+
+use super::Engine;
+use super::files::count_extent_bytes;
+use crate::StoreFailed;
+use crate::format::{LogBoundary, Row, RowIndex};
+use crate::state::{PatchWrite, State, TablePageWrite};
+
+/// Slots or table pages that are written at the same time. It bounds the disk queue that a
+/// foreground sync can find ahead of it.
+const MAX_CONCURRENT_WRITES: usize = 16;
+
+impl Engine {
+    pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
+        loop {
+            while !self.state().is_compaction_due() {
+                self.signals.compactor.notified().await;
+            }
+            self.compact_log().await?;
+        }
+    }
+
+    async fn compact_log(&self) -> Result<(), StoreFailed> {
+        let tail = self.update_state(State::start_compaction);
+        self.write_patches(tail).await?;
+        self.write_rows(tail).await?;
+        let syncs = try_join(self.files.data.sync(), self.files.table.sync());
+        // Whatever was not written depends on later entries, which must be durable instead.
+        let sequence = self.state().log.get_last_sequence();
+        let syncs = async { self.check_io("compaction sync", syncs.await) };
+        try_join(syncs, self.wait_until_durable(sequence)).await?;
+        self.wait_until(|state| state.log.is_written_before(tail)).await?;
+        self.update_superblock(|superblock| superblock.log_tail = tail).await?;
+        self.update_state(|state| {
+            state.log.truncate(tail);
+            state.counters.compaction_count += 1;
+        });
+        self.signals.progress.notify_waiters();
+        Ok(())
+    }
+
+    async fn write_patches(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+        let mut cursor = Some(RowIndex(0));
+        while let Some(writes) =
+            self.update_state(|state| state.plan_patch_writes(tail, &mut cursor))
+        {
+            let fragments = writes.iter().flat_map(|write| &write.fragments);
+            let sequence = fragments.map(|fragment| fragment.sequence).max().unwrap_or_default();
+            let pinned_writes: Vec<_> =
+                writes.iter().map(|write| Ok((write, self.pin_slot(write.slot_index)))).collect();
+            self.wait_until_proven(sequence).await?;
+            stream::iter(pinned_writes)
+                .try_for_each_concurrent(MAX_CONCURRENT_WRITES, async |(write, _pin)| {
+                    self.write_patch(write).await
+                })
+                .await?;
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn write_patch(&self, write: &PatchWrite) -> Result<(), StoreFailed> {
+        let mut extents = Vec::new();
+        for fragment in &write.fragments {
+            let (selection, pages) = (fragment.current, &fragment.pages);
+            self.files.collect_extents(write.slot_index, selection, pages, &mut extents);
+        }
+        let written_bytes = count_extent_bytes(&extents) as u64;
+        self.check_io("patch write", try_join_all(self.files.submit_extents(extents)).await)?;
+        let mut state = self.state.borrow_mut();
+        state.counters.patch_written_bytes += written_bytes;
+        state.complete_patch_write(write);
+        Ok(())
+    }
+
+    async fn write_rows(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+        let mut cursor = Some(RowIndex(0));
+        while let Some(writes) =
+            self.update_state(|state| state.plan_table_writes(tail, &mut cursor))
+        {
+            let rows = writes.iter().flat_map(|write| &write.rows);
+            let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();
+            self.wait_until_proven(sequence).await?;
+            (stream::iter(&writes).map(Ok))
+                .try_for_each_concurrent(MAX_CONCURRENT_WRITES, |write| {
+                    self.write_table_page(write)
+                })
+                .await?;
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    async fn write_table_page(&self, write: &TablePageWrite) -> Result<(), StoreFailed> {
+        let (page_index, salt) = (write.page_index, self.files.salt);
+        let (_guard, old_page) = self.lock_table_page(page_index).await?;
+        let mut page = AlignedBuffer::from_slice(&old_page);
+        for &(row_index, row) in &write.rows {
+            let checksums = Row::merge_checksums(row_index, salt, &page, &row.checksums);
+            Row { checksums, ..row }.encode(row_index, salt, &mut page);
+        }
+        let page = page.into_bytes();
+        let offset_bytes = u64::from(page_index) * PAGE_BYTES as u64;
+        let result = self.files.table.write(offset_bytes, page.clone(), Durability::Volatile).await;
+        self.check_io("record table write", result)?;
+        let mut state = self.state.borrow_mut();
+        state.counters.table_written_bytes += PAGE_BYTES as u64;
+        state.table_cache.insert(page_index, page);
+        state.complete_table_write(write);
+        Ok(())
+    }
+}

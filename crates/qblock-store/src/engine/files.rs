@@ -1,0 +1,137 @@
+//! Reads and writes of the store's two files, in terms of the disk format.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use qblock_disk::{AlignedBuffer, Durability, IoFuture};
+use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages};
+
+use super::store_file::StoreFile;
+use crate::format::{
+    Checksums, Layout, ROWS_PER_PAGE, Row, RowIndex, SUPERBLOCK_OFFSETS, SlotIndex, Superblock,
+};
+
+/// Upper bound of one merged write, and of each part of a long read or write.
+pub(super) const MAX_TRANSFER_BYTES: usize = 1 << 20;
+
+/// Data to write, and its offset in the data file.
+pub(super) type Extent = (u64, Bytes);
+
+pub(super) struct Files {
+    pub data: StoreFile,
+    pub table: StoreFile,
+    pub layout: Layout,
+    pub salt: u64,
+}
+
+impl Files {
+    /// Both copies are durable on return.
+    pub async fn write_superblock(&self, superblock: &mut Superblock) -> io::Result<()> {
+        superblock.update_count += 1;
+        let page = superblock.encode().into_bytes();
+        let writes = SUPERBLOCK_OFFSETS
+            .map(|offset_bytes| self.data.write(offset_bytes, page.clone(), Durability::Volatile));
+        try_join_all(writes).await?;
+        self.data.sync().await
+    }
+
+    /// Submits the write of a frame, in two parts if it wraps around the end of the ring.
+    pub fn submit_frame(&self, position: u64, frame: AlignedBuffer) -> Vec<IoFuture<()>> {
+        let mut first_part = frame.into_bytes();
+        let remaining_bytes = self.layout.log_bytes - position % self.layout.log_bytes;
+        let second_part = first_part.split_off(first_part.len().min(remaining_bytes as usize));
+        ([(position, first_part), (0, second_part)].into_iter())
+            .filter(|(_, part)| !part.is_empty())
+            .map(|(position, part)| {
+                self.data.write(self.layout.get_log_offset(position), part, Durability::Volatile)
+            })
+            .collect()
+    }
+
+    /// Appends one extent for each run of consecutive pages in `selection`, a subset of `pages`.
+    pub fn collect_extents(
+        &self,
+        slot_index: SlotIndex,
+        selection: PageMask,
+        pages: &Pages,
+        extents: &mut Vec<Extent>,
+    ) {
+        let mut remaining = selection;
+        while let Some(first_page) = remaining.iter().next() {
+            let page_count = (remaining.to_bits() >> first_page).trailing_ones() as usize;
+            let run = PageMask::from_range(first_page..first_page + page_count);
+            let data = pages.select_pages(run).data().clone();
+            extents.push((self.layout.get_page_offset(slot_index, first_page), data));
+            remaining = remaining & !run;
+        }
+    }
+
+    /// Submits the writes of `extents`, merging those that are adjacent.
+    pub fn submit_extents(&self, mut extents: Vec<Extent>) -> Vec<IoFuture<()>> {
+        extents.sort_unstable_by_key(|extent| extent.0);
+        let is_mergeable = |left: &Extent, right: &Extent| {
+            left.0 + left.1.len() as u64 == right.0
+                && left.0 / MAX_TRANSFER_BYTES as u64 == right.0 / MAX_TRANSFER_BYTES as u64
+        };
+        (extents.chunk_by(is_mergeable))
+            .map(|run| self.data.write(run[0].0, concatenate_extents(run), Durability::Volatile))
+            .collect()
+    }
+
+    /// Reads the pages in `checksums.nonzero`. Returns `None` if one fails verification.
+    pub async fn read_slot(
+        &self,
+        key: BlockKey,
+        slot_index: SlotIndex,
+        checksums: &Checksums,
+    ) -> io::Result<Option<Pages>> {
+        let mask = checksums.nonzero;
+        let Some(first_page) = mask.iter().next() else { return Ok(Some(Pages::default())) };
+        let range = first_page..mask.to_bits().ilog2() as usize + 1;
+        let offset_bytes = self.layout.get_page_offset(slot_index, first_page);
+        let data = self.data.read(offset_bytes, range.len() * PAGE_BYTES).await?.into_bytes();
+        let values = checksums.values[range.clone()].into();
+        let pages = Pages::from_parts(PageMask::from_range(range), values, data)
+            .expect("the lengths derive from one range")
+            .select_pages(mask);
+        Ok(pages.verify(key).is_ok().then_some(pages))
+    }
+
+    /// Writes zeros to the start of `range` in the data file, and removes that part from `range`.
+    pub async fn write_zeros(&self, range: &mut Range<u64>) -> io::Result<()> {
+        let length_bytes = (range.end - range.start).min(MAX_TRANSFER_BYTES as u64);
+        let zeros = AlignedBuffer::zeroed(length_bytes as usize).into_bytes();
+        self.data.write(range.start, zeros, Durability::Volatile).await?;
+        range.start += length_bytes;
+        Ok(())
+    }
+
+    /// Extends the table with free rows. `row_indexes` covers whole pages.
+    pub async fn append_free_rows(&self, row_indexes: Range<u32>) -> io::Result<()> {
+        let offset_bytes = Layout::compute_table_bytes(row_indexes.start);
+        let length_bytes = Layout::compute_table_bytes(row_indexes.end) - offset_bytes;
+        let mut buffer = AlignedBuffer::zeroed(length_bytes as usize);
+        for (position, row_index) in row_indexes.enumerate() {
+            let page = &mut buffer[position / ROWS_PER_PAGE as usize * PAGE_BYTES..];
+            Row::default().encode(RowIndex(row_index), self.salt, page);
+        }
+        self.table.write(offset_bytes, buffer.into_bytes(), Durability::Volatile).await
+    }
+}
+
+pub(super) fn count_extent_bytes(extents: &[Extent]) -> usize {
+    extents.iter().map(|(_, data)| data.len()).sum()
+}
+
+fn concatenate_extents(extents: &[Extent]) -> Bytes {
+    if let [(_, data)] = extents {
+        return data.clone();
+    }
+    let mut buffer = AlignedBuffer::for_overwrite(count_extent_bytes(extents));
+    for (offset_bytes, data) in extents {
+        buffer[(offset_bytes - extents[0].0) as usize..][..data.len()].copy_from_slice(data);
+    }
+    buffer.into_bytes()
+}

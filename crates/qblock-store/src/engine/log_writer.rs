@@ -1,0 +1,80 @@
+//! Group commit: writes each frame together with its blocks, then syncs the data file once.
+
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use futures::stream::FuturesOrdered;
+use qblock_disk::{AlignedBuffer, Durability};
+use qblock_protocol::PAGE_BYTES;
+use tokio::time::{Instant, sleep};
+
+use super::Engine;
+use super::files::count_extent_bytes;
+use crate::StoreFailed;
+use crate::format::FrameHeader;
+use crate::state::{Attachments, SealedFrame};
+
+impl Engine {
+    pub(super) async fn run_log_writer(self: Rc<Self>) -> Result<(), StoreFailed> {
+        // A frame counts as durable only after all earlier ones, which this queue's order ensures.
+        let mut frames_in_flight = FuturesOrdered::new();
+        let mut lazy_sync_timer = pin!(sleep(self.config.lazy_sync_delay));
+        let mut is_timer_armed = false;
+        loop {
+            let frame = self.state.borrow_mut().log.seal_frame();
+            frames_in_flight.extend(frame.map(|frame| self.write_frame(frame)));
+            if !is_timer_armed && self.state().log.has_unproven_entries() {
+                lazy_sync_timer.as_mut().reset(Instant::now() + self.config.lazy_sync_delay);
+                is_timer_armed = true;
+            }
+            tokio::select! {
+                biased;
+                Some(result) = frames_in_flight.next() => {
+                    let (header, attachments) = self.check_io("log write or sync", result)?;
+                    let state = &mut *self.state.borrow_mut();
+                    state.log.complete_frame(header, &attachments);
+                    state.slots.free_released_slots(header.proven_sequence);
+                    self.signals.progress.notify_waiters();
+                }
+                () = &mut lazy_sync_timer, if is_timer_armed => {
+                    is_timer_armed = false;
+                    let log = &mut self.state.borrow_mut().log;
+                    log.check_failure()?;
+                    log.request_proof(log.get_last_sequence());
+                }
+                () = self.signals.log_writer.notified() => {}
+            }
+        }
+    }
+
+    async fn write_frame(&self, frame: SealedFrame) -> io::Result<(FrameHeader, Attachments)> {
+        let SealedFrame { header, buffer, attachments } = frame;
+        if let Some((area_index, snapshot)) = &attachments.snapshot {
+            // The snapshot is durable first, so recovery can treat a checksum mismatch as damage.
+            let mut area =
+                AlignedBuffer::zeroed(snapshot.len().max(1).next_multiple_of(PAGE_BYTES));
+            area[..snapshot.len()].copy_from_slice(snapshot);
+            let offset_bytes = self.files.layout.get_snapshot_offset(*area_index);
+            self.files.data.write(offset_bytes, area.into_bytes(), Durability::Volatile).await?;
+            self.files.data.sync().await?;
+        }
+        let mut extents = Vec::new();
+        for (slot_index, block) in &attachments.blocks {
+            self.files.collect_extents(*slot_index, block.mask(), block, &mut extents);
+        }
+        {
+            let counters = &mut self.state.borrow_mut().counters;
+            counters.log_sync_count += 1;
+            counters.log_written_bytes += buffer.len() as u64;
+            counters.block_written_bytes += count_extent_bytes(&extents) as u64;
+        }
+        let mut writes = self.files.submit_extents(extents);
+        writes.extend(self.files.submit_frame(header.position, buffer));
+        try_join_all(writes).await?;
+        self.files.data.sync().await?;
+        Ok((header, attachments))
+    }
+}

@@ -1,0 +1,199 @@
+//! Formatting and recovery.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, stream};
+use qblock_disk::{Disk, File};
+use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::files::Files;
+use super::replay::replay_log;
+use super::store_file::StoreFile;
+use super::{Engine, Signals, TABLE_LOCK_COUNT};
+use crate::format::{
+    DATA_FILE_NAME, Layout, LogBoundary, LogEntry, ROWS_PER_PAGE, SUPERBLOCK_OFFSETS,
+    SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
+};
+use crate::state::StateLoader;
+use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
+
+const TABLE_READ_PAGES: u32 = 256;
+const MAX_CONCURRENT_TABLE_READS: usize = 8;
+
+pub(crate) async fn open_engine(
+    disk: Rc<dyn Disk>,
+    config: StoreConfig,
+) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
+    let (files, mut superblock, is_new) = open_files(&*disk, &config).await?;
+    let was_damaged = superblock.is_damaged;
+    let log = replay_log(&files, &superblock).await?;
+    let sequence = log.first_frame.header.last_sequence;
+    superblock.is_damaged |= log.is_incomplete;
+
+    let mut loader = StateLoader::new(&superblock, log.boundaries, log.overlay);
+    load_table(&files, superblock.row_count / ROWS_PER_PAGE, &mut loader).await?;
+    let loaded = loader.build_state(config.clone());
+    let snapshot_location = loaded.state.get_snapshot_location();
+    let journal_snapshot = read_snapshot(&files, snapshot_location).await?;
+    let is_snapshot_lost = snapshot_location.is_some() && journal_snapshot.is_none();
+    superblock.is_damaged |= loaded.is_damaged || is_snapshot_lost;
+
+    // The flag is durable before the first frame and the corrections erase the evidence.
+    if superblock.is_damaged && (!was_damaged || log.is_incomplete) {
+        tracing::warn!(log.is_incomplete, is_snapshot_lost, "the store's metadata is damaged");
+        superblock.durable_sequence = sequence;
+        files.write_superblock(&mut superblock).await?;
+    }
+    let frame = log.first_frame;
+    try_join_all(files.submit_frame(frame.header.position, frame.encode(files.salt))).await?;
+    files.data.sync().await?;
+
+    let outcome = match (superblock.is_damaged, is_new) {
+        (true, _) => RecoveryOutcome::Damaged,
+        (false, true) => RecoveryOutcome::Empty,
+        (false, false) => RecoveryOutcome::Intact,
+    };
+    let engine = Rc::new(Engine {
+        config,
+        disk,
+        files,
+        state: RefCell::new(loaded.state),
+        superblock: Mutex::new(superblock),
+        resize_lock: Mutex::default(),
+        table_locks: (0..TABLE_LOCK_COUNT).map(|_| Mutex::default()).collect(),
+        signals: Signals::default(),
+    });
+    let tasks = engine.spawn_tasks();
+    // Journal records are meaningless without the snapshot that they follow.
+    let journal_reset = is_snapshot_lost
+        .then_some(LogEntry::ReplaceJournal { first_record_index: sequence.get(), location: None });
+    for entry in loaded.corrections.chain(journal_reset) {
+        engine.wait_for_log_space(1, 0).await.map_err(io::Error::other)?;
+        engine.update_state(|state| state.log.append(entry));
+    }
+    engine.flush().await.map_err(io::Error::other)?;
+    let journal_records = engine.state().list_journal_records();
+    Ok((engine, tasks, Recovery { outcome, sequence, journal_snapshot, journal_records }))
+}
+
+/// Opens the files, and formats them if they hold no valid superblock. Returns whether it did.
+async fn open_files(
+    disk: &dyn Disk,
+    config: &StoreConfig,
+) -> Result<(Files, Superblock, bool), OpenError> {
+    let data = StoreFile::open(disk, DATA_FILE_NAME)?;
+    let table = StoreFile::open(disk, TABLE_FILE_NAME)?;
+    // A killed process leaves writes that are readable but not durable.
+    try_join(data.sync(), table.sync()).await?;
+    let pages =
+        try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read(offset, PAGE_BYTES))).await?;
+    let copies = [Superblock::decode(&pages[0])?, Superblock::decode(&pages[1])?];
+    let are_copies_equal = copies[0] == copies[1];
+    let stored = copies.into_iter().flatten().max_by_key(|superblock| superblock.update_count);
+
+    let Some(mut superblock) = stored else {
+        let is_damaged = pages.iter().any(|page| page[..] != ZERO_PAGE);
+        let mut superblock = create_superblock(config, is_damaged)?;
+        let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };
+        format_files(&files, &mut superblock).await?;
+        return Ok((files, superblock, true));
+    };
+    if (superblock.cluster_id, superblock.group_count) != (config.cluster_id, config.group_count) {
+        return Err(OpenError::WrongCluster {
+            stored_cluster_id: superblock.cluster_id,
+            stored_group_count: superblock.group_count,
+            cluster_id: config.cluster_id,
+            group_count: config.group_count,
+        });
+    }
+    let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };
+    if !are_copies_equal {
+        files.write_superblock(&mut superblock).await?;
+    }
+    restore_length(&*files.data, files.layout.compute_data_bytes(superblock.slot_count)).await?;
+    restore_length(&*files.table, Layout::compute_table_bytes(superblock.row_count)).await?;
+    Ok((files, superblock, false))
+}
+
+fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superblock, OpenError> {
+    // New blocks leave three shares free, so fewer slots could store nothing.
+    let minimum_slots = 3 * config.reserve_share_slots + 1;
+    let minimum_bytes = config.compute_quota_bytes(minimum_slots);
+    if config.quota_bytes < minimum_bytes {
+        return Err(OpenError::QuotaTooSmall { quota_bytes: config.quota_bytes, minimum_bytes });
+    }
+    Ok(Superblock {
+        update_count: 0,
+        cluster_id: config.cluster_id,
+        group_count: config.group_count,
+        salt: xxh3_64(&config.seed.to_le_bytes()),
+        layout: Layout::from_config(config),
+        slot_count: 0,
+        row_count: Layout::compute_row_count(minimum_slots),
+        log_tail: LogBoundary::default(),
+        durable_sequence: LogSequence::default(),
+        is_damaged,
+    })
+}
+
+/// The superblock is written last, so a crash leaves a disk that is formatted again.
+async fn format_files(files: &Files, superblock: &mut Superblock) -> io::Result<()> {
+    try_join(files.data.set_length(0), files.table.set_length(0)).await?;
+    let mut log_range = files.layout.get_log_offset(0)..files.layout.compute_data_bytes(0);
+    files.data.allocate(0, log_range.end).await?;
+    while !log_range.is_empty() {
+        files.write_zeros(&mut log_range).await?;
+    }
+    files.append_free_rows(0..superblock.row_count).await?;
+    try_join(files.data.sync(), files.table.sync()).await?;
+    files.write_superblock(superblock).await
+}
+
+/// Undoes an interrupted growth, finishes an interrupted truncation, or reallocates a lost end.
+async fn restore_length(file: &dyn File, expected_bytes: u64) -> io::Result<()> {
+    let actual_bytes = file.get_length()?;
+    if actual_bytes > expected_bytes {
+        file.set_length(expected_bytes).await?;
+    } else if actual_bytes < expected_bytes {
+        let start_bytes = actual_bytes - actual_bytes % PAGE_BYTES as u64;
+        file.allocate(start_bytes, expected_bytes - start_bytes).await?;
+    }
+    Ok(())
+}
+
+async fn load_table(files: &Files, page_count: u32, loader: &mut StateLoader) -> io::Result<()> {
+    let mut chunks = stream::iter((0..page_count).step_by(TABLE_READ_PAGES as usize))
+        .map(|first_page| {
+            let length_bytes = TABLE_READ_PAGES.min(page_count - first_page) as usize * PAGE_BYTES;
+            files.table.read(u64::from(first_page) * PAGE_BYTES as u64, length_bytes)
+        })
+        .buffered(MAX_CONCURRENT_TABLE_READS);
+    let mut page_indexes = 0..;
+    while let Some(chunk) = chunks.next().await {
+        for (page, page_index) in chunk?.chunks_exact(PAGE_BYTES).zip(&mut page_indexes) {
+            loader.load_table_page(page_index, page);
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` if there is no snapshot or it is damaged.
+async fn read_snapshot(
+    files: &Files,
+    location: Option<SnapshotLocation>,
+) -> io::Result<Option<Bytes>> {
+    let Some(SnapshotLocation { area_index, length_bytes, crc }) = location else {
+        return Ok(None);
+    };
+    let padded_bytes = (length_bytes as usize).max(1).next_multiple_of(PAGE_BYTES);
+    let area = files.data.read(files.layout.get_snapshot_offset(area_index), padded_bytes).await?;
+    let snapshot = area.into_bytes().slice(..length_bytes as usize);
+    Ok((compute_crc(&snapshot) == crc).then_some(snapshot))
+}

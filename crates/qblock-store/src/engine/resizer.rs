@@ -1,0 +1,160 @@
+//! Grows the files ahead of demand, and shrinks the data file to a lowered quota.
+
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use qblock_protocol::{BLOCK_BYTES, PageMask};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+use super::Engine;
+use crate::format::{Layout, SlotIndex};
+use crate::index::CopyKey;
+use crate::state::{Growth, ReadMode};
+use crate::{SpaceClass, StoreFailed};
+
+/// Interval between probes of a full filesystem, and between attempts to shrink further.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_MOVES: usize = 8;
+
+impl Engine {
+    pub(super) async fn run_grower(self: Rc<Self>) -> Result<(), StoreFailed> {
+        let step_bytes = u64::from(self.config.growth_step_slots) * BLOCK_BYTES as u64;
+        loop {
+            while self.grow_file().await? {
+                self.signals.progress.notify_waiters();
+            }
+            let is_filesystem_full = self.update_state(|state| {
+                (state.space.awaited_slots, state.space.awaited_rows) = (0, 0);
+                state.space.is_filesystem_full
+            });
+            if !is_filesystem_full {
+                self.signals.grower.notified().await;
+                continue;
+            }
+            sleep(RETRY_INTERVAL).await;
+            if self.disk.get_available_bytes().is_ok_and(|bytes| bytes >= step_bytes) {
+                self.state.borrow_mut().space.is_filesystem_full = false;
+            }
+        }
+    }
+
+    pub(super) async fn run_shrinker(self: Rc<Self>) -> Result<(), StoreFailed> {
+        loop {
+            while !self.state().is_above_quota() {
+                self.signals.shrinker.notified().await;
+            }
+            let target_slots = self.state().get_shrink_target();
+            if target_slots < self.state().slots.allocator.find_used_end() {
+                self.move_blocks_below(SlotIndex(target_slots)).await;
+                self.flush().await?;
+            }
+            self.truncate_free_slots().await?;
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Performs one step of growth. Returns `false` if none is needed or possible.
+    async fn grow_file(&self) -> Result<bool, StoreFailed> {
+        let _guard = self.resize_lock.lock().await;
+        let Some(growth) = self.state().plan_growth() else { return Ok(false) };
+        let (file, old_bytes, result) = match growth {
+            Growth::Table { row_count } => {
+                let old_count = self.state().rows.capacity();
+                let result = self.files.append_free_rows(old_count..row_count).await;
+                (&self.files.table, Layout::compute_table_bytes(old_count), result)
+            }
+            Growth::Data { slot_count } => {
+                let layout = self.files.layout;
+                let old_bytes = layout.compute_data_bytes(self.state().slots.allocator.capacity());
+                let result =
+                    self.extend_data_file(old_bytes, layout.compute_data_bytes(slot_count));
+                (&self.files.data, old_bytes, result.await)
+            }
+        };
+        if result.as_ref().is_err_and(is_out_of_space) {
+            tracing::warn!(?growth, "the filesystem is full and now limits the node's capacity");
+            self.state.borrow_mut().space.is_filesystem_full = true;
+            self.check_io("file truncation", file.set_length(old_bytes).await)?;
+            return Ok(true);
+        }
+        self.check_io("file extension", result)?;
+        self.check_io("sync of a file extension", file.sync().await)?;
+        self.update_superblock(|superblock| match growth {
+            Growth::Table { row_count } => superblock.row_count = row_count,
+            Growth::Data { slot_count } => superblock.slot_count = slot_count,
+        })
+        .await?;
+        self.update_state(|state| state.complete_growth(growth));
+        Ok(true)
+    }
+
+    async fn extend_data_file(&self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
+        self.files.data.allocate(old_bytes, new_bytes - old_bytes).await?;
+        // The first write to an extent makes its sync update filesystem metadata too. Writing zeros
+        // takes that cost off the write path, unless a reservation is already waiting.
+        let mut unwritten = old_bytes..new_bytes;
+        while !unwritten.is_empty() && self.state().space.awaited_slots == 0 {
+            self.files.write_zeros(&mut unwritten).await?;
+        }
+        self.state.borrow_mut().counters.prewritten_bytes += unwritten.start - old_bytes;
+        Ok(())
+    }
+
+    async fn move_blocks_below(&self, end_slot: SlotIndex) {
+        let group_ids = self.state().index.list_group_ids();
+        for group_id in group_ids.into_iter().map(Some).chain([None]) {
+            let slots = self.state().index.list_slots_from(group_id, end_slot);
+            stream::iter(slots)
+                .for_each_concurrent(MAX_CONCURRENT_MOVES, async |(copy_key, slot_index)| {
+                    self.move_block(copy_key, slot_index).await;
+                })
+                .await;
+            yield_now().await;
+        }
+    }
+
+    /// Returns `None` if the block cannot be moved now. The next pass tries again.
+    async fn move_block(&self, copy_key: CopyKey, slot_index: SlotIndex) -> Option<()> {
+        self.state().is_above_quota().then_some(())?;
+        let version = self.state().index.get_copy(copy_key)?.find_slot_version(slot_index)?;
+        let read = self.read_pages(copy_key.key, version, PageMask::ALL, ReadMode::Background);
+        let block = read.await.ok()?;
+        let mut reservation = self.reserve(SpaceClass::Overwrite, 1).await.ok()?;
+        self.wait_for_log_space(1, 0).await.ok()?;
+        let sequence = self.update_state(|state| {
+            state.move_block(copy_key, slot_index, version, &block, &mut reservation).ok()?;
+            Some(state.log.get_last_sequence())
+        })?;
+        self.wait_until_durable(sequence).await.ok()
+    }
+
+    async fn truncate_free_slots(&self) -> Result<(), StoreFailed> {
+        let _guard = self.resize_lock.lock().await;
+        let slot_count = {
+            let mut state = self.state.borrow_mut();
+            let slot_count = state.get_shrink_target().max(state.slots.allocator.find_used_end());
+            let allocator = &state.slots.allocator;
+            // Released slots are not free yet, so they cannot serve the existing reservations.
+            let slot_count =
+                slot_count.max(allocator.used_count() + state.get_usage().reserved_slots);
+            if slot_count >= allocator.capacity() {
+                return Ok(());
+            }
+            state.slots.allocator.set_capacity(slot_count);
+            slot_count
+        };
+        self.update_superblock(|superblock| superblock.slot_count = slot_count).await?;
+        let length_bytes = self.files.layout.compute_data_bytes(slot_count);
+        self.check_io("file truncation", self.files.data.set_length(length_bytes).await)
+    }
+}
+
+fn is_out_of_space(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
+    )
+}

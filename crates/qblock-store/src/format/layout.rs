@@ -1,0 +1,86 @@
+//! Offsets within the data file, and the division of the quota.
+
+use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES};
+use serde::{Deserialize, Serialize};
+
+use super::ROWS_PER_PAGE;
+use crate::StoreConfig;
+
+const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
+/// The second row is for keys without payload, mostly tombstones.
+const ROWS_PER_SLOT: u32 = 2;
+/// 64 TiB, which keeps sums of row and slot counts within `u32`.
+const MAX_SLOT_COUNT: u32 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct SlotIndex(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct RowIndex(pub u32);
+
+impl RowIndex {
+    pub fn to_page_index(self) -> u32 {
+        self.0 / ROWS_PER_PAGE
+    }
+}
+
+/// Lengths that are fixed when a store is formatted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Layout {
+    pub snapshot_area_bytes: u64,
+    pub log_bytes: u64,
+}
+
+impl Layout {
+    pub fn from_config(config: &StoreConfig) -> Self {
+        let &StoreConfig { snapshot_area_bytes, log_bytes, .. } = config;
+        assert!(
+            log_bytes >= 256 << 10
+                && (log_bytes | snapshot_area_bytes).is_multiple_of(PAGE_BYTES as u64),
+            "log_bytes={log_bytes} snapshot_area_bytes={snapshot_area_bytes}"
+        );
+        Self { snapshot_area_bytes, log_bytes }
+    }
+
+    pub fn get_snapshot_offset(self, area_index: u8) -> u64 {
+        SUPERBLOCK_AREA_BYTES + u64::from(area_index) * self.snapshot_area_bytes
+    }
+
+    /// Returns the file offset of a log position, which counts all bytes ever appended.
+    pub fn get_log_offset(self, position: u64) -> u64 {
+        self.get_snapshot_offset(2) + position % self.log_bytes
+    }
+
+    pub fn get_page_offset(self, slot_index: SlotIndex, page_index: usize) -> u64 {
+        self.compute_data_bytes(slot_index.0) + (page_index * PAGE_BYTES) as u64
+    }
+
+    pub fn compute_data_bytes(self, slot_count: u32) -> u64 {
+        self.get_log_offset(0) + self.log_bytes + u64::from(slot_count) * BLOCK_BYTES as u64
+    }
+
+    pub fn compute_table_bytes(row_count: u32) -> u64 {
+        u64::from(row_count.div_ceil(ROWS_PER_PAGE)) * PAGE_BYTES as u64
+    }
+
+    /// Returns the number of rows that the quota provides for `slot_count` slots.
+    pub fn compute_row_count(slot_count: u32) -> u32 {
+        (slot_count * ROWS_PER_SLOT).next_multiple_of(ROWS_PER_PAGE)
+    }
+
+    pub fn compute_quota_bytes(self, slot_count: u32) -> u64 {
+        self.compute_data_bytes(slot_count)
+            + Self::compute_table_bytes(Self::compute_row_count(slot_count))
+    }
+
+    /// Returns the number of slots that fit in `quota_bytes` with their rows. The table never
+    /// shrinks, so it takes at least its present `row_count`.
+    pub fn compute_slot_count(self, quota_bytes: u64, row_count: u32) -> u32 {
+        const SLOTS_PER_TABLE_PAGE: u64 = (ROWS_PER_PAGE / ROWS_PER_SLOT) as u64;
+        let (page_bytes, slot_bytes) = (PAGE_BYTES as u64, BLOCK_BYTES as u64);
+        let shared_bytes = quota_bytes.saturating_sub(self.compute_data_bytes(0));
+        let page_count = shared_bytes.div_ceil(SLOTS_PER_TABLE_PAGE * slot_bytes + page_bytes);
+        let table_bytes = (page_count * page_bytes).max(Self::compute_table_bytes(row_count));
+        (shared_bytes.saturating_sub(table_bytes) / slot_bytes).min(MAX_SLOT_COUNT.into()) as u32
+    }
+}

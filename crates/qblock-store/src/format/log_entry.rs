@@ -1,0 +1,112 @@
+//! Log entries. They describe results, not operations, so replay over a newer table is harmless.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use qblock_protocol::{Ballot, BlockKey, PageMask, Pages, Record, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Checksums, RowHeader, RowIndex, SlotIndex};
+
+/// An accepted record whose predecessor is still in the key's row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PendingVersion {
+    pub ballot: Ballot,
+    pub record: Record,
+    pub payload: PendingPayload,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PendingPayload {
+    /// The record needs no payload, or its payload is missing.
+    None,
+    Slot {
+        slot_index: SlotIndex,
+        checksums: Checksums,
+        is_damaged: bool,
+    },
+    /// A change to the row's payload. It is empty if the row has the same version.
+    Patch {
+        base_version: Version,
+        changed: PageMask,
+        pages: Pages,
+    },
+}
+
+impl PendingPayload {
+    pub fn get_slot_index(&self) -> Option<SlotIndex> {
+        match self {
+            Self::Slot { slot_index, .. } => Some(*slot_index),
+            Self::None | Self::Patch { .. } => None,
+        }
+    }
+
+    /// Returns the change to a row's checksums when this payload replaces the row's.
+    pub fn to_checksums(&self) -> Checksums {
+        match self {
+            Self::None => Checksums::default(),
+            Self::Slot { checksums, .. } => *checksums,
+            Self::Patch { changed, pages, .. } => Checksums::from_pages(*changed, pages),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotLocation {
+    pub area_index: u8,
+    pub length_bytes: u32,
+    pub crc: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LogEntry {
+    /// Sets a row's header, and the checksums of the pages in `checksums.known`.
+    PutRow {
+        row_index: RowIndex,
+        header: RowHeader,
+        checksums: Checksums,
+    },
+    ClearRow {
+        row_index: RowIndex,
+    },
+    /// Adds a pending version, or replaces the one with the same version.
+    PutPending {
+        key: BlockKey,
+        pending: Rc<PendingVersion>,
+    },
+    RemovePending {
+        key: BlockKey,
+        version: Version,
+    },
+    /// Makes the pages of a pending patch part of the slot. Compaction writes them there.
+    ApplyPatch {
+        key: BlockKey,
+        version: Version,
+        row_index: RowIndex,
+        slot_index: SlotIndex,
+    },
+    /// States that these pages were written with this frame. Recovery checks it if no proof follows.
+    WriteSlot {
+        key: BlockKey,
+        slot_index: SlotIndex,
+        checksums: Checksums,
+    },
+    AppendJournal {
+        record_index: u64,
+        record: Bytes,
+    },
+    /// Sets the journal's snapshot and removes the records below `first_record_index`.
+    ReplaceJournal {
+        first_record_index: u64,
+        location: Option<SnapshotLocation>,
+    },
+}
+
+impl LogEntry {
+    /// Appends the encoding to `output` and returns its length.
+    pub fn encode(&self, output: &mut Vec<u8>) -> usize {
+        let start = output.len();
+        postcard::to_io(self, &mut *output).expect("writing to a Vec cannot fail");
+        output.len() - start
+    }
+}

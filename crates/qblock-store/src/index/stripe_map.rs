@@ -1,0 +1,99 @@
+//! An ordered map from keys to packed entries, with one allocation per layer of a stripe.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::ops::RangeBounds;
+
+use qblock_protocol::{BlockKey, LayerId, StripeIndex, VolumeId};
+
+use super::packed::PackedEntry;
+
+pub(super) type StripeKey = (VolumeId, StripeIndex);
+pub(super) type StripeLayerKey = (StripeKey, LayerId);
+
+pub(super) fn to_stripe_key(key: BlockKey) -> StripeKey {
+    (key.volume_id, key.block_index.to_stripe_index())
+}
+
+pub(super) fn to_stripe_layer_key(key: BlockKey) -> StripeLayerKey {
+    (to_stripe_key(key), key.layer_id)
+}
+
+/// Each value is non-empty and sorted by stripe offset.
+#[derive(Default)]
+pub(super) struct StripeMap(BTreeMap<StripeLayerKey, Box<[PackedEntry]>>);
+
+impl StripeMap {
+    /// `entries` must be sorted by key and stripe offset, without duplicates.
+    pub fn from_sorted(entries: &[(StripeLayerKey, PackedEntry)]) -> Self {
+        let stripes = entries.chunk_by(|left, right| left.0 == right.0);
+        Self(stripes.map(|run| (run[0].0, run.iter().map(|pair| pair.1).collect())).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, key: BlockKey) -> Option<&PackedEntry> {
+        let entries = self.0.get(&to_stripe_layer_key(key))?;
+        Some(&entries[search_block(entries, key).ok()?])
+    }
+
+    /// Returns whether the entry is the first in its layer of the stripe.
+    pub fn insert(&mut self, key: BlockKey, entry: PackedEntry) -> bool {
+        let entries = self.0.entry(to_stripe_layer_key(key)).or_default();
+        let is_first = entries.is_empty();
+        match search_block(entries, key) {
+            Ok(index) => entries[index] = entry,
+            Err(index) => {
+                *entries = [&entries[..index], &[entry], &entries[index..]].concat().into();
+            }
+        }
+        is_first
+    }
+
+    pub fn remove(&mut self, key: BlockKey) {
+        let layer_key = to_stripe_layer_key(key);
+        let entries = self.0.get_mut(&layer_key).expect("the key has an entry");
+        let mut remaining = mem::take(entries).into_vec();
+        remaining.remove(search_block(&remaining, key).expect("the key has an entry"));
+        if remaining.is_empty() {
+            self.0.remove(&layer_key);
+        } else {
+            *entries = remaining.into();
+        }
+    }
+
+    /// Iterates in the order of volume, stripe, layer and block.
+    pub fn iter_entries(
+        &self,
+        range: impl RangeBounds<StripeLayerKey>,
+    ) -> impl Iterator<Item = (BlockKey, &PackedEntry)> {
+        self.0.range(range).flat_map(|(&((volume_id, stripe_index), layer_id), entries)| {
+            entries.iter().map(move |entry| {
+                let block_index = stripe_index.to_block_index(entry.get_stripe_offset());
+                (BlockKey { volume_id, block_index, layer_id }, entry)
+            })
+        })
+    }
+
+    /// Iterates over the stripes from `start`, once each.
+    pub fn iter_stripes(&self, start: StripeKey) -> impl Iterator<Item = StripeKey> {
+        let mut previous = None;
+        (self.0.range((start, LayerId::ZERO)..).map(|(layer_key, _)| layer_key.0))
+            .filter(move |&stripe_key| previous.replace(stripe_key) != Some(stripe_key))
+    }
+
+    /// Iterates over the entries of `key`'s block, from `key.layer_id` down.
+    pub fn iter_layers(&self, key: BlockKey) -> impl Iterator<Item = (LayerId, &PackedEntry)> {
+        let range = (to_stripe_key(key), LayerId::ZERO)..=to_stripe_layer_key(key);
+        self.0.range(range).rev().filter_map(move |(&(_, layer_id), entries)| {
+            Some((layer_id, &entries[search_block(entries, key).ok()?]))
+        })
+    }
+}
+
+fn search_block(entries: &[PackedEntry], key: BlockKey) -> Result<usize, usize> {
+    let stripe_offset = key.block_index.to_stripe_offset();
+    entries.binary_search_by_key(&stripe_offset, PackedEntry::get_stripe_offset)
+}

@@ -1,0 +1,150 @@
+//! Counters and digests that each change of an entry updates, so that no query scans.
+
+use std::ops::{Add, Sub};
+
+use qblock_protocol::{BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::Entry;
+use crate::scope::{compute_bucket_index, compute_entry_digest};
+use crate::{DIGEST_BUCKET_COUNT, EntryCounts};
+
+/// What one entry adds to the totals. The default is that of a key without an entry.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Contribution {
+    pub counts: EntryCounts,
+    pending_slots: u32,
+    digest: u64,
+}
+
+impl Contribution {
+    pub fn from_entry(key: BlockKey, entry: &Entry) -> Self {
+        let state = entry.get_state();
+        let counts = EntryCounts {
+            entry_count: 1,
+            slot_count: entry.count_slots(),
+            tombstone_count: (state.record.kind == RecordKind::Tombstone).into(),
+            absent_count: (state.record.kind == RecordKind::Absent).into(),
+            pending_count: (!state.is_committed || state.prepared > state.ballot).into(),
+            incomplete_count: (state.payload_status != PayloadStatus::Present).into(),
+        };
+        let pending_slots = counts.slot_count.saturating_sub(1);
+        Self { counts, pending_slots, digest: compute_entry_digest(key, &state) }
+    }
+}
+
+struct GroupTotals {
+    counts: EntryCounts,
+    bucket_digests: [u64; DIGEST_BUCKET_COUNT],
+}
+
+const EMPTY_GROUP: GroupTotals =
+    GroupTotals { counts: EntryCounts::ZERO, bucket_digests: [0; DIGEST_BUCKET_COUNT] };
+
+#[derive(Default)]
+pub(crate) struct Totals {
+    pub required: EntryCounts,
+    pub surplus: EntryCounts,
+    pub cached_slots: u32,
+    /// Slots of pending versions whose commit will free a predecessor.
+    pub pending_slots: u32,
+    groups: FxHashMap<GroupId, Box<GroupTotals>>,
+    /// Counts required groups only.
+    layers: FxHashMap<(VolumeId, LayerId), EntryCounts>,
+}
+
+impl Totals {
+    pub fn get_group_counts(&self, group_id: GroupId) -> EntryCounts {
+        self.get_group(group_id).counts
+    }
+
+    pub fn get_bucket_digests(&self, group_id: GroupId) -> [u64; DIGEST_BUCKET_COUNT] {
+        self.get_group(group_id).bucket_digests
+    }
+
+    pub fn list_layer_counts(&self) -> Vec<(VolumeId, LayerId, EntryCounts)> {
+        let mut layers: Vec<_> = (self.layers.iter())
+            .map(|(&(volume_id, layer_id), &counts)| (volume_id, layer_id, counts))
+            .collect();
+        layers.sort_unstable_by_key(|&(volume_id, layer_id, _)| (volume_id, layer_id));
+        layers
+    }
+
+    pub(super) fn update_group(
+        &mut self,
+        group_id: GroupId,
+        key: BlockKey,
+        old: Contribution,
+        new: Contribution,
+    ) {
+        self.pending_slots = self.pending_slots + new.pending_slots - old.pending_slots;
+        let group = self.groups.entry(group_id).or_insert_with(|| Box::new(EMPTY_GROUP));
+        let bucket_index = compute_bucket_index(key.volume_id, key.block_index.to_stripe_index());
+        group.bucket_digests[bucket_index] ^= old.digest ^ new.digest;
+        group.counts = group.counts + new.counts - old.counts;
+        if group.counts.entry_count == 0 {
+            self.groups.remove(&group_id);
+        }
+    }
+
+    pub(super) fn update_class(
+        &mut self,
+        is_surplus: bool,
+        key: BlockKey,
+        old: EntryCounts,
+        new: EntryCounts,
+    ) {
+        if is_surplus {
+            self.surplus = self.surplus + new - old;
+            return;
+        }
+        self.required = self.required + new - old;
+        let layer = self.layers.entry((key.volume_id, key.layer_id)).or_default();
+        *layer = *layer + new - old;
+        if layer.entry_count == 0 {
+            self.layers.remove(&(key.volume_id, key.layer_id));
+        }
+    }
+
+    fn get_group(&self, group_id: GroupId) -> &GroupTotals {
+        self.groups.get(&group_id).map_or(&EMPTY_GROUP, Box::as_ref)
+    }
+}
+
+impl EntryCounts {
+    pub(super) const ZERO: Self = Self {
+        entry_count: 0,
+        slot_count: 0,
+        tombstone_count: 0,
+        absent_count: 0,
+        pending_count: 0,
+        incomplete_count: 0,
+    };
+
+    fn combine_fields(self, other: Self, operation: impl Fn(u32, u32) -> u32) -> Self {
+        Self {
+            entry_count: operation(self.entry_count, other.entry_count),
+            slot_count: operation(self.slot_count, other.slot_count),
+            tombstone_count: operation(self.tombstone_count, other.tombstone_count),
+            absent_count: operation(self.absent_count, other.absent_count),
+            pending_count: operation(self.pending_count, other.pending_count),
+            incomplete_count: operation(self.incomplete_count, other.incomplete_count),
+        }
+    }
+}
+
+impl Add for EntryCounts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine_fields(other, u32::add)
+    }
+}
+
+impl Sub for EntryCounts {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine_fields(other, u32::sub)
+    }
+}

@@ -1,0 +1,166 @@
+//! Decides what must be written before the oldest part of the log can be truncated.
+//!
+//! Only what depends on that part is written. A page that is patched again in the meantime depends
+//! on the newer patch, so a frequently written page never reaches its slot.
+
+use qblock_protocol::PAGE_BYTES;
+
+use super::overlay::{PatchFragment, ResidentEntry};
+use super::{State, estimate_log_bytes};
+use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotIndex};
+
+/// One compaction truncates an eighth of the log, or this much if that is more.
+const MIN_TRUNCATION_BYTES: u64 = 96 << 10;
+/// Dirty rows or slots that one batch examines, which bounds the delay of foreground requests.
+const BATCH_SCAN_COUNT: usize = 1024;
+/// A table page with fewer dirty rows is not worth a write while they can be logged again.
+const MIN_DIRTY_ROWS_PER_WRITE: usize = ROWS_PER_PAGE as usize / 2;
+
+/// Committed pages to write to their slot.
+pub(crate) struct PatchWrite {
+    pub row_index: RowIndex,
+    pub slot_index: SlotIndex,
+    pub fragments: Vec<PatchFragment>,
+}
+
+/// The dirty rows of one table page, as of the log's head `position`.
+pub(crate) struct TablePageWrite {
+    pub page_index: u32,
+    pub rows: Vec<(RowIndex, Row)>,
+    position: u64,
+}
+
+impl State {
+    pub fn is_compaction_due(&self) -> bool {
+        !self.log.has_space(self.get_max_grant_bytes())
+            || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
+    }
+
+    /// Returns whether a step may append `required_bytes`. If not, compaction is due.
+    pub fn can_grant_log_space(&self, required_bytes: u64) -> bool {
+        self.log.has_space(required_bytes.min(self.get_max_grant_bytes()))
+            && self.log.overlay.rows.len() <= 4 * self.get_dirty_row_budget()
+    }
+
+    /// Chooses the new tail, and appends the resident entries before it again.
+    pub fn start_compaction(&mut self) -> LogBoundary {
+        let truncation_bytes = (self.log.log_bytes() / 8).max(MIN_TRUNCATION_BYTES);
+        let tail = self.log.find_boundary(self.log.get_tail().position + truncation_bytes);
+        let expiring: Vec<&ResidentEntry> = (self.log.overlay.resident.values())
+            .filter(|resident| resident.position < tail.position)
+            .collect();
+        let encoded_bytes: u64 = expiring.iter().map(|resident| resident.encoded_bytes).sum();
+        // Padding, a proof and a recovery's frames must fit as well. They may not after a crash
+        // that followed this step; the entries before that step's tail are then appended already.
+        if encoded_bytes + 4 * PAGE_BYTES as u64 > self.log.count_free_bytes()
+            && let Some(position) = expiring.iter().map(|resident| resident.position).min()
+        {
+            return self.log.find_boundary(position);
+        }
+        let entries: Vec<_> = expiring.iter().map(|resident| *resident.entry.clone()).collect();
+        for entry in entries {
+            self.log.append(entry);
+        }
+        tail
+    }
+
+    /// Returns the next committed pages that are logged before `tail`, and advances `cursor`.
+    pub fn plan_patch_writes(
+        &self,
+        tail: LogBoundary,
+        cursor: &mut Option<RowIndex>,
+    ) -> Option<Vec<PatchWrite>> {
+        let mut slots = self.log.overlay.slots.range((*cursor)?..);
+        let writes = (slots.by_ref().take(BATCH_SCAN_COUNT))
+            .map(|(&row_index, slot)| {
+                let expiring = slot.fragments.iter().filter(|old| old.position < tail.position);
+                let fragments = expiring.cloned().collect();
+                PatchWrite { row_index, slot_index: slot.slot_index, fragments }
+            })
+            .filter(|write| !write.fragments.is_empty())
+            .collect();
+        *cursor = slots.next().map(|(&row_index, _)| row_index);
+        Some(writes)
+    }
+
+    pub fn complete_patch_write(&mut self, write: &PatchWrite) {
+        self.log.overlay.retain_fragments(write.row_index, |fragment| {
+            write.fragments.iter().all(|written| written.sequence != fragment.sequence)
+        });
+    }
+
+    /// Returns the next table pages to write, and advances `cursor`. Rows that depend on the log
+    /// before `tail` but would fill little of a page write are logged again instead.
+    pub fn plan_table_writes(
+        &mut self,
+        tail: LogBoundary,
+        cursor: &mut Option<RowIndex>,
+    ) -> Option<Vec<TablePageWrite>> {
+        let mut next_row = (*cursor)?;
+        let is_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget();
+        let is_far_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget() * 3 / 2;
+        let mut writes = Vec::new();
+        let mut scanned_count = 0;
+        while scanned_count < BATCH_SCAN_COUNT {
+            let Some((&first_row, _)) = self.log.overlay.rows.range(next_row..).next() else {
+                *cursor = None;
+                return Some(writes);
+            };
+            let page_index = first_row.to_page_index();
+            next_row = RowIndex((page_index + 1) * ROWS_PER_PAGE);
+            let page_rows = self.log.overlay.rows.range(first_row..next_row);
+            let copy_rows = |before_position: u64| -> Vec<_> {
+                (page_rows.clone().filter(|(_, dirty)| dirty.position < before_position))
+                    .map(|(&row_index, dirty)| (row_index, dirty.row))
+                    .collect()
+            };
+            let (dirty_count, expiring) = (page_rows.clone().count(), copy_rows(tail.position));
+            scanned_count += dirty_count;
+            if expiring.is_empty() && !is_far_over_budget {
+                continue;
+            }
+            if is_over_budget
+                || dirty_count >= MIN_DIRTY_ROWS_PER_WRITE
+                || !self.can_log_rows_again(expiring.len())
+            {
+                let position = self.log.get_head().position;
+                writes.push(TablePageWrite { page_index, rows: copy_rows(u64::MAX), position });
+                continue;
+            }
+            for (row_index, Row { header, checksums, .. }) in expiring {
+                self.log.append(match header {
+                    Some(header) => LogEntry::PutRow { row_index, header, checksums },
+                    None => LogEntry::ClearRow { row_index },
+                });
+            }
+        }
+        *cursor = Some(next_row);
+        Some(writes)
+    }
+
+    pub fn complete_table_write(&mut self, write: &TablePageWrite) {
+        let dirty_rows = &mut self.log.overlay.rows;
+        for (row_index, written) in &write.rows {
+            let dirty = dirty_rows.get_mut(row_index).expect("only compaction removes dirty rows");
+            dirty.position = dirty.position.max(write.position);
+            if dirty.row.sequence == written.sequence {
+                dirty_rows.remove(row_index);
+            }
+        }
+    }
+
+    /// Rows and many resident entries together could keep compaction due forever.
+    fn can_log_rows_again(&self, row_count: usize) -> bool {
+        self.log.overlay.count_resident_bytes() <= self.log.log_bytes() / 8
+            && self.log.has_space(estimate_log_bytes(row_count, 0))
+    }
+
+    fn get_max_grant_bytes(&self) -> u64 {
+        self.log.log_bytes() / 4
+    }
+
+    /// Returns the number of dirty rows that may be logged again. They take under a fifth of the log.
+    fn get_dirty_row_budget(&self) -> usize {
+        (self.log.log_bytes() / 1024).min(32 << 10) as usize
+    }
+}

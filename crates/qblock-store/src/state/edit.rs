@@ -1,0 +1,133 @@
+//! Edits of one entry. A mutation changes a copy of the entry, and [`State::apply_edit`] derives
+//! the log entries, the index update and the dropped payload from the difference.
+
+use std::rc::Rc;
+
+use qblock_protocol::{Ballot, BlockKey, BlockState, PageMask, Pages};
+
+use super::State;
+use super::drop::DropReason;
+use crate::format::{
+    Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex, SlotIndex,
+};
+use crate::index::{CopyKey, Entry};
+use crate::{Reservation, WriteError};
+
+pub(super) struct Edit {
+    copy_key: CopyKey,
+    pub old: Option<Entry>,
+    pub new: Entry,
+    /// The version that became the base.
+    successor: Option<PendingVersion>,
+}
+
+impl Edit {
+    pub fn from_entry(copy_key: CopyKey, entry: Entry) -> Self {
+        Self { copy_key, new: entry.clone(), old: Some(entry), successor: None }
+    }
+
+    /// See [`Entry::replace_base`]. A non-empty patch must be pending in `self.old`.
+    pub fn replace_base(&mut self, successor: PendingVersion, is_committed: bool) {
+        self.new.replace_base(&successor, is_committed);
+        assert!(self.successor.replace(successor).is_none(), "{}", self.copy_key.key);
+    }
+
+    /// Gives the base a payload of the same version, and changes nothing else.
+    pub fn replace_base_payload(&mut self, payload: PendingPayload) {
+        let BlockState { ballot, record, is_committed, .. } = self.new.base;
+        self.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+    }
+}
+
+impl State {
+    /// Checks the log and table space for a mutation. A new key must leave `spare_row_count` rows.
+    pub(super) fn start_edit(
+        &self,
+        copy_key: CopyKey,
+        spare_row_count: u32,
+    ) -> Result<Edit, WriteError> {
+        self.log.check_space(0)?;
+        if let Some(entry) = self.index.get_copy(copy_key) {
+            return Ok(Edit::from_entry(copy_key, entry));
+        }
+        let row_index = (self.rows.find_lowest_free())
+            .filter(|_| self.rows.count_free() > spare_row_count)
+            .ok_or(WriteError::TableFull { row_count: self.rows.used_count() })?;
+        let new = Entry::new(RowIndex(row_index), BlockState::UNWRITTEN);
+        Ok(Edit { copy_key, old: None, new, successor: None })
+    }
+
+    /// Has `block` written to a reserved slot with the open frame. The caller must then apply an
+    /// edit that refers to the result.
+    pub(super) fn store_block(
+        &mut self,
+        key: BlockKey,
+        block: &Pages,
+        reservation: &mut Reservation,
+    ) -> Result<PendingPayload, WriteError> {
+        if reservation.split_off(1).slot_count() == 0 {
+            return Err(WriteError::NotReserved { key });
+        }
+        let slot_index =
+            SlotIndex(self.slots.allocator.allocate().expect("reserved slots are free"));
+        let checksums = Checksums::from_pages(PageMask::ALL, block);
+        self.log.attach_block(slot_index, block);
+        self.log.append(LogEntry::WriteSlot { key, slot_index, checksums });
+        Ok(PendingPayload::Slot { slot_index, checksums, is_damaged: false })
+    }
+
+    /// Applies an edit whose result must be durable before the node reports it (R1).
+    pub(super) fn apply_reportable_edit(&mut self, edit: Edit) {
+        let (key, previous_sequence) = (edit.copy_key.key, self.log.get_last_sequence());
+        self.apply_edit(edit);
+        if self.log.get_last_sequence() != previous_sequence {
+            self.log.mark_reportable(Some(key));
+        }
+    }
+
+    pub(super) fn apply_edit(&mut self, mut edit: Edit) {
+        if edit.new.base.prepared <= edit.new.base.ballot {
+            edit.new.base.prepared = Ballot::ZERO;
+        }
+        self.log_row_change(&edit);
+        self.log_pending_changes(&edit);
+        let Edit { copy_key, old, new, .. } = edit;
+        self.index.replace_copy(copy_key, old.as_ref(), Some(&new));
+        if let Some(old) = &old {
+            self.free_payload(old, Some(&new), DropReason::Superseded);
+        }
+    }
+
+    fn log_row_change(&mut self, edit: &Edit) {
+        let CopyKey { key, is_cached } = edit.copy_key;
+        let Entry { row_index, base: state, slot_index, .. } = edit.new;
+        if edit.old.as_ref().is_some_and(|old| (old.base, old.slot_index) == (state, slot_index)) {
+            return;
+        }
+        let payload = edit.successor.as_ref().map(|successor| &successor.payload);
+        let checksums = payload.map(PendingPayload::to_checksums).unwrap_or_default();
+        let header = RowHeader { key, is_cached, state, slot_index };
+        self.log.append(LogEntry::PutRow { row_index, header, checksums });
+        if let Some(&PendingPayload::Patch { changed, .. }) = payload
+            && !changed.is_empty()
+        {
+            let slot_index = slot_index.expect("the base of a patch has a slot");
+            let version = state.record.version;
+            self.log.append(LogEntry::ApplyPatch { key, version, row_index, slot_index });
+            self.payload_cache.invalidate_pages(slot_index, changed);
+        }
+    }
+
+    fn log_pending_changes(&mut self, edit: &Edit) {
+        let key = edit.copy_key.key;
+        let old_chain = edit.old.as_ref().map_or(&[][..], |old| &old.pending);
+        for version in old_chain.iter().map(|old| old.record.version) {
+            if edit.new.pending.iter().all(|new| new.record.version != version) {
+                self.log.append(LogEntry::RemovePending { key, version });
+            }
+        }
+        for pending in edit.new.pending.iter().filter(|new| !old_chain.contains(new)) {
+            self.log.append(LogEntry::PutPending { key, pending: Rc::clone(pending) });
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! The log's ring: the open frame, group commit, durability and free space.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::Bytes;
+use qblock_disk::AlignedBuffer;
+use qblock_protocol::{BlockIndex, BlockKey, PAGE_BYTES, Pages, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::overlay::Overlay;
+use crate::format::{
+    FRAME_HEADER_BYTES, Frame, FrameHeader, LogBoundary, LogEntry, SlotIndex, Superblock,
+};
+use crate::{LogSequence, StoreFailed, WriteError};
+
+/// Frames that are written and synced at the same time. Entries accumulate while all are in flight.
+const MAX_CONCURRENT_FRAMES: usize = 2;
+/// Log space that mutations leave for padding and for the proofs of the last frames, of a
+/// compaction and of a recovery.
+const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
+/// Log space charged for one mutation, apart from patch pages and journal records.
+const MUTATION_BYTES: u64 = 512;
+/// Entries and payload at which a frame is written although nobody waits for it.
+const MAX_LAZY_FRAME_BYTES: usize = 256 << 10;
+
+/// Returns the log space for `mutation_count` mutations. Their `data_bytes` count twice, because
+/// compaction may have to append them again.
+pub(crate) fn estimate_log_bytes(mutation_count: usize, data_bytes: usize) -> u64 {
+    (mutation_count as u64).saturating_mul(MUTATION_BYTES).saturating_add(2 * data_bytes as u64)
+}
+
+/// Data outside the log that becomes durable with a frame.
+#[derive(Default)]
+pub(crate) struct Attachments {
+    pub blocks: Vec<(SlotIndex, Pages)>,
+    block_bytes: usize,
+    /// Area index and contents of a journal snapshot.
+    pub snapshot: Option<(u8, Bytes)>,
+}
+
+pub(crate) struct SealedFrame {
+    pub header: FrameHeader,
+    pub buffer: AlignedBuffer,
+    pub attachments: Attachments,
+}
+
+/// How far one kind of guarantee is requested by callers, covered by submitted frames, and reached.
+#[derive(Clone, Copy)]
+struct Progress {
+    requested: LogSequence,
+    submitted: LogSequence,
+    completed: LogSequence,
+}
+
+pub(crate) struct Log {
+    pub overlay: Overlay,
+    log_bytes: u64,
+    salt: u64,
+    /// The start of every frame from the tail to the open frame. Never empty.
+    boundaries: VecDeque<LogBoundary>,
+    open_body: Vec<u8>,
+    pub open_attachments: Attachments,
+    /// Blocks of the open frame and of frames in flight, from which reads are served.
+    pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
+    in_flight_count: usize,
+    last_sequence: LogSequence,
+    reportable_sequence: LogSequence,
+    /// Last reportable mutation of each block, until it is durable.
+    block_sequences: FxHashMap<(VolumeId, BlockIndex), LogSequence>,
+    durability: Progress,
+    proof: Progress,
+    failure: Option<StoreFailed>,
+}
+
+impl Log {
+    /// Continues a recovered log, all of which is durable and proven.
+    pub fn new(
+        superblock: &Superblock,
+        boundaries: VecDeque<LogBoundary>,
+        overlay: Overlay,
+    ) -> Self {
+        let sequence = boundaries.back().expect("the tail is a boundary").sequence;
+        let progress = Progress { requested: sequence, submitted: sequence, completed: sequence };
+        Self {
+            overlay,
+            log_bytes: superblock.layout.log_bytes,
+            salt: superblock.salt,
+            boundaries,
+            open_body: Vec::new(),
+            open_attachments: Attachments::default(),
+            unwritten_blocks: FxHashMap::default(),
+            in_flight_count: 0,
+            last_sequence: sequence,
+            reportable_sequence: sequence,
+            block_sequences: FxHashMap::default(),
+            durability: progress,
+            proof: progress,
+            failure: None,
+        }
+    }
+
+    pub fn log_bytes(&self) -> u64 {
+        self.log_bytes
+    }
+
+    pub fn get_last_sequence(&self) -> LogSequence {
+        self.last_sequence
+    }
+
+    pub fn get_reportable_sequence(&self) -> LogSequence {
+        self.reportable_sequence
+    }
+
+    pub fn get_durable_sequence(&self) -> LogSequence {
+        self.durability.completed
+    }
+
+    /// Returns the sequence up to which a durable frame proves that the log was synced.
+    pub fn get_proven_sequence(&self) -> LogSequence {
+        self.proof.completed
+    }
+
+    pub fn get_block_sequence(&self, key: BlockKey) -> LogSequence {
+        let sequence = self.block_sequences.get(&(key.volume_id, key.block_index));
+        sequence.copied().unwrap_or(self.durability.completed)
+    }
+
+    pub fn check_failure(&self) -> Result<(), StoreFailed> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Records the first failure and returns it.
+    pub fn record_failure(&mut self, failure: StoreFailed) -> StoreFailed {
+        self.failure.get_or_insert(failure).clone()
+    }
+
+    /// Returns the start of the open frame.
+    pub fn get_head(&self) -> LogBoundary {
+        self.boundaries[self.boundaries.len() - 1]
+    }
+
+    pub fn get_tail(&self) -> LogBoundary {
+        self.boundaries[0]
+    }
+
+    /// Returns the first boundary at or after `position`, or the head if there is none.
+    pub fn find_boundary(&self, position: u64) -> LogBoundary {
+        let index = self.boundaries.partition_point(|boundary| boundary.position < position);
+        self.boundaries.get(index).copied().unwrap_or(self.get_head())
+    }
+
+    /// Returns whether no frame before `boundary` is in flight.
+    pub fn is_written_before(&self, boundary: LogBoundary) -> bool {
+        self.boundaries[self.boundaries.len() - 1 - self.in_flight_count].position
+            >= boundary.position
+    }
+
+    pub fn truncate(&mut self, tail: LogBoundary) {
+        while self.boundaries.pop_front_if(|first| first.position < tail.position).is_some() {}
+    }
+
+    pub fn count_free_bytes(&self) -> u64 {
+        let open_bytes = (FRAME_HEADER_BYTES + self.open_body.len()) as u64;
+        let used_bytes = self.get_head().position - self.get_tail().position + open_bytes;
+        self.log_bytes.saturating_sub(used_bytes)
+    }
+
+    /// Returns whether `required_bytes` fit beside the space that compaction needs (R14).
+    pub fn has_space(&self, required_bytes: u64) -> bool {
+        required_bytes + self.overlay.count_resident_bytes() + SLACK_BYTES
+            <= self.count_free_bytes()
+    }
+
+    /// Checks that one mutation with `data_bytes` may be appended.
+    pub fn check_space(&self, data_bytes: usize) -> Result<(), WriteError> {
+        self.check_failure()?;
+        if !self.has_space(estimate_log_bytes(1, data_bytes)) {
+            return Err(WriteError::Busy { resource: "log space" });
+        }
+        Ok(())
+    }
+
+    pub fn append(&mut self, entry: LogEntry) {
+        let encoded_bytes = entry.encode(&mut self.open_body);
+        self.last_sequence.0 += 1;
+        let position = self.get_head().position;
+        self.overlay.apply_entry(entry, encoded_bytes, position, self.last_sequence);
+    }
+
+    /// Has `block` written to `slot_index` before the sync of the open frame.
+    pub fn attach_block(&mut self, slot_index: SlotIndex, block: &Pages) {
+        self.open_attachments.blocks.push((slot_index, block.clone()));
+        self.open_attachments.block_bytes += block.data().len();
+        self.unwritten_blocks.insert(slot_index, block.clone());
+    }
+
+    /// Records that the entries so far must be durable before the node reports the state of `key`'s
+    /// block, or any state of the journal (R1).
+    pub fn mark_reportable(&mut self, key: Option<BlockKey>) -> LogSequence {
+        self.reportable_sequence = self.last_sequence;
+        if let Some(key) = key {
+            self.block_sequences.insert((key.volume_id, key.block_index), self.last_sequence);
+        }
+        self.last_sequence
+    }
+
+    pub fn request_sync(&mut self, sequence: LogSequence) {
+        assert!(sequence <= self.last_sequence, "sequence={sequence:?} was never issued");
+        self.durability.requested = self.durability.requested.max(sequence);
+    }
+
+    pub fn request_proof(&mut self, sequence: LogSequence) {
+        self.request_sync(sequence);
+        self.proof.requested = self.proof.requested.max(sequence);
+    }
+
+    pub fn has_unproven_entries(&self) -> bool {
+        self.last_sequence > self.proof.submitted
+    }
+
+    /// Closes the open frame if it should be written now.
+    pub fn seal_frame(&mut self) -> Option<SealedFrame> {
+        let is_due = self.durability.requested > self.durability.submitted
+            || self.open_body.len() + self.open_attachments.block_bytes >= MAX_LAZY_FRAME_BYTES
+            || (self.proof.requested > self.proof.submitted
+                && self.proof.requested <= self.durability.completed);
+        // A snapshot overwrites the area that is current until all earlier frames are durable.
+        let frame_limit =
+            if self.open_attachments.snapshot.is_some() { 1 } else { MAX_CONCURRENT_FRAMES };
+        if !is_due || self.in_flight_count >= frame_limit || self.failure.is_some() {
+            return None;
+        }
+        let LogBoundary { position, open_count, .. } = self.get_head();
+        let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
+        let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
+        let frame = Frame { header, body: &self.open_body };
+        let (tail, end) = (self.get_tail(), frame.get_end());
+        assert!(end.position - tail.position <= self.log_bytes, "tail={tail:?} end={end:?}");
+        let buffer = frame.encode(self.salt);
+        self.boundaries.push_back(end);
+        self.open_body.clear();
+        self.durability.submitted = last_sequence;
+        self.proof.submitted = proven_sequence;
+        self.in_flight_count += 1;
+        Some(SealedFrame { header, buffer, attachments: mem::take(&mut self.open_attachments) })
+    }
+
+    /// Records that the oldest frame in flight is durable.
+    pub fn complete_frame(&mut self, header: FrameHeader, attachments: &Attachments) {
+        self.in_flight_count -= 1;
+        self.durability.completed = header.last_sequence;
+        self.proof.completed = header.proven_sequence;
+        for (slot_index, _) in &attachments.blocks {
+            self.unwritten_blocks.remove(slot_index);
+        }
+        self.block_sequences.retain(|_, sequence| *sequence > header.last_sequence);
+        // `retain` takes time in proportion to the capacity that a burst left behind.
+        self.block_sequences.shrink_to(256);
+    }
+}

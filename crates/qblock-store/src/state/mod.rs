@@ -1,0 +1,52 @@
+//! Everything that a store holds in memory, and every decision that it makes. No I/O happens here.
+
+mod allocator;
+mod cache;
+mod compaction;
+mod drop;
+mod edit;
+mod journal;
+mod loader;
+mod log;
+mod mutation;
+mod overlay;
+mod read;
+mod slots;
+mod space;
+
+use crate::format::Layout;
+use crate::index::Index;
+use crate::{StoreConfig, StoreCounters};
+use allocator::Allocator;
+use cache::{PayloadCache, TableCache};
+pub(crate) use compaction::{PatchWrite, TablePageWrite};
+pub(crate) use loader::StateLoader;
+use log::Log;
+pub(crate) use log::{Attachments, SealedFrame, estimate_log_bytes};
+pub(crate) use overlay::Overlay;
+pub(crate) use read::{ReadMode, ReadStep};
+use slots::Slots;
+pub(crate) use space::Growth;
+use space::Space;
+
+pub(crate) struct State {
+    config: StoreConfig,
+    layout: Layout,
+    salt: u64,
+    pub index: Index,
+    pub log: Log,
+    pub slots: Slots,
+    pub rows: Allocator,
+    pub space: Space,
+    pub table_cache: TableCache,
+    payload_cache: PayloadCache,
+    pub counters: StoreCounters,
+}
+
+impl State {
+    pub fn get_counters(&self) -> StoreCounters {
+        let mut counters = self.counters;
+        counters.drops.abandoned = self.space.totals.abandoned_count.get();
+        counters
+    }
+}

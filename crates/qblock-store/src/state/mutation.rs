@@ -1,0 +1,281 @@
+//! Mutations of a block. Each one makes all its checks before it changes anything.
+
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, Content, PageMask, Pages, PayloadStatus, Record, RecordKind,
+    Version,
+};
+
+use super::edit::Edit;
+use super::{State, estimate_log_bytes};
+use crate::format::{PendingPayload, PendingVersion, SlotIndex};
+use crate::index::{CopyKey, Entry};
+use crate::{Reservation, WriteError};
+
+/// Shares of the log, in 32nds, up to which pending versions admit another patch, another write and
+/// another resolution. With the journal's sixteenth, resident entries fill at most a quarter of the
+/// log, so compaction can always append them again.
+const PENDING_PATCH_SHARE: u64 = 4;
+const PENDING_WRITE_SHARE: u64 = 5;
+const PENDING_RESOLUTION_SHARE: u64 = 6;
+
+impl State {
+    pub fn prepare(
+        &mut self,
+        key: BlockKey,
+        ballot: Ballot,
+        initial_state: BlockState,
+    ) -> Result<(), WriteError> {
+        let mut edit = self.start_edit(CopyKey::for_entry(key), self.count_reserved_rows())?;
+        if edit.old.is_none() {
+            assert_eq!(initial_state.record, Record::ABSENT, "{key}");
+            edit.new.base = initial_state;
+        }
+        edit.new.base.prepared = edit.new.base.prepared.max(ballot);
+        self.apply_reportable_edit(edit);
+        Ok(())
+    }
+
+    /// A `content` of `None` permits a missing payload.
+    pub fn accept(
+        &mut self,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+        content: Option<&Content>,
+        reservation: &mut Reservation,
+    ) -> Result<(), WriteError> {
+        let spare_row_count = match (record.kind, content) {
+            (RecordKind::Payload, Some(_)) => 0,
+            (RecordKind::Tombstone, Some(_)) if ballot.round == 0 => self.count_protected_rows(),
+            _ => self.count_reserved_rows(),
+        };
+        let mut edit = self.start_edit(CopyKey::for_entry(key), spare_row_count)?;
+        let accepted = edit.new.get_state();
+        if ballot < accepted.ballot || (ballot == accepted.ballot && record != accepted.record) {
+            return Err(WriteError::BallotConflict { key, ballot });
+        }
+        // A base stays until a commit if it has a slot (R11), or is committed and hides lower layers.
+        let is_base_retained = edit.new.slot_index.is_some() || edit.new.base.is_committed;
+        let replaces_base =
+            edit.new.pending.is_empty() && (!is_base_retained || ballot == accepted.ballot);
+        if !replaces_base {
+            self.check_pending_limits(&edit.new, ballot, record.version)?;
+        }
+
+        let block_required = WriteError::BlockRequired { key, version: record.version };
+        let payload = match (edit.new.find_intact_payload(record.version), content) {
+            _ if record.kind != RecordKind::Payload => PendingPayload::None,
+            (Some(payload), _) => payload,
+            (None, None) if ballot == accepted.ballot => return Ok(()),
+            (None, None) => PendingPayload::None,
+            (None, Some(Content::Omitted)) => return Err(block_required),
+            (None, Some(Content::Block(block))) => self.store_block(key, block, reservation)?,
+            (None, Some(&Content::Patch { base_version, changed, ref pages })) => {
+                self.create_patch(&mut edit, base_version, changed, pages).ok_or(block_required)?
+            }
+        };
+        let pending = PendingVersion { ballot, record, payload };
+        if replaces_base {
+            edit.replace_base(pending, accepted.is_committed && ballot == accepted.ballot);
+        } else {
+            edit.new.put_pending(pending);
+        }
+        self.apply_reportable_edit(edit);
+        Ok(())
+    }
+
+    pub fn commit(&mut self, key: BlockKey, ballot: Ballot) -> Result<bool, WriteError> {
+        let Some(entry) = self.index.get_entry(key) else { return Ok(false) };
+        let pending = entry.pending.iter().find(|pending| pending.ballot == ballot).cloned();
+        let mut edit = Edit::from_entry(CopyKey::for_entry(key), entry);
+        match pending {
+            Some(pending) => edit.replace_base(PendingVersion::clone(&pending), true),
+            None if edit.new.base.ballot != ballot => return Ok(false),
+            None if edit.new.base.is_committed => return Ok(true),
+            None => edit.new.base.is_committed = true,
+        }
+        self.log.check_space(0)?;
+        self.apply_edit(edit);
+        Ok(true)
+    }
+
+    pub fn install_committed(
+        &mut self,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<(), WriteError> {
+        let mut edit = self.start_install(key, block)?;
+        let base = edit.new.base;
+        let later_ballot = (edit.new.pending.iter())
+            .find(|pending| pending.record == record && pending.ballot > ballot)
+            .map(|pending| pending.ballot);
+        if ballot < base.ballot && record != base.record && later_ballot.is_none() {
+            return Ok(());
+        }
+        let payload = self.reuse_or_store_payload(key, &edit.new, record, block, reservation)?;
+        let mut later_payload = payload.clone();
+        if ballot >= base.ballot || record == base.record {
+            let is_committed = ballot >= base.ballot || base.is_committed;
+            let ballot = ballot.max(base.ballot);
+            edit.new.pending.retain(|pending| pending.record != record);
+            edit.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+            later_payload = (edit.new.find_payload(record.version, edit.new.base.payload_status))
+                .unwrap_or(PendingPayload::None);
+        }
+        if let Some(ballot) = later_ballot {
+            edit.new.put_pending(PendingVersion { ballot, record, payload: later_payload });
+        }
+        self.apply_reportable_edit(edit);
+        Ok(())
+    }
+
+    pub fn replace_state(
+        &mut self,
+        key: BlockKey,
+        new_state: BlockState,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<(), WriteError> {
+        let BlockState { prepared, ballot, record, is_committed, .. } = new_state;
+        let mut edit = self.start_install(key, block)?;
+        let payload = self.reuse_or_store_payload(key, &edit.new, record, block, reservation)?;
+        edit.new.pending.clear();
+        edit.new.base.prepared = prepared;
+        edit.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+        self.apply_reportable_edit(edit);
+        Ok(())
+    }
+
+    pub fn insert_cached_copy(
+        &mut self,
+        key: BlockKey,
+        version: Version,
+        block: &Pages,
+        reservation: &mut Reservation,
+    ) -> Result<bool, WriteError> {
+        let mut edit = self.start_edit(CopyKey::for_cached_copy(key), 0)?;
+        if edit.new.base.record.version > version {
+            return Ok(false);
+        }
+        let record = Record { version, kind: RecordKind::Payload };
+        let payload =
+            self.reuse_or_store_payload(key, &edit.new, record, Some(block), reservation)?;
+        edit.replace_base(PendingVersion { ballot: version.to_ballot(), record, payload }, true);
+        self.apply_edit(edit);
+        Ok(true)
+    }
+
+    /// Stores `block`, the content of `version`, in a lower slot if `slot_index` still holds it.
+    pub fn move_block(
+        &mut self,
+        copy_key: CopyKey,
+        slot_index: SlotIndex,
+        version: Version,
+        block: &Pages,
+        reservation: &mut Reservation,
+    ) -> Result<(), WriteError> {
+        let mut edit = self.start_edit(copy_key, 0)?;
+        if edit.new.find_slot_version(slot_index) != Some(version)
+            || self.slots.allocator.find_lowest_free() > Some(slot_index.0)
+        {
+            return Ok(());
+        }
+        let payload = self.store_block(copy_key.key, block, reservation)?;
+        match edit.new.find_pending_by_slot(slot_index) {
+            Some(pending) => edit.new.put_pending(PendingVersion { payload, ..*pending }),
+            None => edit.replace_base_payload(payload),
+        }
+        self.apply_edit(edit);
+        Ok(())
+    }
+
+    /// Flags the version in `slot_index`, which belongs to `key`'s entry, as damaged.
+    pub(super) fn flag_damage(
+        &mut self,
+        key: BlockKey,
+        slot_index: SlotIndex,
+    ) -> Result<(), WriteError> {
+        let mut edit = self.start_edit(CopyKey::for_entry(key), 0)?;
+        if let Some(mut pending) = edit.new.find_pending_by_slot(slot_index).cloned()
+            && let PendingPayload::Slot { is_damaged, .. } = &mut pending.payload
+        {
+            *is_damaged = true;
+            edit.new.put_pending(pending);
+        } else {
+            edit.new.base.payload_status = PayloadStatus::Damaged;
+        }
+        self.apply_edit(edit);
+        Ok(())
+    }
+
+    fn start_install(&self, key: BlockKey, block: Option<&Pages>) -> Result<Edit, WriteError> {
+        let spare_row_count = if block.is_some() { 0 } else { self.count_reserved_rows() };
+        self.start_edit(CopyKey::for_entry(key), spare_row_count)
+    }
+
+    fn reuse_or_store_payload(
+        &mut self,
+        key: BlockKey,
+        entry: &Entry,
+        record: Record,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<PendingPayload, WriteError> {
+        match (entry.find_intact_payload(record.version), block) {
+            _ if record.kind != RecordKind::Payload => Ok(PendingPayload::None),
+            (Some(payload), _) => Ok(payload),
+            (None, Some(block)) => self.store_block(key, block, reservation),
+            (None, None) => Ok((entry.find_payload(record.version, PayloadStatus::Damaged))
+                .unwrap_or(PendingPayload::None)),
+        }
+    }
+
+    /// Returns `None` if the base is not intact here, or the log has no space for the pages.
+    fn create_patch(
+        &self,
+        edit: &mut Edit,
+        base_version: Version,
+        changed: PageMask,
+        pages: &Pages,
+    ) -> Option<PendingPayload> {
+        let data_bytes = pages.data().len();
+        if !self.is_within_pending_share(data_bytes, PENDING_PATCH_SHARE)
+            || !self.log.has_space(estimate_log_bytes(1, data_bytes))
+        {
+            return None;
+        }
+        let base_payload = edit.new.find_intact_payload(base_version)?;
+        // The patch proves that its base is committed, though not under which ballot.
+        if let Some(base) = (edit.new.pending.iter())
+            .find(|other| other.record.version == base_version && other.payload == base_payload)
+        {
+            edit.replace_base(PendingVersion::clone(base), true);
+        }
+        Some(PendingPayload::Patch { base_version, changed, pages: pages.select_pages(changed) })
+    }
+
+    /// Resolution has higher limits than a write, because only a commit shortens a chain.
+    fn check_pending_limits(
+        &self,
+        entry: &Entry,
+        ballot: Ballot,
+        version: Version,
+    ) -> Result<(), WriteError> {
+        let is_admitted = if entry.pending.iter().any(|other| other.record.version == version) {
+            true
+        } else if ballot.round > 0 {
+            self.is_within_pending_share(0, PENDING_RESOLUTION_SHARE)
+        } else {
+            entry.pending.len() < self.config.max_pending_versions
+                && self.is_within_pending_share(0, PENDING_WRITE_SHARE)
+        };
+        if is_admitted { Ok(()) } else { Err(WriteError::Busy { resource: "pending versions" }) }
+    }
+
+    fn is_within_pending_share(&self, data_bytes: usize, share: u64) -> bool {
+        self.log.overlay.pending_bytes + data_bytes as u64 <= self.log.log_bytes() / 32 * share
+    }
+}

@@ -1,0 +1,298 @@
+//! Admission of reservations (R13), and the file lengths that they require.
+
+use std::rc::Rc;
+
+use qblock_protocol::{Content, Settings};
+
+use super::State;
+use crate::format::{Layout, ROWS_PER_PAGE};
+use crate::reservation::ReservationTotals;
+use crate::{DropEvidence, Reservation, SpaceClass, SpaceUsage, StagedContent, WriteError};
+
+/// Each share of the recovery reserve is at least this fraction of the capacity.
+const SLOTS_PER_SHARE_SLOT: u32 = 200;
+/// Copies that one attempt to reserve demotes at most.
+const MAX_DEMOTION_BATCH: u32 = 256;
+/// Growth steps by which the files stay ahead of their use.
+const HEADROOM_STEPS: u32 = 2;
+/// Rows by which the table grows at most at once: 1 MiB.
+const MAX_TABLE_GROWTH_ROWS: u32 = 256 * ROWS_PER_PAGE;
+
+#[derive(Default)]
+pub(crate) struct Space {
+    pub settings: Settings,
+    pub totals: Rc<ReservationTotals>,
+    pub is_filesystem_full: bool,
+    quota_bytes: u64,
+    quota_slots: u32,
+    /// Largest numbers of slots and rows for which a caller waits until the files have grown.
+    pub awaited_slots: u32,
+    pub awaited_rows: u32,
+}
+
+/// The next length for one of the files.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Growth {
+    Table { row_count: u32 },
+    Data { slot_count: u32 },
+}
+
+impl State {
+    pub fn set_quota(&mut self, quota_bytes: u64) {
+        let slot_count = self.layout.compute_slot_count(quota_bytes, self.rows.capacity());
+        self.space.quota_bytes = quota_bytes;
+        self.space.quota_slots = slot_count.max(2 * self.config.reserve_share_slots);
+    }
+
+    pub fn get_usage(&self) -> SpaceUsage {
+        let totals = self.index.totals();
+        SpaceUsage {
+            quota_bytes: self.space.quota_bytes,
+            file_bytes: self.layout.compute_data_bytes(self.slots.allocator.capacity())
+                + Layout::compute_table_bytes(self.rows.capacity()),
+            capacity_slots: self.get_capacity_slots(),
+            required_slots: totals.required.slot_count,
+            surplus_slots: totals.surplus.slot_count,
+            cached_slots: totals.cached_slots,
+            reserved_slots: self.count_promised_slots(),
+            unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
+            row_count: self.rows.used_count(),
+            max_row_count: self.get_max_row_count(),
+            is_filesystem_full: self.space.is_filesystem_full,
+        }
+    }
+
+    pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
+        let slot_count = self.get_slot_limit(class).saturating_sub(self.count_admitted_slots());
+        let free_rows = self.get_max_row_count() - self.rows.used_count();
+        self.count_spare_rows(class)
+            .map_or(slot_count, |spare_rows| slot_count.min(free_rows.saturating_sub(spare_rows)))
+    }
+
+    pub fn check_admission(&self, class: SpaceClass, slot_count: u32) -> Result<(), WriteError> {
+        self.log.check_failure()?;
+        let available_slots = self.count_available_slots(class);
+        if slot_count > available_slots {
+            return Err(WriteError::OutOfSpace {
+                class,
+                requested_slots: slot_count,
+                available_slots,
+                capacity_slots: self.get_capacity_slots(),
+                is_relief_expected: self.is_relief_expected(class, slot_count - available_slots),
+            });
+        }
+        Ok(())
+    }
+
+    pub fn try_reserve(
+        &mut self,
+        class: SpaceClass,
+        slot_count: u32,
+    ) -> Result<Reservation, WriteError> {
+        self.check_admission(class, slot_count)?;
+        if slot_count == 0 {
+            return Ok(Reservation::default());
+        }
+        let has_rows = self.count_spare_rows(class).is_none() || self.request_rows(slot_count);
+        if !(self.request_slots(class, slot_count) && has_rows) {
+            return Err(WriteError::Busy { resource: "free slots" });
+        }
+        Ok(Reservation::new(&self.space.totals, class, slot_count))
+    }
+
+    pub fn stage(
+        &self,
+        content: Content,
+        reservation: Reservation,
+    ) -> Result<StagedContent, WriteError> {
+        StagedContent::new(&self.space.totals, self.config.max_staged_bytes, content, reservation)
+            .ok_or(WriteError::Busy { resource: "staged bytes" })
+    }
+
+    /// Returns `false`, and has the table grow, if it lacks `row_count` rows and can still grow.
+    pub fn request_rows(&mut self, row_count: u32) -> bool {
+        let is_ready = self.rows.count_free() >= self.count_protected_rows() + row_count
+            || self.rows.capacity() == self.get_max_row_count();
+        if !is_ready {
+            self.space.awaited_rows = self.space.awaited_rows.max(row_count);
+        }
+        is_ready
+    }
+
+    pub fn plan_growth(&self) -> Option<Growth> {
+        let (step_slots, file_slots) =
+            (self.config.growth_step_slots, self.slots.allocator.capacity());
+        let demanded_slots = self.slots.allocator.used_count()
+            + self.get_reserved_slots()
+            + self.space.awaited_slots;
+        let headroom_slots = HEADROOM_STEPS * step_slots
+            + self.count_reserve_slots(SpaceClass::NewBlock, demanded_slots);
+        let mut slot_count = file_slots;
+        if demanded_slots > 0 && demanded_slots + headroom_slots > file_slots {
+            slot_count = (file_slots + step_slots).min(self.get_capacity_slots());
+        }
+        // The table grows first, so that a full filesystem leaves every slot its rows.
+        let demanded_rows =
+            self.rows.used_count() + self.count_protected_rows() + self.space.awaited_rows;
+        let row_count = (demanded_rows + HEADROOM_STEPS * step_slots)
+            .next_multiple_of(Layout::compute_row_count(step_slots))
+            .max(Layout::compute_row_count(slot_count))
+            .min(self.rows.capacity() + MAX_TABLE_GROWTH_ROWS)
+            .min(self.get_max_row_count());
+        if row_count > self.rows.capacity() {
+            return Some(Growth::Table { row_count });
+        }
+        (slot_count > file_slots).then_some(Growth::Data { slot_count })
+    }
+
+    /// Records that a file has durably grown.
+    pub fn complete_growth(&mut self, growth: Growth) {
+        match growth {
+            Growth::Table { row_count } => self.rows.set_capacity(row_count),
+            Growth::Data { slot_count } => self.slots.allocator.set_capacity(slot_count),
+        }
+        self.set_quota(self.space.quota_bytes);
+    }
+
+    pub fn is_above_quota(&self) -> bool {
+        self.slots.allocator.capacity() > self.space.quota_slots
+    }
+
+    /// Returns the number of slots to which the data file can shrink at present.
+    pub fn get_shrink_target(&self) -> u32 {
+        let quota_slots = self.space.quota_slots;
+        let mut needed_slots = self.count_admitted_slots()
+            + self.count_reserve_slots(SpaceClass::AdmittedWrite, quota_slots);
+        if needed_slots > quota_slots {
+            // Until relocation catches up, overwrites get as much space as on a full node.
+            needed_slots += (needed_slots / 64).min(needed_slots - quota_slots);
+        }
+        quota_slots.max(needed_slots).max(self.count_copy_slots() + self.get_reserved_slots())
+    }
+
+    /// Returns the rows that reserved slots may need. Overwrites have their rows already.
+    pub(super) fn count_reserved_rows(&self) -> u32 {
+        self.get_reserved_slots() - self.space.totals.overwrite_slots.get()
+    }
+
+    /// Returns the rows that new writes leave free, for reservations and for resolution.
+    pub(super) fn count_protected_rows(&self) -> u32 {
+        self.count_reserved_rows() + 2 * self.config.reserve_share_slots
+    }
+
+    /// Returns the rows that `class` leaves free, or `None` if it is admitted without rows.
+    fn count_spare_rows(&self, class: SpaceClass) -> Option<u32> {
+        match class {
+            SpaceClass::Overwrite | SpaceClass::WriteBack => None,
+            SpaceClass::AdmittedWrite | SpaceClass::LastCopyRepair => {
+                Some(self.count_reserved_rows())
+            }
+            _ => Some(self.count_protected_rows()),
+        }
+    }
+
+    /// Returns whether `slot_count` admitted slots are free. Otherwise starts to free or add them.
+    fn request_slots(&mut self, class: SpaceClass, slot_count: u32) -> bool {
+        let file_slots = self.slots.allocator.capacity();
+        let reserved_slots = self.get_reserved_slots() + slot_count;
+        let admitted_slots = self.count_admitted_slots() + slot_count;
+        // The file must also contain the recovery reserve, in case the filesystem fills up next.
+        let can_grow = file_slots < self.get_capacity_slots();
+        let lacks_reserve = can_grow
+            && admitted_slots + self.count_reserve_slots(class, admitted_slots) > file_slots;
+        if !lacks_reserve && self.slots.allocator.count_free() >= reserved_slots {
+            return true;
+        }
+        if can_grow {
+            self.space.awaited_slots = self.space.awaited_slots.max(slot_count);
+            return false;
+        }
+        for _ in 0..MAX_DEMOTION_BATCH {
+            if self.count_copy_slots() + self.count_promised_slots() + slot_count <= file_slots {
+                break;
+            }
+            let oldest = self.index.select_oldest_copies(1).pop();
+            if oldest.is_none_or(|oldest| self.drop_copy(oldest, DropEvidence::Demotion).is_err()) {
+                break;
+            }
+        }
+        self.log.request_proof(self.log.get_last_sequence());
+        false
+    }
+
+    fn is_relief_expected(&self, class: SpaceClass, lacking_slots: u32) -> bool {
+        let excess_slots = self.count_admitted_slots().saturating_sub(self.get_slot_limit(class));
+        let transient_slots = self.get_reserved_slots() + self.index.totals().pending_slots;
+        transient_slots >= excess_slots.saturating_add(lacking_slots)
+    }
+
+    /// Returns the number of required and reserved slots up to which `class` is admitted.
+    fn get_slot_limit(&self, class: SpaceClass) -> u32 {
+        let (capacity_slots, settings) = (self.get_capacity_slots(), &self.space.settings);
+        let total_slots = capacity_slots.max(self.slots.allocator.capacity());
+        let share_slots = self.get_share_slots(capacity_slots);
+        let unused_overwrite_slots = share_slots
+            .saturating_sub(self.space.totals.overwrite_slots.get())
+            .saturating_sub(self.index.totals().pending_slots);
+        let fraction = match class {
+            SpaceClass::Cached => settings.high_water,
+            SpaceClass::NewBlock | SpaceClass::Relocation => settings.write_limit,
+            SpaceClass::Repair => settings.repair_limit,
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,
+            SpaceClass::Overwrite => {
+                let share_limit = self.count_admitted_slots() + unused_overwrite_slots;
+                return total_slots.saturating_sub(share_slots).max(share_limit.min(total_slots));
+            }
+            SpaceClass::WriteBack => return total_slots.saturating_sub(unused_overwrite_slots),
+        };
+        ((f64::from(capacity_slots) * fraction) as u32)
+            .min(capacity_slots.saturating_sub(self.count_reserve_slots(class, capacity_slots)))
+    }
+
+    /// Returns the floor on the slots that `class` leaves to more urgent classes.
+    fn count_reserve_slots(&self, class: SpaceClass, capacity_slots: u32) -> u32 {
+        let share_slots = self.get_share_slots(capacity_slots);
+        match class {
+            SpaceClass::Cached | SpaceClass::NewBlock | SpaceClass::Relocation => 3 * share_slots,
+            SpaceClass::Repair => 2 * share_slots + share_slots / 2,
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 2 * share_slots,
+            SpaceClass::Overwrite | SpaceClass::WriteBack => share_slots,
+        }
+    }
+
+    fn get_share_slots(&self, capacity_slots: u32) -> u32 {
+        self.config.reserve_share_slots.max(capacity_slots / SLOTS_PER_SHARE_SLOT)
+    }
+
+    fn get_capacity_slots(&self) -> u32 {
+        if self.space.is_filesystem_full {
+            return self.space.quota_slots.min(self.slots.allocator.capacity());
+        }
+        self.space.quota_slots
+    }
+
+    fn get_max_row_count(&self) -> u32 {
+        if self.space.is_filesystem_full {
+            return self.rows.capacity();
+        }
+        Layout::compute_row_count(self.space.quota_slots).max(self.rows.capacity())
+    }
+
+    fn get_reserved_slots(&self) -> u32 {
+        self.space.totals.reserved_slots.get()
+    }
+
+    fn count_admitted_slots(&self) -> u32 {
+        self.index.totals().required.slot_count + self.count_promised_slots()
+    }
+
+    /// Returns the slots of all reservations, including those that still wait.
+    fn count_promised_slots(&self) -> u32 {
+        self.get_reserved_slots() + self.space.totals.waiting_slots.get()
+    }
+
+    fn count_copy_slots(&self) -> u32 {
+        let totals = self.index.totals();
+        totals.required.slot_count + totals.surplus.slot_count + totals.cached_slots
+    }
+}
