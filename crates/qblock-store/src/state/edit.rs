@@ -93,8 +93,9 @@ impl State {
         self.log_pending_changes(&edit);
         let Edit { copy_key, old, new, .. } = edit;
         self.index.replace_copy(copy_key, old.as_ref(), Some(&new));
-        if let Some(old) = &old {
-            self.free_payload(old, Some(&new), DropReason::Superseded);
+        match &old {
+            Some(old) => self.free_payload(old, Some(&new), DropReason::Superseded),
+            None => assert!(self.rows.mark_used(new.row_index.0), "new={new:?} has a used row"),
         }
     }
 
