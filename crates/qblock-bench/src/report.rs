@@ -52,6 +52,13 @@ pub struct PhaseReport {
     pub seconds: Vec<SecondReport>,
 }
 
+impl PhaseReport {
+    /// Returns the completed reads and writes per second.
+    pub fn get_request_rate(&self) -> f64 {
+        self.write_iops + self.reads.count as f64 / self.elapsed_seconds
+    }
+}
+
 /// Latencies in microseconds.
 #[derive(Clone)]
 struct Latencies(Histogram<u64>);

@@ -1,5 +1,6 @@
 //! The command line: one module for each noun.
 
+mod bench;
 mod cluster;
 mod config;
 mod credentials;
@@ -69,6 +70,9 @@ enum Command {
     /// Issue and inspect certificates
     #[command(subcommand)]
     Credentials(credentials::Command),
+    /// Measure throughput and latency through NBD
+    #[command(subcommand)]
+    Bench(bench::Command),
     /// Print a shell completion script
     Completions {
         #[arg(ignore_case = true)]
@@ -87,6 +91,7 @@ impl Command {
             Self::Config(command) => command.run(options).await,
             Self::Maintenance(command) => command.run(options).await,
             Self::Credentials(command) => command.run(options),
+            Self::Bench(command) => command.run(options).await,
             Self::Completions { shell } => print_completions(shell),
         }
     }

@@ -1,0 +1,122 @@
+//! Blocking access to the cluster under test, and the lifetime of a temporary one.
+
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_bench::Target;
+use qblock_client::ClusterDirectory;
+use qblock_client::admin::{Admin, Status};
+use qblock_nbd::Address;
+use qblock_protocol::message::control::{AdminCommand, Setting};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::LocalSet;
+
+use super::run_interruptible;
+use crate::launcher::{ClusterLayout, LocalCluster};
+
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CONCURRENT_COMMAND_COUNT: usize = 64;
+
+#[derive(Args, Clone)]
+pub struct TemporaryClusterArguments {
+    /// Directory in which the temporary cluster is created; use a real disk, not tmpfs
+    #[arg(long, value_name = "DIRECTORY", default_value = "/var/tmp")]
+    directory: PathBuf,
+    /// Keep the stopped cluster's files and logs
+    #[arg(long)]
+    keep: bool,
+}
+
+impl TemporaryClusterArguments {
+    /// Starts a cluster, runs the blocking `scenario` on it, then stops and deletes it.
+    pub async fn run_scenario<T: Send + 'static>(
+        &self,
+        layout: &ClusterLayout,
+        scenario: impl FnOnce(&LocalCluster, &Testbed) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let directory =
+            (tempfile::Builder::new().prefix("qblock-bench-").disable_cleanup(self.keep))
+                .tempdir_in(&self.directory)
+                .with_context(|| format!("cannot create a directory in {:?}", self.directory))?;
+        let cluster = LocalCluster::create(directory.path(), layout)?;
+        let result = async {
+            cluster.start_all().await?;
+            let cluster = cluster.clone();
+            run_interruptible(move || scenario(&cluster, &Testbed::connect(cluster.directory())?))
+                .await
+        }
+        .await;
+        cluster.stop_all().await?;
+        result
+    }
+}
+
+/// An [`Admin`] with its own runtime, for scenarios that also call the blocking load generator.
+pub struct Testbed {
+    pub admin: Admin,
+    tasks: LocalSet,
+    runtime: Runtime,
+}
+
+impl Testbed {
+    pub fn connect(directory: &ClusterDirectory) -> Result<Self> {
+        let (tasks, runtime) =
+            (LocalSet::new(), Builder::new_current_thread().enable_all().build()?);
+        let admin = Admin::new(tasks.block_on(&runtime, async { directory.connect(None) })?);
+        Ok(Self { admin, tasks, runtime })
+    }
+
+    pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
+        self.tasks.block_on(&self.runtime, future)
+    }
+
+    pub fn create_volumes(&self, targets: &[Target], size_bytes: u64) -> Result<()> {
+        let commands = targets
+            .iter()
+            .map(|target| self.admin.create_volume(&target.export_name, size_bytes, false));
+        Ok(self.block_on(stream::iter(commands).buffered(CONCURRENT_COMMAND_COUNT).try_collect())?)
+    }
+
+    pub fn change_setting(&self, setting: Setting) -> Result<()> {
+        self.block_on(self.admin.run_command(AdminCommand::ChangeSetting(setting)))?;
+        Ok(())
+    }
+
+    /// Asks the nodes themselves, since their heartbeats lag.
+    pub fn fetch_node_status(&self) -> Result<Status> {
+        Ok(self.block_on(self.admin.fetch_node_status())?)
+    }
+
+    /// Waits until no node has repairs or replica set changes to make.
+    pub fn wait_until_idle(&self, timeout: Duration) -> Result<Status> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let status = self.fetch_node_status()?;
+            if status
+                .nodes
+                .iter()
+                .all(|node| node.repair_backlog_count + node.change_backlog_count == 0)
+            {
+                return Ok(status);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "the nodes are still busy after {timeout:?}: {:?}",
+                status.activities
+            );
+            thread::sleep(STATUS_POLL_INTERVAL);
+        }
+    }
+}
+
+/// Names `volume_count` volumes and assigns them to `gateways` in turn.
+pub fn list_targets(name_prefix: &str, volume_count: u32, gateways: &[Address]) -> Vec<Target> {
+    let assignments = (0..volume_count).zip(gateways.iter().cycle().cloned());
+    assignments
+        .map(|(index, address)| Target { address, export_name: format!("{name_prefix}-{index}") })
+        .collect()
+}
