@@ -119,12 +119,3 @@ impl NodeContext {
         }
     }
 }
-
-/// Declares a query that the store's implementation provides.
-pub(crate) trait CommittedRecords {
-    fn get_committed_record(&self, _: BlockKey) -> Option<(Ballot, qblock_protocol::Record)> {
-        unimplemented!()
-    }
-}
-
-impl CommittedRecords for qblock_store::Store {}

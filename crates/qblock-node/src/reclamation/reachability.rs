@@ -5,7 +5,6 @@ use qblock_store::{DropError, DropEvidence};
 use smallvec::SmallVec;
 
 use crate::context::NodeContext;
-use crate::entries::CommittedRecords;
 use crate::journal::Change;
 
 /// Returns the number of layers at which no read starts. Only they can hold unreachable entries.

@@ -1,7 +1,9 @@
 //! Decides whether a proposal may be stored, and from which space (R2, R3, R14).
 
 use qblock_protocol::message::block::{Admission, BlockError, Proposal};
-use qblock_protocol::{Ballot, BlockKey, BlockState, Content, Pages, RecordKind, VolumeEntry};
+use qblock_protocol::{
+    Ballot, BallotRejected, BlockKey, BlockState, Content, Pages, RecordKind, VolumeEntry,
+};
 use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use super::Session;
@@ -69,6 +71,7 @@ impl NodeContext {
             WriteError::OutOfSpace { is_relief_expected, .. } => {
                 self.refuse_for_space(is_relief_expected)
             }
+            WriteError::BallotConflict { ballot, .. } => BallotRejected { promise: ballot }.into(),
             WriteError::TableFull { .. } => self.refuse_for_space(false),
             WriteError::BlockRequired { .. } | WriteError::NotReserved { .. } => {
                 BlockError::BlockRequired
