@@ -18,8 +18,8 @@ use super::replay::replay_log;
 use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
-    DATA_FILE_NAME, Layout, LogBoundary, LogEntry, ROWS_PER_PAGE, SUPERBLOCK_OFFSETS,
-    SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
+    DATA_FILE_NAME, Frame, FrameHeader, Layout, LogBoundary, LogEntry, ROWS_PER_PAGE,
+    SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
 };
 use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
@@ -32,26 +32,33 @@ pub(crate) async fn open_engine(
     config: StoreConfig,
 ) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
     let (files, mut superblock, is_new) = open_files(&*disk, &config).await?;
-    let was_damaged = superblock.is_damaged;
-    let log = replay_log(&files, &superblock).await?;
-    let sequence = log.first_frame.header.last_sequence;
-    superblock.is_damaged |= log.is_incomplete;
-
-    let mut loader = StateLoader::new(&superblock, log.boundaries, log.overlay);
+    let mut log = replay_log(&files, &superblock).await?;
+    let mut loader = StateLoader::new(&superblock, log.overlay);
     load_table(&files, superblock.row_count / ROWS_PER_PAGE, &mut loader).await?;
-    let loaded = loader.build_state(config.clone());
+
+    // This empty frame proves the replayed frames and skips the sequences of lost ones. Its open
+    // count keeps a later recovery from accepting the frames that this one discarded.
+    let sequence = log.end.sequence.max(log.proven_sequence).max(loader.table_sequence);
+    let header = FrameHeader {
+        position: log.end.position,
+        last_sequence: sequence,
+        proven_sequence: sequence,
+        open_count: log.open_count + 1,
+    };
+    let frame = Frame { header, body: &[] };
+    log.boundaries.push_back(frame.get_end());
+
+    let is_log_incomplete = superblock.is_damaged || sequence > log.end.sequence;
+    let loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
     let journal_snapshot = read_snapshot(&files, snapshot_location).await?;
     let is_snapshot_lost = snapshot_location.is_some() && journal_snapshot.is_none();
-    superblock.is_damaged |= loaded.is_damaged || is_snapshot_lost;
-
-    // The flag is durable before the first frame and the corrections erase the evidence.
-    if superblock.is_damaged && (!was_damaged || log.is_incomplete) {
-        tracing::warn!(log.is_incomplete, is_snapshot_lost, "the store's metadata is damaged");
-        superblock.durable_sequence = sequence;
+    if loaded.is_damaged || is_snapshot_lost {
+        tracing::warn!(is_log_incomplete, is_snapshot_lost, "the store's metadata is damaged");
+        // The flag is durable before the frame and the corrections erase the evidence.
+        superblock.is_damaged = true;
         files.write_superblock(&mut superblock).await?;
     }
-    let frame = log.first_frame;
     try_join_all(files.submit_frame(frame.header.position, frame.encode(files.salt))).await?;
     files.data.sync().await?;
 

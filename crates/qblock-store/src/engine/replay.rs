@@ -7,18 +7,18 @@ use qblock_protocol::PAGE_BYTES;
 
 use super::files::{Files, MAX_TRANSFER_BYTES};
 use crate::LogSequence;
-use crate::format::{Frame, FrameHeader, LogBoundary, LogEntry, Superblock};
+use crate::format::{Frame, LogBoundary, LogEntry, Superblock};
 use crate::state::Overlay;
 
 pub(super) struct ReplayedLog {
     pub overlay: Overlay,
-    /// From the tail to the end of `first_frame`.
+    /// From the tail to `end`.
     pub boundaries: VecDeque<LogBoundary>,
-    /// The empty frame that this open must write. It proves the replayed frames, and its open count
-    /// keeps a later recovery from accepting the frames that this one discarded.
-    pub first_frame: Frame<'static>,
-    /// Whether the log ends before entries that were synced.
-    pub is_incomplete: bool,
+    pub end: LogBoundary,
+    /// Highest sequence that is known to have been synced. Only damage puts it above `end`.
+    pub proven_sequence: LogSequence,
+    /// Highest open count of any frame in the ring.
+    pub open_count: u32,
 }
 
 pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Result<ReplayedLog> {
@@ -48,10 +48,11 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
     while let Some(frame) = frames.get(&end.position)
         && frame.header.open_count >= end.open_count
         && let Some(entries) = frame.decode_entries()
-        && end.sequence.0 + entries.len() as u64 == frame.header.last_sequence.0
+        && end.sequence.0 + entries.len() as u64 <= frame.header.last_sequence.0
         && (frame.header.last_sequence <= proven_sequence || verify_blocks(files, &entries).await?)
     {
-        let is_needed = !entries.is_empty() || frame.header.proven_sequence > replayed_proof;
+        let is_needed = frame.header.last_sequence > end.sequence
+            || frame.header.proven_sequence > replayed_proof;
         replayed_proof = replayed_proof.max(frame.header.proven_sequence);
         for ((entry, encoded_bytes), sequence) in entries.into_iter().zip(end.sequence.0 + 1..) {
             overlay.apply_entry(entry, encoded_bytes, end.position, LogSequence(sequence));
@@ -64,16 +65,8 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
     }
     // Overwriting trailing frames that add nothing keeps repeated restarts from filling the log.
     boundaries.truncate(needed_count);
-    let LogBoundary { position, sequence, .. } = boundaries[needed_count - 1];
-    let header = FrameHeader {
-        position,
-        last_sequence: sequence,
-        proven_sequence: sequence,
-        open_count: open_count + 1,
-    };
-    let first_frame = Frame { header, body: &[] };
-    boundaries.push_back(first_frame.get_end());
-    Ok(ReplayedLog { overlay, boundaries, first_frame, is_incomplete: sequence < proven_sequence })
+    let end = boundaries[needed_count - 1];
+    Ok(ReplayedLog { overlay, boundaries, end, proven_sequence, open_count })
 }
 
 /// Returns the whole ring, rotated so that it starts at `position`.

@@ -30,6 +30,8 @@ impl Engine {
                 (state.space.awaited_slots, state.space.awaited_rows) = (0, 0);
                 state.space.is_filesystem_full
             });
+            // A waiter's demand can also end without growth, when another reservation is dropped.
+            self.signals.progress.notify_waiters();
             if !is_filesystem_full {
                 self.signals.grower.notified().await;
                 continue;

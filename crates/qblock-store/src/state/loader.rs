@@ -11,16 +11,16 @@ use crate::format::{
     Superblock,
 };
 use crate::index::{CopyKey, Entry, IndexBuilder};
-use crate::{StoreConfig, StoreCounters};
+use crate::{LogSequence, StoreConfig, StoreCounters};
 
 pub(crate) struct StateLoader {
     superblock: Superblock,
-    log: Log,
+    overlay: Overlay,
     builder: IndexBuilder,
     slots: Allocator,
     rows: Allocator,
-    /// Whether the log may end before entries that the table already reflects.
-    is_log_incomplete: bool,
+    /// Highest sequence of any row in the table.
+    pub table_sequence: LogSequence,
     discarded_rows: Vec<RowIndex>,
 }
 
@@ -32,32 +32,29 @@ pub(crate) struct LoadedState {
 }
 
 impl StateLoader {
-    pub fn new(
-        superblock: &Superblock,
-        boundaries: VecDeque<LogBoundary>,
-        overlay: Overlay,
-    ) -> Self {
+    pub fn new(superblock: &Superblock, overlay: Overlay) -> Self {
         Self {
             superblock: superblock.clone(),
-            log: Log::new(superblock, boundaries, overlay),
+            overlay,
             builder: IndexBuilder::new(superblock.group_count),
             slots: Allocator::new(superblock.slot_count),
             rows: Allocator::new(superblock.row_count),
-            is_log_incomplete: superblock.is_damaged,
+            table_sequence: LogSequence::default(),
             discarded_rows: Vec::new(),
         }
     }
 
     pub fn load_table_page(&mut self, page_index: u32, page: &[u8]) {
         let first_row = page_index * ROWS_PER_PAGE;
-        let dirty_mask = (self.log.overlay.rows)
+        let dirty_mask = (self.overlay.rows)
             .range(RowIndex(first_row)..RowIndex(first_row + ROWS_PER_PAGE))
             .fold(0u32, |mask, (row_index, _)| mask | 1 << (row_index.0 - first_row));
         for index_in_page in 0..ROWS_PER_PAGE {
             let row_index = RowIndex(first_row + index_in_page);
             let row = Row::decode(row_index, self.superblock.salt, page);
-            self.is_log_incomplete |=
-                row.as_ref().is_some_and(|row| row.sequence > self.log.get_last_sequence());
+            if let Some(row) = &row {
+                self.table_sequence = self.table_sequence.max(row.sequence);
+            }
             match row {
                 _ if dirty_mask >> index_in_page & 1 != 0 => {}
                 None => self.discarded_rows.push(row_index),
@@ -67,15 +64,21 @@ impl StateLoader {
         }
     }
 
-    /// Adds the log's rows and pending versions, after all table pages.
-    pub fn build_state(mut self, config: StoreConfig) -> LoadedState {
+    /// Adds the log's rows and pending versions, after all table pages. `is_log_incomplete` says
+    /// that the log may end before entries that the table already reflects.
+    pub fn build_state(
+        mut self,
+        config: StoreConfig,
+        boundaries: VecDeque<LogBoundary>,
+        is_log_incomplete: bool,
+    ) -> LoadedState {
         let dirty_rows: Vec<_> =
-            self.log.overlay.rows.iter().map(|(&index, dirty)| (index, dirty.row)).collect();
+            self.overlay.rows.iter().map(|(&index, dirty)| (index, dirty.row)).collect();
         for (row_index, Row { header, checksums, .. }) in dirty_rows {
             let Some(header) = header else { continue };
             // Checksums of a later version in the table would pass its pages off as this one's.
             let needs_table = header.slot_index.is_some() && checksums.known != PageMask::ALL;
-            if self.is_log_incomplete && needs_table {
+            if is_log_incomplete && needs_table {
                 self.discarded_rows.push(row_index);
             } else {
                 self.add_row(row_index, header);
@@ -89,15 +92,15 @@ impl StateLoader {
         }
         // Compaction can run before the corrections are appended, and must not write these rows.
         for row_index in &self.discarded_rows {
-            self.log.overlay.rows.remove(row_index);
-            self.log.overlay.slots.remove(row_index);
+            self.overlay.rows.remove(row_index);
+            self.overlay.slots.remove(row_index);
         }
 
         let mut state = State {
             layout: self.superblock.layout,
             salt: self.superblock.salt,
             index,
-            log: self.log,
+            log: Log::new(&self.superblock, boundaries, self.overlay),
             slots: Slots::new(self.slots),
             rows: self.rows,
             space: Space::default(),
@@ -109,7 +112,7 @@ impl StateLoader {
         state.set_quota(state.config.quota_bytes);
         let removals = load_pending_versions(&mut state);
         let is_damaged =
-            self.is_log_incomplete || !self.discarded_rows.is_empty() || !removals.is_empty();
+            is_log_incomplete || !self.discarded_rows.is_empty() || !removals.is_empty();
         let clears =
             self.discarded_rows.into_iter().map(|row_index| LogEntry::ClearRow { row_index });
         LoadedState { state, is_damaged, corrections: Box::new(removals.into_iter().chain(clears)) }

@@ -254,6 +254,7 @@ impl State {
         {
             edit.replace_base(PendingVersion::clone(base), true);
         }
+        edit.new.base.is_committed = true;
         Some(PendingPayload::Patch { base_version, changed, pages: pages.select_pages(changed) })
     }
 

@@ -123,7 +123,7 @@ impl State {
         let (step_slots, file_slots) =
             (self.config.growth_step_slots, self.slots.allocator.capacity());
         let demanded_slots = self.slots.allocator.used_count()
-            + self.get_reserved_slots()
+            + self.count_promised_slots()
             + self.space.awaited_slots;
         let headroom_slots = HEADROOM_STEPS * step_slots
             + self.count_reserve_slots(SpaceClass::NewBlock, demanded_slots);

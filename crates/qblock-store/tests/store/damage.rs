@@ -1,0 +1,147 @@
+//! Bit flips, garbage and zeroed pages in every part of the files.
+
+use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
+use qblock_protocol::{PAGE_BYTES, PayloadStatus, RecordKind};
+use qblock_store::{
+    DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, TABLE_FILE_NAME,
+};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::support::{
+    cache_block, create_block, create_key, create_record, create_store, create_version,
+    list_all_entries, open_store, read_block, restart_store, run_seeded_test, run_test,
+    write_block,
+};
+use crate::workload::Workload;
+
+#[test]
+fn reports_damage_or_returns_correct_data_after_random_corruption() {
+    run_seeded_test(200, async |seed| {
+        let mut workload = Workload::new(seed);
+        let disk = workload.disk.clone();
+        let (store, _) = open_store(&disk, workload.config.clone()).await;
+        for _ in 0..workload.rng.random_range(1..400) {
+            workload.run_step(&store).await.unwrap();
+        }
+        std::mem::take(&mut workload.reads).join_all().await;
+        store.flush().await.unwrap();
+        let durable_sequence = store.get_durable_sequence();
+        drop(store);
+        disk.crash();
+        let page_count = *[1, 1, 1, 5, 40].choose(&mut workload.rng).unwrap();
+        for _ in 0..page_count {
+            corrupt_random_page(&disk, &mut workload.rng).await;
+        }
+
+        let (store, recovery) = open_store(&disk, workload.config.clone()).await;
+
+        // The loss of all the last frames looks like a rollback, which witnesses detect.
+        let is_rolled_back = page_count > 1 && recovery.sequence < durable_sequence;
+        if recovery.outcome == RecoveryOutcome::Intact && !is_rolled_back {
+            assert_eq!(list_all_entries(&store), workload.model.list_entries());
+            assert_eq!(recovery.journal_snapshot, workload.model.journal_snapshot);
+            assert_eq!(recovery.journal_records, workload.model.journal_records);
+        }
+        verify_readable_blocks(&store, &workload).await;
+        store.acknowledge_damage().await.unwrap();
+        let entries = list_all_entries(&store);
+        let (store, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!(list_all_entries(&store), entries);
+        verify_readable_blocks(&store, &workload).await;
+    });
+}
+
+#[test]
+fn flags_damaged_payload_and_refills_it_by_install() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        flip_last_payload_bit(&disk);
+
+        let result = store.read_block_uncached(key, create_version(1)).await;
+
+        assert!(matches!(result, Err(ReadError::Damaged { .. })), "result={result:?}");
+        let incomplete = store.list_entries(&Scope::Incomplete, None, 8);
+        assert_eq!(incomplete[0].1.payload_status, PayloadStatus::Damaged);
+        let (record, block) = (create_record(1, RecordKind::Payload), create_block(key, 1));
+        let reservation = &mut store.reserve(SpaceClass::Overwrite, 1).await.unwrap();
+        let ballot = record.version.to_ballot();
+        store.install_committed(key, ballot, record, Some(&block), reservation).unwrap();
+        assert_eq!(read_block(&store, key, 1).await, Some(block));
+        assert_eq!(store.get_required_counts().incomplete_count, 0);
+        assert_eq!(store.get_counters().drops.rewritten, 1);
+    });
+}
+
+#[test]
+fn drops_damaged_cached_copy_on_read() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        cache_block(&store, key, 1).await;
+        store.flush().await.unwrap();
+        flip_last_payload_bit(&disk);
+
+        assert_eq!(read_block(&store, key, 1).await, None);
+
+        assert_eq!(store.get_usage().cached_slots, 0);
+    });
+}
+
+#[test]
+fn reports_lost_table_at_every_open_until_acknowledged() {
+    run_test(async {
+        let (store, disk) = create_store(32).await;
+        write_block(&store, create_key(0), 1).await.unwrap();
+        let table = disk.open_file(TABLE_FILE_NAME).unwrap();
+        table.set_length(0).await.unwrap();
+        table.sync().await.unwrap();
+
+        let (store, first) = restart_store(store, &disk).await;
+        let (store, second) = restart_store(store, &disk).await;
+        store.acknowledge_damage().await.unwrap();
+        let (store, third) = restart_store(store, &disk).await;
+
+        assert_eq!([first.outcome, second.outcome], [RecoveryOutcome::Damaged; 2]);
+        assert_eq!(third.outcome, RecoveryOutcome::Intact);
+        assert!(read_block(&store, create_key(0), 1).await.is_some());
+    });
+}
+
+fn flip_last_payload_bit(disk: &MemoryDisk) {
+    let offset_bytes = *disk.list_nonzero_pages()[DATA_FILE_NAME].last().unwrap();
+    disk.flip_bit(DATA_FILE_NAME, offset_bytes, 0);
+}
+
+async fn corrupt_random_page(disk: &MemoryDisk, rng: &mut SmallRng) {
+    let name = if rng.random_bool(0.2) { TABLE_FILE_NAME } else { DATA_FILE_NAME };
+    let mut offsets = disk.list_nonzero_pages().remove(name).unwrap();
+    // The first pages of the data file hold its metadata.
+    offsets.truncate(*[6, 70, 70, usize::MAX].choose(rng).unwrap());
+    let Some(&offset_bytes) = offsets.choose(rng) else { return };
+    let mut page = AlignedBuffer::zeroed(PAGE_BYTES);
+    match rng.random_range(0..4) {
+        0 => {}
+        1 => rng.fill(&mut page[..]),
+        _ => {
+            let byte_offset = offset_bytes + rng.random_range(0..200);
+            return disk.flip_bit(name, byte_offset, rng.random_range(0..8));
+        }
+    }
+    let file = disk.open_file(name).unwrap();
+    file.write(offset_bytes, page.into_bytes(), Durability::Durable).await.unwrap();
+}
+
+async fn verify_readable_blocks(store: &Store, workload: &Workload) {
+    for (key, state) in list_all_entries(store) {
+        let committed = store.get_committed_record(key).map(|(_, record)| record.version);
+        let cached = store.select_cached_copy(key).map(|candidate| candidate.version);
+        for version in [Some(state.record.version), committed, cached].into_iter().flatten() {
+            if let Ok(block) = store.read_block_uncached(key, version).await {
+                assert_eq!(block, workload.create_block(key, version), "{key} version={version}");
+            }
+        }
+    }
+}

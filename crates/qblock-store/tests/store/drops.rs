@@ -1,0 +1,140 @@
+//! The guarded drop and the demotion order (R11, R12).
+
+use qblock_protocol::{Ballot, BlockKey, BlockState, Content, LayerId, VolumeId};
+use qblock_store::{DropError, DropEvidence, SpaceClass, Store};
+
+use crate::support::{
+    GROUP_COUNT, cache_block, create_block, create_key, create_store, create_version, read_block,
+    run_test, write_block, write_content,
+};
+
+fn set_surplus(store: &Store, key: BlockKey, is_surplus: bool) {
+    store.set_group_surplus(key.compute_group_id(GROUP_COUNT), is_surplus);
+}
+
+/// Checks that a surplus copy survives its drop if `modify` runs after the selection.
+fn verify_that_drop_is_refused_after(modify: impl AsyncFnOnce(&Store, BlockKey)) {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        set_surplus(&store, key, true);
+        let candidate = store.select_oldest_copies(1)[0];
+        modify(&store, key).await;
+
+        let result = store.drop_copy(candidate, DropEvidence::Demotion);
+
+        assert!(matches!(result, Err(DropError::Modified { .. })), "result={result:?}");
+        assert_eq!(store.get_usage().count_copies(), 1);
+    });
+}
+
+#[test]
+fn refuses_drop_of_copy_renewed_after_selection() {
+    verify_that_drop_is_refused_after(async |store, key| drop(read_block(store, key, 1).await));
+}
+
+#[test]
+fn refuses_drop_of_copy_rewritten_after_selection() {
+    verify_that_drop_is_refused_after(async |store, key| write_block(store, key, 2).await.unwrap());
+}
+
+#[test]
+fn refuses_drop_of_copy_made_required_after_selection() {
+    verify_that_drop_is_refused_after(async |store, key| set_surplus(store, key, false));
+}
+
+#[test]
+fn refuses_drop_of_copy_made_required_and_surplus_again_after_selection() {
+    verify_that_drop_is_refused_after(async |store, key| {
+        set_surplus(store, key, false);
+        set_surplus(store, key, true);
+    });
+}
+
+#[test]
+fn refuses_drop_of_required_copy_with_unrelated_evidence() {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+
+        for evidence in [
+            DropEvidence::Demotion,
+            DropEvidence::DeletedVolume(VolumeId::new(2)),
+            DropEvidence::UnreachableLayer(key.volume_id, LayerId::new(1)),
+            DropEvidence::Purge { promise: create_version(1).to_ballot() },
+        ] {
+            let result = store.drop_copy(store.select_entry(key).unwrap(), evidence);
+
+            assert!(matches!(result, Err(DropError::InvalidEvidence { .. })), "result={result:?}");
+        }
+        assert_eq!(store.get_counters().refused_drop_count, 4);
+    });
+}
+
+#[test]
+fn purges_tombstone_only_up_to_its_promise() {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+        write_content(&store, key, 1, None).await.unwrap();
+        let ballot = create_version(1).to_ballot();
+        store.prepare(key, ballot.to_next_round(5), BlockState::UNWRITTEN).unwrap();
+        let purge = |promise: Ballot| {
+            store.drop_copy(store.select_entry(key).unwrap(), DropEvidence::Purge { promise })
+        };
+
+        assert!(purge(ballot).is_err());
+        assert!(purge(ballot.to_next_round(5)).is_ok());
+
+        assert_eq!((store.get_state(key), store.get_counters().drops.purged), (None, 1));
+    });
+}
+
+#[test]
+fn selects_copies_in_order_of_last_renewal() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        write_block(&store, create_key(0), 1).await.unwrap();
+        write_block(&store, create_key(1), 1).await.unwrap();
+        cache_block(&store, create_key(100), 1).await;
+        cache_block(&store, create_key(101), 1).await;
+        set_surplus(&store, create_key(0), true);
+        cache_block(&store, create_key(102), 1).await;
+
+        read_block(&store, create_key(0), 1).await.unwrap();
+        cache_block(&store, create_key(100), 1).await;
+        store.read_block_uncached(create_key(101), create_version(1)).await.unwrap();
+
+        let keys: Vec<_> = store.select_oldest_copies(9).iter().map(|copy| copy.key).collect();
+        assert_eq!(keys, [101, 1, 102, 0, 100].map(create_key));
+    });
+}
+
+#[test]
+fn keeps_only_highest_cached_version_and_never_reports_it() {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+
+        assert!(cache_block(&store, key, 1).await);
+        assert!(cache_block(&store, key, 3).await);
+        assert!(!cache_block(&store, key, 2).await);
+
+        assert_eq!(read_block(&store, key, 3).await, Some(create_block(key, 3)));
+        assert_eq!(read_block(&store, key, 1).await, None);
+        assert_eq!((store.get_usage().cached_slots, store.get_state(key)), (1, None));
+    });
+}
+
+#[test]
+fn releases_and_counts_abandoned_staged_content() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        let mut reservation = store.reserve(SpaceClass::NewBlock, 2).await.unwrap();
+        let abandoned = store.stage(Content::Omitted, reservation.split_off(1)).unwrap();
+        let _accepted = store.stage(Content::Omitted, reservation).unwrap().into_parts();
+
+        drop(abandoned);
+
+        assert_eq!(store.get_usage().reserved_slots, 1);
+        assert_eq!(store.get_counters().drops.abandoned, 1);
+    });
+}

@@ -1,0 +1,120 @@
+//! Listings, counters and digests.
+
+use qblock_protocol::{BlockKey, BlockState, GroupId, LayerId, StripeIndex, VolumeId};
+use qblock_store::{Scope, Store, compute_bucket_index};
+
+use crate::support::{
+    GROUP_COUNT, accept_content, create_key, create_store, create_version, restart_store, run_test,
+    write_block, write_content,
+};
+
+/// Accepts tombstones in two volumes and two layers, and returns their keys in ascending order.
+async fn populate_store(store: &Store) -> Vec<BlockKey> {
+    let create_indexed_key = |index: u32| BlockKey {
+        volume_id: VolumeId::new(index / 60),
+        layer_id: LayerId::new(index % 2),
+        ..create_key(index % 60 / 2 * 7)
+    };
+    let keys: Vec<_> = (0..120).map(create_indexed_key).collect();
+    for &key in keys.iter().rev() {
+        accept_content(store, key, 1, None).await.unwrap();
+    }
+    keys
+}
+
+fn list_keys_in_batches(store: &Store, scope: &Scope) -> Vec<BlockKey> {
+    let mut keys = Vec::new();
+    loop {
+        let batch = store.list_entries(scope, keys.last().copied(), 3);
+        keys.extend(batch.iter().map(|&(key, _)| key));
+        if batch.len() < 3 {
+            return keys;
+        }
+    }
+}
+
+fn get_bucket_index(key: &BlockKey) -> usize {
+    compute_bucket_index(key.volume_id, key.block_index.to_stripe_index())
+}
+
+#[test]
+fn lists_each_scope_in_key_order_across_batches() {
+    run_test(async {
+        let (store, _disk) = create_store(100).await;
+        let keys = populate_store(&store).await;
+        let (group_id, volume_id) = (GroupId::new(1), VolumeId::new(1));
+        let is_in_group = |key: &BlockKey| key.compute_group_id(GROUP_COUNT) == group_id;
+        let verify_scope = |scope: Scope, is_in_scope: &dyn Fn(&BlockKey) -> bool| {
+            let expected: Vec<_> = keys.iter().copied().filter(is_in_scope).collect();
+            assert!(expected.len() > 3, "scope={scope:?}");
+            assert_eq!(list_keys_in_batches(&store, &scope), expected, "scope={scope:?}");
+        };
+
+        verify_scope(Scope::Pending, &|_| true);
+        verify_scope(Scope::Group(group_id), &is_in_group);
+        verify_scope(Scope::GroupBuckets(group_id, u32::MAX.into()), &|key| {
+            is_in_group(key) && get_bucket_index(key) < 32
+        });
+        verify_scope(Scope::GroupVolume(group_id, volume_id), &|key| {
+            is_in_group(key) && key.volume_id == volume_id
+        });
+        verify_scope(Scope::Volume(volume_id, StripeIndex::new(2)..StripeIndex::new(5)), &|key| {
+            key.volume_id == volume_id && (32..80).contains(&key.block_index.get())
+        });
+    });
+}
+
+#[test]
+fn returns_layers_of_block_highest_first() {
+    run_test(async {
+        let (store, _disk) = create_store(100).await;
+        let key = populate_store(&store).await[2];
+
+        let layers = store.get_layers(key.volume_id, key.block_index);
+
+        assert_eq!(layers.iter().map(|layer| layer.0.get()).collect::<Vec<_>>(), [1, 0]);
+    });
+}
+
+#[test]
+fn changes_only_bucket_digest_of_differing_ballot() {
+    run_test(async {
+        let ((left, _left_disk), (right, disk)) =
+            (create_store(100).await, create_store(100).await);
+        let (keys, _) = (populate_store(&left).await, populate_store(&right).await);
+        let (key, ballot) = (keys[60], create_version(1).to_ballot());
+        let group_id = key.compute_group_id(GROUP_COUNT);
+        right.commit(key, ballot).unwrap();
+        right.prepare(create_key(1), ballot, BlockState::UNWRITTEN).unwrap();
+        right.flush().await.unwrap();
+        let (right, _) = restart_store(right, &disk).await;
+        assert_eq!(left.get_group_digest(group_id), right.get_group_digest(group_id));
+
+        write_content(&right, key, 2, None).await.unwrap();
+
+        let digests = [&left, &right].map(|store| store.get_bucket_digests(group_id));
+        let differing: Vec<_> =
+            (0..64).filter(|&index| digests[0][index] != digests[1][index]).collect();
+        assert_eq!(differing, [get_bucket_index(&key)]);
+    });
+}
+
+#[test]
+fn moves_counts_between_classes_with_group() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        let group_id = create_key(0).compute_group_id(GROUP_COUNT);
+        write_block(&store, create_key(0), 1).await.unwrap();
+        accept_content(&store, create_key(1), 1, None).await.unwrap();
+        let counts = store.get_group_counts(group_id);
+        assert_eq!((counts.slot_count, counts.tombstone_count, counts.pending_count), (1, 1, 1));
+
+        store.set_group_surplus(group_id, true);
+
+        assert_eq!((store.get_usage().required_slots, store.get_usage().surplus_slots), (0, 1));
+        assert_eq!(store.list_layer_counts(), []);
+        assert_eq!(store.list_entries(&Scope::Pending, None, 8), []);
+        store.set_group_surplus(group_id, false);
+        assert_eq!(store.list_layer_counts(), [(VolumeId::new(1), LayerId::ZERO, counts)]);
+    });
+}

@@ -1,0 +1,13 @@
+//! Tests of the store through its public API, on an in-memory disk unless a test says otherwise.
+
+mod blocks;
+mod crash;
+mod damage;
+mod drops;
+mod journal;
+mod listing;
+mod model;
+mod open;
+mod space;
+mod support;
+mod workload;

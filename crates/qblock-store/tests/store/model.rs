@@ -1,0 +1,61 @@
+//! A model of what a store must report, without slots, log or table.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use qblock_protocol::{Ballot, BlockKey, BlockState, PayloadStatus, Record, RecordKind};
+
+#[derive(Clone, Copy, Debug)]
+pub struct ModelVersion {
+    pub ballot: Ballot,
+    pub record: Record,
+    pub has_payload: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ModelEntry {
+    pub prepared: Ballot,
+    pub committed_ballot: Option<Ballot>,
+    /// The versions that no commit has superseded, in ballot order (R11).
+    pub versions: Vec<ModelVersion>,
+}
+
+impl ModelEntry {
+    pub fn get_state(&self) -> BlockState {
+        let mut state = BlockState::UNWRITTEN;
+        if let Some(&ModelVersion { ballot, record, has_payload }) = self.versions.last() {
+            state = BlockState { ballot, record, ..state };
+            state.is_committed = self.committed_ballot == Some(ballot);
+            if record.kind == RecordKind::Payload && !has_payload {
+                state.payload_status = PayloadStatus::Missing;
+            }
+        }
+        if self.prepared > state.ballot {
+            state.prepared = self.prepared;
+        }
+        state
+    }
+
+    pub fn apply_commit(&mut self, ballot: Ballot) {
+        self.versions.retain(|version| version.ballot >= ballot);
+        self.committed_ballot = Some(ballot);
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Model {
+    pub entries: BTreeMap<BlockKey, ModelEntry>,
+    pub journal_snapshot: Option<Bytes>,
+    pub journal_records: Vec<Bytes>,
+}
+
+impl Model {
+    pub fn list_entries(&self) -> Vec<(BlockKey, BlockState)> {
+        self.entries.iter().map(|(&key, entry)| (key, entry.get_state())).collect()
+    }
+
+    pub fn get_committed_record(&self, key: BlockKey) -> Option<Record> {
+        let entry = self.entries.get(&key)?;
+        entry.committed_ballot.map(|_| entry.versions[0].record)
+    }
+}

@@ -1,0 +1,81 @@
+//! Opening new, foreign and real data directories.
+
+use std::rc::Rc;
+
+use qblock_disk::{Backend, MemoryDisk, open_disk};
+use qblock_protocol::ClusterId;
+use qblock_store::{OpenError, RecoveryOutcome, Store, StoreConfig};
+use tokio::task::LocalSet;
+
+use crate::support::{
+    create_block, create_config, create_key, create_store, fill_store, open_store, read_block,
+    restart_store, run_test, write_block,
+};
+
+#[test]
+fn refuses_store_of_another_cluster() {
+    run_test(async {
+        let (_, disk) = create_store(32).await;
+        let config = StoreConfig { cluster_id: ClusterId::new(8), ..create_config(32) };
+
+        let error = Store::open(Rc::new(disk), config).await.err();
+
+        assert!(matches!(error, Some(OpenError::WrongCluster { .. })), "error={error:?}");
+    });
+}
+
+#[test]
+fn refuses_quota_without_space_for_a_block() {
+    run_test(async {
+        let error = Store::open(Rc::new(MemoryDisk::new(1)), create_config(12)).await.err();
+
+        assert!(matches!(error, Some(OpenError::QuotaTooSmall { .. })), "error={error:?}");
+    });
+}
+
+#[test]
+fn allocates_no_slots_for_empty_store() {
+    run_test(async {
+        let disk = MemoryDisk::new(1);
+        let config = StoreConfig::new(ClusterId::ZERO, 1, 256 << 20, 1);
+
+        let (_store, recovery) = open_store(&disk, config).await;
+
+        assert_eq!(recovery.outcome, RecoveryOutcome::Empty);
+        assert!(disk.get_allocated_bytes() < 9 << 20);
+    });
+}
+
+#[test]
+fn keeps_log_space_across_more_restarts_than_log_has_pages() {
+    run_test(async {
+        let (mut store, disk) = create_store(32).await;
+
+        for _ in 0..100 {
+            store = restart_store(store, &disk).await.0;
+        }
+
+        write_block(&store, create_key(0), 1).await.unwrap();
+        assert_eq!(store.get_counters().compaction_count, 0);
+    });
+}
+
+#[tokio::test]
+async fn recovers_blocks_from_real_directory() {
+    let test = async {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let disk = open_disk(directory.path(), Backend::Auto).unwrap();
+        let (store, _) = Store::open(Rc::clone(&disk), create_config(20)).await.unwrap();
+        assert_eq!(fill_store(&store).await, 8);
+        store.flush().await.unwrap();
+        drop(store);
+
+        let (store, recovery) = Store::open(disk, create_config(20)).await.unwrap();
+
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        for key in (0..8).map(create_key) {
+            assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}

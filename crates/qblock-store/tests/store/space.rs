@@ -1,0 +1,195 @@
+//! Limits, a full store, a full filesystem and quota changes (R13, R14).
+
+use std::pin::pin;
+
+use futures::FutureExt;
+use qblock_protocol::{BLOCK_BYTES, ClusterId, Settings};
+use qblock_store::{DropEvidence, SpaceClass, Store, StoreConfig, WriteError};
+
+use crate::support::{
+    cache_block, create_block, create_config, create_key, create_store, fill_store,
+    list_all_entries, read_block, restart_store, run_test, wait_until, write_block, write_content,
+};
+
+async fn overwrite_blocks(store: &Store, block_count: u32, sequence: u32) {
+    for block_index in 0..block_count {
+        write_block(store, create_key(block_index), sequence).await.unwrap();
+    }
+}
+
+#[test]
+fn applies_limit_of_each_class() {
+    run_test(async {
+        let (store, _disk) = create_store(2000).await;
+
+        for (class, expected_slots) in [
+            (SpaceClass::Cached, 1920),
+            (SpaceClass::NewBlock, 1940),
+            (SpaceClass::Relocation, 1940),
+            (SpaceClass::Repair, 1960),
+            (SpaceClass::LastCopyRepair, 1980),
+            (SpaceClass::AdmittedWrite, 1980),
+            (SpaceClass::Overwrite, 1990),
+            (SpaceClass::WriteBack, 1990),
+        ] {
+            assert!(store.reserve(class, expected_slots + 1).await.is_err(), "class={class:?}");
+            assert!(store.reserve(class, expected_slots).await.is_ok(), "class={class:?}");
+        }
+        store.set_limits(&Settings { write_limit: 0.5, ..Settings::default() });
+        assert_eq!(store.count_available_slots(SpaceClass::NewBlock), 1000);
+    });
+}
+
+#[test]
+fn keeps_each_reserve_share_when_other_classes_are_exhausted() {
+    use SpaceClass::{AdmittedWrite, Overwrite, WriteBack};
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        let _admitted = store.reserve(AdmittedWrite, 24).await.unwrap();
+
+        for (first, second) in [(Overwrite, WriteBack), (WriteBack, Overwrite)] {
+            let _first = store.reserve(first, store.count_available_slots(first)).await.unwrap();
+
+            assert!(store.reserve(second, 4).await.is_ok(), "second={second:?}");
+        }
+    });
+}
+
+#[test]
+fn counts_reservation_while_it_waits() {
+    run_test(async {
+        let (store, _disk) = create_store(112).await;
+        {
+            let mut waiting = pin!(store.reserve(SpaceClass::Relocation, 90));
+
+            assert!(waiting.as_mut().now_or_never().is_none());
+
+            assert_eq!(store.count_available_slots(SpaceClass::Relocation), 10);
+        }
+        assert_eq!(store.get_usage().reserved_slots, 0);
+    });
+}
+
+#[test]
+fn completes_large_reservations_that_wait_for_growth_together() {
+    run_test(async {
+        let (store, _disk) = create_store(1000).await;
+
+        let (first, second) = tokio::join!(
+            store.reserve(SpaceClass::Relocation, 400),
+            store.reserve(SpaceClass::Repair, 400)
+        );
+
+        assert_eq!([first.unwrap().slot_count(), second.unwrap().slot_count()], [400; 2]);
+    });
+}
+
+#[test]
+fn overwrites_discards_and_restarts_when_full() {
+    run_test(async {
+        let (store, disk) = create_store(40).await;
+        assert_eq!(fill_store(&store).await, 28);
+        disk.set_capacity(disk.get_allocated_bytes());
+
+        for sequence in 2..7 {
+            overwrite_blocks(&store, 28, sequence).await;
+        }
+        store.flush().await.unwrap();
+        let (store, _) = restart_store(store, &disk).await;
+        write_content(&store, create_key(0), 7, None).await.unwrap();
+
+        write_block(&store, create_key(28), 1).await.unwrap();
+        assert_eq!(store.get_usage().required_slots, 28);
+        assert!(disk.get_allocated_bytes() <= store.get_usage().quota_bytes);
+    });
+}
+
+#[test]
+fn demotes_cached_copies_for_new_blocks() {
+    run_test(async {
+        let (store, _disk) = create_store(40).await;
+        for block_index in 100..140 {
+            cache_block(&store, create_key(block_index), 1).await;
+        }
+
+        assert_eq!(fill_store(&store).await, 28);
+
+        assert_eq!(store.get_counters().drops.cached, 28);
+        assert_eq!(store.select_oldest_copies(1)[0].key, create_key(128));
+    });
+}
+
+#[test]
+fn treats_full_filesystem_as_smaller_quota_until_space_returns() {
+    run_test(async {
+        let (store, disk) = create_store(112).await;
+        disk.set_capacity(disk.get_allocated_bytes() + 44 * BLOCK_BYTES as u64);
+
+        assert_eq!(fill_store(&store).await, 28);
+
+        assert!(store.get_usage().is_filesystem_full);
+        overwrite_blocks(&store, 28, 2).await;
+        disk.set_capacity(1 << 40);
+        wait_until(|| !store.get_usage().is_filesystem_full).await;
+        assert!(store.reserve(SpaceClass::NewBlock, 72).await.is_ok());
+    });
+}
+
+#[test]
+fn shrinks_files_below_lowered_quota() {
+    run_test(async {
+        let (store, disk) = create_store(112).await;
+        assert_eq!(fill_store(&store).await, 100);
+        let quota_bytes = create_config(50).quota_bytes;
+
+        store.set_quota(quota_bytes);
+        overwrite_blocks(&store, 100, 2).await;
+        for block_index in 0..70 {
+            write_content(&store, create_key(block_index), 3, None).await.unwrap();
+        }
+
+        wait_until(|| disk.get_allocated_bytes() <= quota_bytes).await;
+        let (store, _) = restart_store(store, &disk).await;
+        for key in (70..100).map(create_key) {
+            assert_eq!(read_block(&store, key, 2).await, Some(create_block(key, 2)));
+        }
+    });
+}
+
+#[test]
+fn overwrites_and_deletes_when_tombstones_fill_table() {
+    run_test(async {
+        let (store, disk) = create_store(1200).await;
+        write_block(&store, create_key(0), 1).await.unwrap();
+        let mut key_count = 1;
+        while write_content(&store, create_key(key_count), 1, None).await.is_ok() {
+            key_count += 1;
+        }
+        assert_eq!(key_count, 2392);
+        let result = write_block(&store, create_key(key_count), 1).await;
+        assert!(matches!(result, Err(WriteError::OutOfSpace { .. })), "result={result:?}");
+
+        write_block(&store, create_key(0), 2).await.unwrap();
+        let volume_id = create_key(0).volume_id;
+        for candidate in store.select_volume_copies(volume_id, 2000) {
+            store.wait_for_log_space(1, 0).await.unwrap();
+            store.drop_copy(candidate, DropEvidence::DeletedVolume(volume_id)).unwrap();
+        }
+
+        write_block(&store, create_key(key_count), 1).await.unwrap();
+        assert_eq!(list_all_entries(&restart_store(store, &disk).await.0).len(), 393);
+    });
+}
+
+#[test]
+fn keeps_default_metadata_within_its_budget() {
+    for (quota_bytes, budget_bytes) in
+        [(256 << 20, 10 << 20), (4 << 30, (4 << 30) / 100), (4 << 40, (4 << 40) / 100)]
+    {
+        let config = StoreConfig::new(ClusterId::ZERO, 1, quota_bytes, 0);
+
+        let slot_count = (quota_bytes - budget_bytes).div_ceil(BLOCK_BYTES as u64) as u32;
+
+        assert!(config.compute_quota_bytes(slot_count) <= quota_bytes, "config={config:?}");
+    }
+}
