@@ -121,6 +121,10 @@ impl VolumeState {
     }
 
     async fn send_attach(&self) -> Result<(), VolumeError> {
+        // No write uses this epoch, and the controllers would wait for this client to release it.
+        if let Some(attach_epoch) = self.get_held_epoch() {
+            self.send_detach(attach_epoch).await?;
+        }
         let request = Attach {
             volume_id: self.volume_id,
             holder: self.context.holder.clone(),
@@ -169,19 +173,27 @@ impl VolumeState {
         }
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
+        if mode != DetachMode::RenewIfOpen || !self.is_open() {
+            return self.send_detach(attach_epoch).await;
+        }
+        let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
+        let reply = self.context.cluster.call_controller(&request).await??;
+        self.install_attachment(reply, attach_epoch);
+        Ok(())
+    }
+
+    async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        let cluster = &self.context.cluster;
+        cluster.merge_state(cluster.call_controller(&self.create_detach(attach_epoch)).await??);
+        Ok(())
+    }
+
+    fn create_detach(&self, attach_epoch: AttachEpoch) -> Detach {
         let is_clean = (self.unresolved_writes.borrow().values())
             .all(|(_, ballot)| ballot.attach_epoch != attach_epoch);
         tracing::debug!(volume = self.name, %attach_epoch, is_clean, "detaching");
         let holder = self.context.holder.clone();
-        let detach = Detach { volume_id: self.volume_id, holder, attach_epoch, is_clean };
-        let cluster = &self.context.cluster;
-        if mode == DetachMode::RenewIfOpen && self.is_open() {
-            let reply = cluster.call_controller(&RenewAttachment { detach }).await??;
-            self.install_attachment(reply, attach_epoch);
-        } else {
-            cluster.merge_state(cluster.call_controller(&detach).await??);
-        }
-        Ok(())
+        Detach { volume_id: self.volume_id, holder, attach_epoch, is_clean }
     }
 
     /// Finishes the earlier writes on all members and detaches, so that the process can exit

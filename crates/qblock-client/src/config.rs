@@ -28,6 +28,8 @@ pub struct ClientConfig {
     pub space_timeout: Duration,
     /// Time for which new blocks wait for the reservation on a third member that may be full.
     pub third_reservation_timeout: Duration,
+    /// Size of a node's overwrite share and of its write-back share, in blocks.
+    pub reserve_share_blocks: u32,
     /// Smallest number of credits requested from a node that receives writes.
     pub min_credit_count: u32,
     /// Interval at which credits beyond the recent demand are returned.
@@ -56,6 +58,7 @@ impl Default for ClientConfig {
             max_patch_pages: PAGES_PER_BLOCK - 1,
             space_timeout: Duration::from_secs(20),
             third_reservation_timeout: Duration::from_millis(20),
+            reserve_share_blocks: 32,
             min_credit_count: 8,
             credit_return_interval: Duration::from_secs(2),
             max_backlog_bytes: 64 << 20,

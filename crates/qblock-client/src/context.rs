@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
-use crate::write::{CreditLedger, VersionCache};
+use crate::write::{CreditLedger, ReserveShares, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
 pub(crate) struct ClientContext {
@@ -18,6 +18,7 @@ pub(crate) struct ClientContext {
     pub config: ClientConfig,
     pub holder: Holder,
     pub credits: Rc<CreditLedger>,
+    pub shares: ReserveShares,
     /// Size of the acknowledged writes that each node has yet to answer.
     pub backlog_bytes: RefCell<FxHashMap<NodeId, usize>>,
     pub versions: RefCell<VersionCache>,
@@ -30,6 +31,7 @@ impl ClientContext {
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             credits: CreditLedger::new(Rc::clone(&cluster), &config),
+            shares: ReserveShares::new(&config),
             backlog_bytes: RefCell::default(),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
+use std::time::Duration;
 
 use bytes::Bytes;
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{BLOCK_BYTES, PageMask};
 use qblock_quorum::QuorumError;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -13,10 +14,13 @@ use tokio::time::Instant;
 
 use super::edit::{BlockEdit, collect_edits};
 use super::queue::Batch;
-use super::reserve::AttemptError;
+use super::reserve::{AttemptError, Retry};
 use crate::VolumeError;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
+
+/// Time for which an overwrite that may never fit a full node's overwrite share competes for it.
+const LARGE_OVERWRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct WriteRequest {
     range: Range<u64>,
@@ -80,10 +84,14 @@ impl VolumeState {
             collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
         let submit_time = requests[requests.len() - 1].submit_time;
         let deadline = submit_time + context.cluster.config().quorum_timeout;
-        let mut backoff = None;
-        let mut needs_all_bases = false;
+        let slot_count = edits.iter().filter(|edit| edit.changed == PageMask::ALL).count();
+        if slot_count > 0 && context.shares.is_overwrite_share_contended() {
+            // This write only waits for its turn. It may need no part of the share.
+            Box::pin(context.shares.acquire_overwrite_permit(1)).await;
+        }
+        let (mut backoff, mut overwrite_permit, mut needs_all_bases) = (None, None, false);
         loop {
-            let Err(AttemptError { error, is_transient }) =
+            let Err(AttemptError { error, retry }) =
                 self.attempt_write(&edits, needs_all_bases, deadline).await
             else {
                 return Ok(());
@@ -94,20 +102,33 @@ impl VolumeState {
                     needs_all_bases = true;
                     false
                 }
+                VolumeError::Fenced { .. } | VolumeError::Quorum(QuorumError::StateChanged) => {
+                    false
+                }
+                _ if retry == Retry::Never => return Err(error),
                 VolumeError::OutOfSpace { .. } => {
-                    let is_expired = submit_time.elapsed() >= context.config.space_timeout;
-                    if !is_transient || is_expired {
+                    let mut timeout = context.config.space_timeout;
+                    if retry == Retry::AfterOverwrites
+                        && slot_count > context.config.reserve_share_blocks as usize
+                    {
+                        timeout = timeout.min(LARGE_OVERWRITE_TIMEOUT);
+                    }
+                    if submit_time.elapsed() >= timeout {
                         return Err(error);
                     }
                     context.counters.borrow_mut().space_wait_count += 1;
                     true
                 }
-                VolumeError::Fenced { .. } | VolumeError::Quorum(QuorumError::StateChanged) => {
-                    false
-                }
-                _ if is_transient => true,
-                _ => return Err(error),
+                _ => true,
             };
+            if retry != Retry::AfterOverwrites {
+                overwrite_permit = None;
+            } else if overwrite_permit.is_none() {
+                overwrite_permit =
+                    Box::pin(context.shares.acquire_overwrite_permit(slot_count.max(1))).await;
+                // The marks of the earlier overwrites free their slots.
+                context.cluster.send_commit_marks();
+            }
             let backoff = backoff.get_or_insert_with(|| context.create_backoff(deadline));
             if Instant::now() >= deadline || (needs_delay && !backoff.wait_for_retry().await) {
                 return Err(error);

@@ -3,10 +3,14 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use qblock_protocol::message::block::{Admission, BlockError, CommitMark, Proposal};
+use futures::future::join_all;
+use qblock_protocol::message::block::{
+    Admission, BlockError, Commit, CommitMark, Proposal, SyncCommit,
+};
 use qblock_protocol::{Content, PAGE_BYTES};
 use qblock_quorum::{NodeConnection, QuorumError};
 use smallvec::SmallVec;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
@@ -42,6 +46,11 @@ impl VolumeState {
         attachment: &Attachment,
         mut round: Round,
     ) -> Result<(), VolumeError> {
+        let mut missed_block_permit = None;
+        if let Some((node_id, block_count)) = round.find_missed_blocks() {
+            let permit = self.context.shares.acquire_missed_block_permit(node_id, block_count);
+            missed_block_permit = Some(Box::pin(permit).await);
+        }
         let deadline = self.context.compute_deadline();
         let mut backoff = None;
         round.start_first_accept();
@@ -53,6 +62,9 @@ impl VolumeState {
                 round.queue_commit_mark(index);
             }
             let Err(error) = result else {
+                if let Some(permit) = missed_block_permit {
+                    round.sync_commit_marks(permit);
+                }
                 self.complete_third_member(round);
                 return Ok(());
             };
@@ -123,6 +135,21 @@ impl Round {
             .map(|voter| voter.member.node_id);
         self.context.counters.borrow_mut().missed_block_count += u64::from(missed_by.is_some());
         self.context.cluster.queue_commit_mark(&self.group, CommitMark { key, ballot, missed_by });
+    }
+
+    /// Has the accepting members make their commit marks durable, and then releases `permit`.
+    fn sync_commit_marks(&self, permit: OwnedSemaphorePermit) {
+        let marks = (self.blocks.iter().map(|block| &block.proposal))
+            .map(|&Proposal { key, ballot, .. }| CommitMark { key, ballot, missed_by: None });
+        let request = SyncCommit(Commit { marks: marks.collect(), witnesses: Vec::new() });
+        let holders = self.voters.iter().filter(|voter| voter.granted_mask != 0);
+        let node_ids: Vec<_> = holders.map(|voter| voter.member.node_id).collect();
+        let cluster = Rc::clone(&self.context.cluster);
+        spawn_local(async move {
+            join_all(node_ids.into_iter().map(|node_id| cluster.call_node(node_id, &request)))
+                .await;
+            drop(permit);
+        });
     }
 
     fn count_payload_bytes(&self) -> usize {

@@ -36,6 +36,14 @@ pub(super) struct CreditUse {
     demand_total: u64,
 }
 
+impl CreditUse {
+    /// A node that is nearly full grants less than the window, and less than a stripe.
+    pub fn is_room_shown_by(self, grant: CreditGrant) -> bool {
+        let expected_count = self.update.requested_count.clamp(1, BLOCKS_PER_STRIPE as u32);
+        grant.granted_total >= self.update.spent_total + u64::from(expected_count)
+    }
+}
+
 /// The totals of one connection.
 #[derive(Default)]
 struct CreditAccount {
@@ -70,11 +78,9 @@ impl CreditAccount {
     }
 
     fn record_grant(&mut self, credit_use: CreditUse, grant: CreditGrant) {
-        let UpdateCredits { spent_total, requested_count } = credit_use.update;
         self.granted_total = self.granted_total.max(grant.granted_total);
         self.answered_total = self.answered_total.max(credit_use.demand_total);
-        let expected_count = u64::from(requested_count).clamp(1, BLOCKS_PER_STRIPE as u64);
-        self.has_room = grant.granted_total >= spent_total + expected_count;
+        self.has_room = credit_use.is_room_shown_by(grant);
     }
 
     /// Starts a new interval. Returns the update that gives back the credits beyond the window.

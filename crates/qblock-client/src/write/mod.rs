@@ -1,5 +1,5 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
-//! (`credits`, `reserve`) and committing (`round`, `voter_call`, `commit`).
+//! (`credits`, `shares`, `reserve`) and committing (`round`, `voter_call`, `commit`).
 
 mod batch;
 mod commit;
@@ -11,10 +11,12 @@ mod plan;
 mod queue;
 mod reserve;
 mod round;
+mod shares;
 mod version_cache;
 mod voter_call;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use credits::CreditLedger;
 pub(crate) use queue::WriteQueue;
+pub(crate) use shares::ReserveShares;
 pub(crate) use version_cache::VersionCache;

@@ -1,15 +1,15 @@
 //! Reserving space for every block of a write before any accept is sent (R2).
 
 use qblock_protocol::message::block::{Admission, BlockError, Release};
-use qblock_protocol::{NodeId, QUORUM_SIZE};
+use qblock_protocol::{NodeId, QUORUM_SIZE, RecordKind};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::plan::StripeWrite;
-use super::round::{Round, Voter};
-use super::voter_call::Phase;
+use super::round::{Round, Voter, VoterStatus};
+use super::voter_call::{BlockMask, Phase};
 use crate::attachment::Attachment;
 use crate::join::try_join_stripes;
 use crate::volume_state::VolumeState;
@@ -17,13 +17,22 @@ use crate::{VolumeError, WritePath};
 
 pub(super) struct AttemptError {
     pub error: VolumeError,
-    /// Whether the attempt sent no accept, and a later attempt may succeed.
-    pub is_transient: bool,
+    pub retry: Retry,
+}
+
+/// When another attempt may succeed, from the worst case to the best.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Retry {
+    Never,
+    /// After a member has returned or has freed space.
+    AfterRecovery,
+    /// After the concurrent overwrites have left the members' overwrite shares.
+    AfterOverwrites,
 }
 
 impl From<VolumeError> for AttemptError {
     fn from(error: VolumeError) -> Self {
-        Self { error, is_transient: false }
+        Self { error, retry: Retry::Never }
     }
 }
 
@@ -60,6 +69,13 @@ impl VolumeState {
     }
 }
 
+impl Voter {
+    /// Returns whether credits or staging have reserved the blocks in `mask`.
+    fn is_reserved(&self, mask: BlockMask) -> bool {
+        self.credit_use.is_covered || self.granted_mask == mask
+    }
+}
+
 impl Round {
     /// Starts the accept phase after [`VolumeState::reserve_stripes`].
     pub fn start_first_accept(&mut self) {
@@ -71,7 +87,7 @@ impl Round {
             }
         }
         self.start_phase(|voter| {
-            let is_reserved = voter.credit_use.is_covered || voter.granted_mask == full_mask;
+            let is_reserved = voter.is_reserved(full_mask);
             Phase::Accept(if is_reserved { Admission::Reserved } else { Admission::Unreserved })
         });
     }
@@ -105,38 +121,55 @@ impl Round {
             }
         }
         match (result, self.find_space_refusal()) {
-            (Ok(()), None | Some((true, _))) => Ok(()),
+            (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => Ok(()),
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
-                Err(AttemptError { error: error.into(), is_transient: true })
+                Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })
             }
-            (_, Some((is_transient, node_id))) => {
+            (_, Some((retry, node_id))) => {
                 let state = self.context.cluster.state();
                 let node_name = state.get_node(node_id).map(|node| node.name.clone());
                 let error = VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default() };
-                Err(AttemptError { error, is_transient })
+                Err(AttemptError { error, retry })
             }
         }
     }
 
-    /// Returns whether every out-of-space refusal is transient, and a node that refused.
-    fn find_space_refusal(&self) -> Option<(bool, NodeId)> {
-        let refusals = self.iter_blocks().flat_map(|(index, block)| {
-            let is_full = move |voter: &Voter| {
-                let refusal = BlockError::OutOfSpace { is_relief_expected: false };
-                voter.get_refusal(index) == Some(refusal)
-            };
-            // An overwrite needs no additional space on the majority that holds the block.
-            let tolerated_count = usize::from(block.is_overwrite);
-            let full_count = self.voters.iter().filter(|voter| is_full(voter)).count();
-            (self.voters.iter())
-                .filter(move |voter| {
-                    matches!(voter.get_refusal(index), Some(BlockError::OutOfSpace { .. }))
-                })
-                .map(move |voter| {
-                    (!is_full(voter) || full_count <= tolerated_count, voter.member.node_id)
-                })
+    /// Returns the worst out-of-space refusal, with the node that made it.
+    fn find_space_refusal(&self) -> Option<(Retry, NodeId)> {
+        let mut refusals = Vec::new();
+        for (index, block) in self.iter_blocks() {
+            for voter in &self.voters {
+                let retry = match voter.get_refusal(index) {
+                    // An overwrite needs no additional space on the majority that holds the block.
+                    Some(BlockError::OutOfSpace { .. }) if block.is_overwrite => {
+                        Retry::AfterOverwrites
+                    }
+                    Some(BlockError::OutOfSpace { is_relief_expected: true }) => {
+                        Retry::AfterRecovery
+                    }
+                    Some(BlockError::OutOfSpace { is_relief_expected: false }) => Retry::Never,
+                    _ => continue,
+                };
+                refusals.push((retry, voter.member.node_id));
+            }
+        }
+        refusals.into_iter().min()
+    }
+
+    /// Returns the member that is likely to miss new blocks, and their number, if staging showed
+    /// that the group is short of space.
+    pub fn find_missed_blocks(&self) -> Option<(NodeId, usize)> {
+        let lacks_room =
+            |voter: &Voter| matches!(&voter.status, VoterStatus::Replied(reply) if !reply.has_room);
+        if !self.voters.iter().any(lacks_room) {
+            return None;
+        }
+        let voter = self.voters.iter().find(|voter| !voter.is_reserved(self.get_full_mask()))?;
+        let missed_blocks = self.iter_blocks().filter(|&(index, block)| {
+            let has_payload = block.proposal.record.kind == RecordKind::Payload;
+            has_payload && !block.is_overwrite && !voter.has_granted(index)
         });
-        refusals.min()
+        Some((voter.member.node_id, missed_blocks.count())).filter(|&(_, count)| count > 0)
     }
 
     /// Releases now, and again after each late reply, because a node can handle a `Release` while

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Proposal, ReadCopy, Stage, VoteHeader,
+    Accept, Admission, BlockError, Proposal, ReadCopy, Stage, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Content, Member, NodeId, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection};
@@ -30,6 +30,8 @@ pub(super) struct VoterReply {
     pub results: Vec<Result<(), BlockError>>,
     /// Whether a block was sent a second time.
     pub is_resent: bool,
+    /// Whether the node has room for further new blocks.
+    pub has_room: bool,
 }
 
 pub(super) struct VoterCall {
@@ -55,19 +57,16 @@ impl VoterCall {
                 Proposal { content: Content::Omitted, ..block.proposal }
             }
         });
-        let mut results = self.send_proposals(proposals.collect()).await?;
+        let WriteReply { mut results, credits } = self.send_proposals(proposals.collect()).await?;
         let is_resent = results.contains(&Err(BlockError::BlockRequired));
         if is_resent {
             // Boxed to keep the future of the common case small.
             Box::pin(self.resend_whole_blocks(&mut results)).await?;
         }
-        Ok(VoterReply { results, is_resent })
+        Ok(VoterReply { results, is_resent, has_room: self.credit_use.is_room_shown_by(credits) })
     }
 
-    async fn send_proposals(
-        &self,
-        proposals: Vec<Proposal>,
-    ) -> Result<Vec<Result<(), BlockError>>, CallError> {
+    async fn send_proposals(&self, proposals: Vec<Proposal>) -> Result<WriteReply, CallError> {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
         let (credits, proposal_count) = (credit_use.update, proposals.len());
         let reply = match self.phase {
@@ -84,7 +83,7 @@ impl VoterCall {
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }
-        Ok(reply.results)
+        Ok(reply)
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
@@ -102,7 +101,7 @@ impl VoterCall {
             join_all(rebuilds).await.into_iter().flatten().unzip();
         if !proposals.is_empty() {
             self.context.counters.borrow_mut().resent_block_count += proposals.len() as u64;
-            let new_results = self.send_proposals(proposals).await?;
+            let new_results = self.send_proposals(proposals).await?.results;
             results.into_iter().zip(new_results).for_each(|(result, new)| *result = new);
         }
         Ok(())

@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Commit, Prepare, Proposal, Vote, VoteResult, WriteReply,
+    Accept, Admission, BlockError, Commit, Prepare, Proposal, SyncCommit, Vote, VoteResult,
+    WriteReply,
 };
 use qblock_protocol::{BlockState, Content, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, WriteError};
@@ -95,6 +96,11 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             }
         }
     }
+}
+
+pub(super) async fn handle_sync_commit(session: Rc<Session>, SyncCommit(commit): SyncCommit) {
+    handle_commit(session.clone(), commit).await;
+    session.node.wait_until_all_durable().await;
 }
 
 impl NodeContext {

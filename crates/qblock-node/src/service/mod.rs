@@ -31,6 +31,7 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(accept::handle_prepare)
         .route(accept::handle_accept)
         .route(accept::handle_commit)
+        .route(accept::handle_sync_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)
         .route(credits::handle_update_credits)

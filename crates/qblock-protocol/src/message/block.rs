@@ -24,6 +24,7 @@ define_methods! {
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
     20: CacheCopy => bool, [Admin, Gateway];
+    21: SyncCommit => (), [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -242,6 +243,10 @@ pub struct Commit {
     /// Latest positions of the other members of the marked groups.
     pub witnesses: Vec<Witness>,
 }
+
+/// Like [`Commit`], but the marks are durable before the reply.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncCommit(pub Commit);
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).
 ///
