@@ -3,12 +3,15 @@
 //! Payload is keyed by block key and version, so it is never stale. Whether that version is still
 //! the current one is confirmed by a quorum on every read, except in a snapshot.
 
+use std::rc::Rc;
+
 use hashlink::LruCache;
 use qblock_protocol::{
     BLOCK_BYTES, BlockIndex, BlockKey, NodeId, PageMask, Pages, Record, RecordKind, VolumeId,
 };
 use qblock_quorum::ReadTarget;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::sync::Notify;
 
 use crate::ClientConfig;
 
@@ -25,6 +28,7 @@ pub(crate) struct ReadCache {
     blocks: LruCache<LocatedRecord, Pages, FxBuildHasher>,
     hot_read_count: u32,
     pub(super) pending_offer_count: usize,
+    pub(super) running_reads: FxHashMap<HistoryKey, Rc<Notify>>,
 }
 
 struct BlockHistory {
@@ -66,6 +70,18 @@ impl ReadCache {
             blocks: LruCache::with_hasher(config.block_cache_bytes / BLOCK_BYTES, FxBuildHasher),
             hot_read_count: config.hot_read_count.max(2),
             pending_offer_count: 0,
+            running_reads: FxHashMap::default(),
+        }
+    }
+
+    pub(super) fn has_memory(&self) -> bool {
+        self.blocks.capacity() > 0
+    }
+
+    /// Makes the next read of a snapshot block cache it.
+    pub(super) fn mark_hot(&mut self, key: HistoryKey) {
+        if let Some(history) = self.history.peek_mut(&key) {
+            history.read_count = self.hot_read_count - 1;
         }
     }
 
@@ -76,6 +92,7 @@ impl ReadCache {
         mask: PageMask,
         select_copy_node: impl Fn(BlockKey) -> Option<NodeId>,
     ) -> ReadPlan {
+        let has_memory = self.has_memory();
         let mut plan = ReadPlan { mask, ..ReadPlan::default() };
         let Some(history) = self.history.get_mut(&key) else { return plan };
         let (block_key, record) = *plan.expected_record.insert(history.located_record);
@@ -99,7 +116,6 @@ impl ReadCache {
         {
             plan.offer_node_id = select_copy_node(block_key);
         }
-        let has_memory = self.blocks.capacity() > 0;
         let factor = if is_snapshot && has_memory { 1 } else { HEAD_READ_FACTOR };
         // Restarting the count bounds the whole-block reads when the hot blocks exceed the cache.
         if history.read_count >= self.hot_read_count.saturating_mul(factor) {

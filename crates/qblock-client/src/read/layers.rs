@@ -58,8 +58,15 @@ impl Reader<'_> {
         self,
         requests: &[BlockRequest],
     ) -> Result<StripeData, QuorumError> {
+        let is_coalesced =
+            self.target != ReadTarget::Head && self.context.read_cache.borrow().has_memory();
+        if is_coalesced {
+            self.wait_for_running_reads(requests).await;
+        }
         let mut reads: SmallVec<[BlockRead; 1]> =
             requests.iter().map(|&(block_index, mask)| self.plan_read(block_index, mask)).collect();
+        let _running_read = (is_coalesced && !reads.iter().all(|read| read.plan.pages.is_some()))
+            .then(|| self.register_running_read(requests));
         let mut needs_copies = reads.iter().any(|read| read.source == PayloadSource::RackCopy);
         // A second pass fetches the payloads that the rack's nodes did not supply.
         while needs_copies || !reads.iter().all(BlockRead::is_complete) {

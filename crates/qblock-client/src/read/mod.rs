@@ -1,9 +1,10 @@
 //! The read path: byte ranges (`segments`), parents (`chain`), one volume's layers (`layers`),
-//! cached payload (`cache`, `copies`) and allocation (`candidates`, `extents`).
+//! cached payload (`cache`, `coalescing`, `copies`) and allocation (`candidates`, `extents`).
 
 mod cache;
 mod candidates;
 mod chain;
+mod coalescing;
 mod copies;
 mod extents;
 mod layers;
