@@ -53,11 +53,11 @@ impl NodeContext {
         store.set_limits(cluster.state().settings());
         let node = Rc::new(Self {
             pacer: Pacer::new(&config),
+            membership: Membership::new(config.membership.clone(), store.clone()),
             config,
             store,
             cluster,
             journal,
-            membership: Membership::default(),
             sessions: SessionRegistry::default(),
             reclamation: Reclamation::default(),
             repair: Repair::default(),

@@ -20,7 +20,7 @@ pub(crate) const LISTING_PAGE_SIZE: usize = 1024;
 ///
 /// A majority for such a ballot can include floors, which are dropped later. A node therefore never
 /// marks it committed: the entry stays pending until a resolution has stored entries on a majority.
-fn is_floor_ballot(ballot: Ballot) -> bool {
+pub(crate) fn is_floor_ballot(ballot: Ballot) -> bool {
     ballot == Ballot::from_fence(ballot.attach_epoch)
 }
 

@@ -1,5 +1,6 @@
 //! Reasons for which a node cannot start or must stop.
 
+use qblock_protocol::NodeId;
 use qblock_store::{JournalError, OpenError, StoreFailed};
 
 #[derive(Debug, thiserror::Error)]
@@ -19,4 +20,11 @@ pub enum NodeError {
     Journal(#[from] JournalError),
     #[error("this node was removed; it can return only with an empty data directory")]
     Removed,
+    #[error("the controllers refused this node's configuration: {0}")]
+    InvalidDescription(String),
+    #[error(
+        "the data directory belongs to node_id={stored_node_id}, but this node's certificate names \
+         node_id={node_id}; use this node's own directory or an empty one"
+    )]
+    WrongDirectory { stored_node_id: NodeId, node_id: NodeId },
 }

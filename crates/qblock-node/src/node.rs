@@ -60,7 +60,18 @@ impl Node {
         }
     }
 
-    /// The node's storage, for inspection and for a flush before shutdown.
+    /// Makes commit marks and the partners' latest log positions durable, before a shutdown.
+    pub async fn flush(&self) -> Result<(), NodeError> {
+        let node = &self.0;
+        membership::save_witnesses(node);
+        tokio::select! {
+            biased;
+            failure = node.store.wait_for_failure() => Err(failure.into()),
+            () = node.wait_until_metadata_durable() => Ok(node.store.flush().await?),
+        }
+    }
+
+    /// The node's storage, for inspection.
     pub fn store(&self) -> &Store {
         &self.0.store
     }

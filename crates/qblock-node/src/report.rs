@@ -74,18 +74,20 @@ impl NodeContext {
         activity.written_bytes += written_bytes as u64;
     }
 
-    /// Returns a report of space, repair and counters. `membership` adds the other fields.
+    /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
         let mut counters = BTreeMap::new();
         flatten_counters(String::new(), json!(*self.counters.borrow()), &mut counters);
         flatten_counters(String::new(), json!(self.store.get_counters()), &mut counters);
-        NodeReport {
+        let mut report = NodeReport {
             space: self.create_space_report(),
             repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
             wait_reasons: self.describe_repair_wait().into_iter().collect(),
             counters,
             ..NodeReport::default()
-        }
+        };
+        self.membership.extend_report(&mut report);
+        report
     }
 
     pub fn create_space_report(&self) -> SpaceReport {

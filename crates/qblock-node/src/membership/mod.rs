@@ -1,63 +1,188 @@
-//! Registration, rollback detection and replica set changes.
+//! Registration, rollback detection, replica set changes and purges.
+//!
+//! `identity`, `witness` and `heartbeat` establish the node's incarnation. `planner` offers groups
+//! to other nodes. The receiver admits them in `admission`, and `join` performs the change with
+//! `catch_up`, `decision` and `outcome`.
 
-#![allow(unused, clippy::todo)]
+mod admission;
+mod catch_up;
+mod config;
+mod decision;
+mod groups;
+mod health;
+mod heartbeat;
+mod identity;
+mod join;
+mod metadata;
+mod outcome;
+mod planner;
+mod purge;
+mod witness;
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{GroupEntry, Member};
+use qblock_protocol::message::change::ChangeId;
+use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::{GroupEntry, Member, NodeId};
 use qblock_rpc::Router;
-use qblock_store::Recovery;
-use serde::{Deserialize, Serialize};
+use qblock_store::{Recovery, Store};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
 
+use self::admission::Joins;
+pub use self::config::MembershipConfig;
+use self::config::MembershipCounters;
+use self::groups::LocalGroups;
+use self::identity::Identity;
+pub(crate) use self::metadata::{Metadata, MetadataChange};
+use self::planner::PlannerSignals;
+pub(crate) use self::witness::save_witnesses;
 use crate::NodeError;
 use crate::context::NodeContext;
 use crate::service::Session;
 
-#[derive(Clone, Debug, Default)]
-pub struct MembershipConfig {}
+/// Number of times that [`retry_on_timeout`] sends a request.
+const CALL_ATTEMPT_COUNT: usize = 3;
 
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Metadata {}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MetadataChange {}
-
-impl Metadata {
-    pub fn apply(&mut self, change: MetadataChange) {
-        todo!()
-    }
+pub(crate) struct Membership {
+    config: MembershipConfig,
+    store: Store,
+    identity: Identity,
+    groups: RefCell<LocalGroups>,
+    abort_deadlines: RefCell<BTreeMap<ChangeId, Instant>>,
+    joins: Joins,
+    planner: PlannerSignals,
+    wakeups: Wakeups,
+    counters: RefCell<MembershipCounters>,
 }
 
+/// One event for each background task.
 #[derive(Default)]
-pub(crate) struct Membership {}
+struct Wakeups {
+    rollback_check: Notify,
+    release: Notify,
+    abort: Notify,
+    planner: Notify,
+    purge: Notify,
+}
 
 impl Membership {
+    pub fn new(config: MembershipConfig, store: Store) -> Self {
+        Self {
+            config,
+            store,
+            identity: Identity::default(),
+            groups: RefCell::default(),
+            abort_deadlines: RefCell::default(),
+            joins: Joins::default(),
+            planner: PlannerSignals::default(),
+            wakeups: Wakeups::default(),
+            counters: RefCell::default(),
+        }
+    }
+
+    /// Returns whether this node may vote on the blocks of `group` (R7, R9).
     pub fn may_vote(&self, group: &GroupEntry) -> bool {
-        todo!()
+        self.get_member().is_some_and(|member| group.is_voter(member))
+            && self.identity.is_trusted_member(&group.members)
     }
 
+    /// Returns `None` while the node needs a new incarnation.
     pub fn get_member(&self) -> Option<Member> {
-        todo!()
+        self.identity.member.get()
     }
 
+    /// Returns the durable end of the log, which includes the journal.
     pub fn get_position(&self) -> LogPosition {
-        todo!()
+        let sequence = self.store.get_durable_sequence().get();
+        LogPosition { sequence, ..self.identity.boot.get() }
     }
 
-    pub fn is_relief_expected(&self) -> bool {
-        todo!()
+    /// Returns `None` until the rollback check is over, because the receiver would replace the
+    /// witness that the check needs.
+    fn get_witness(&self) -> Option<Witness> {
+        Some(Witness { member: self.identity.get_checked_member()?, position: self.get_position() })
+    }
+
+    fn is_own_node(&self, node_id: NodeId) -> bool {
+        self.get_member().is_some_and(|member| member.node_id == node_id)
+    }
+
+    /// Returns the other nodes' members in this node's groups.
+    fn list_partners(&self) -> BTreeSet<Member> {
+        let groups = self.groups.borrow();
+        let members = groups.replica_sets.keys().flatten().copied();
+        members.filter(|member| !self.is_own_node(member.node_id)).collect()
+    }
+
+    fn count_abstaining_groups(&self) -> usize {
+        (self.groups.borrow().replica_sets.iter())
+            .filter(|(members, _)| !self.identity.is_trusted_member(members))
+            .map(|(_, group_ids)| group_ids.len())
+            .sum()
     }
 }
 
+/// Records this start and applies the recovered cluster state. It needs no other process.
 pub(crate) async fn start(node: &Rc<NodeContext>, recovery: &Recovery) -> Result<(), NodeError> {
-    todo!()
+    identity::record_boot(node, recovery).await?;
+    witness::load_witnesses(node);
+    groups::apply_whole_state(node);
+    groups::schedule_release(node, node.store.list_group_ids());
+    groups::release_groups(node).await;
+    let observer = Rc::downgrade(node);
+    node.cluster.add_state_observer(move |update| {
+        if let Some(node) = observer.upgrade() {
+            groups::apply_update(&node, update);
+        }
+    });
+    Ok(())
 }
 
+/// Runs the background tasks until the controllers refuse this node for good.
 pub(crate) async fn run(node: Rc<NodeContext>) -> NodeError {
-    todo!()
+    let mut tasks = JoinSet::new();
+    tasks.spawn_local(groups::run_releases(Rc::clone(&node)));
+    tasks.spawn_local(outcome::run_abort_timers(Rc::clone(&node)));
+    tasks.spawn_local(witness::save_witnesses_periodically(Rc::clone(&node)));
+    tasks.spawn_local(planner::run_planner(Rc::clone(&node)));
+    tasks.spawn_local(purge::run_purges(Rc::clone(&node)));
+    let Err(error) = heartbeat::run_incarnations(&node).await;
+    error
 }
 
 pub(crate) fn add_routes(router: Router<Session>) -> Router<Session> {
-    todo!()
+    router
+        .route(async |session, request| identity::handle_hello(&session.node, request).await)
+        .route(async |session, request| {
+            witness::handle_compare_witnesses(&session.node, request).await
+        })
+        .route(async |session, request| {
+            admission::handle_offer_groups(&session.node, request).await
+        })
+        .route(async |session, request| {
+            catch_up::handle_fetch_current_block(&session.node, request).await
+        })
+        .route(async |session, request| outcome::handle_extend_changes(&session.node, &request))
+        .route(async |session, request| {
+            decision::handle_vote_on_changes(&session.node, request).await
+        })
+        .route(async |session, request| purge::handle_confirm_purge(&session.node, &request).await)
+        .route(async |session, request| purge::handle_purge_records(&session.node, &request).await)
+}
+
+/// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.
+async fn retry_on_timeout<T, E, F: Future<Output = Result<T, E>>>(
+    node: &NodeContext,
+    call: impl Fn() -> F,
+) -> Option<T> {
+    for _ in 0..CALL_ATTEMPT_COUNT {
+        if let Ok(reply) = timeout(node.membership.config.reply_timeout, call()).await {
+            return reply.ok();
+        }
+    }
+    None
 }

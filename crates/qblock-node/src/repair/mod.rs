@@ -24,7 +24,7 @@ pub(crate) use self::digests::{find_different_buckets, run_digest_comparison};
 use self::hints::Hints;
 pub(crate) use self::hints::run_hint_delivery;
 pub(crate) use self::listing::{EntryPager, apply_partner_listing, synchronize_keys};
-pub(crate) use self::payload::{fetch_block, run_payload_repair};
+pub(crate) use self::payload::run_payload_repair;
 use self::payload_queue::PayloadQueue;
 pub(crate) use self::scrub::run_scrub;
 use crate::service::Session;

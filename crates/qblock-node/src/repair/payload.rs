@@ -24,7 +24,7 @@ const REPAIR_BATCH_SIZE: usize = 16;
 
 /// Returns the verified block from the first of `source_ids` that has it, trying responsive nodes
 /// first. Unlike a client's read it is not hedged, which would double the traffic of a busy source.
-pub(crate) async fn fetch_block(
+async fn fetch_block(
     node: &NodeContext,
     key: BlockKey,
     version: Version,

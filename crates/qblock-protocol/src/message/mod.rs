@@ -1,6 +1,7 @@
 //! Requests and replies, one module per subject.
 
 pub mod block;
+pub mod change;
 pub mod control;
 pub mod inspect;
 pub mod repair;

@@ -1,0 +1,400 @@
+//! Makes a joining node's entries for one group the highest of both remaining members' (R8).
+//!
+//! The same pass serves the background copy and the last difference. It compares the members with
+//! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_protocol::message::block::ReadCopy;
+use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentBlock};
+use qblock_protocol::message::repair::{GroupHeader, Selection};
+use qblock_protocol::{
+    AttachEpoch, BLOCK_BYTES, BlockKey, BlockState, GroupEntry, GroupId, Member, PageMask, Pages,
+    PayloadStatus, RecordKind, VolumeId,
+};
+use qblock_store::{
+    DIGEST_BUCKET_COUNT, DropEvidence, ReadError, Reservation, Scope, SpaceClass, WriteError,
+    compute_bucket_index,
+};
+
+use super::admission::get_space_class;
+use super::health::{MemberHealth, get_member_health};
+use super::join::{Join, JoinError};
+use crate::context::NodeContext;
+use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
+use crate::repair::{EntryPager, find_different_buckets};
+
+/// Approximate number of keys that are listed and held in memory at once.
+const KEYS_PER_CHUNK: usize = 4096;
+const CONCURRENT_BLOCK_COUNT: usize = 8;
+/// A fetch is repeated only if the member's state changed to one without an intact payload.
+const MAX_FETCH_COUNT: usize = 8;
+
+type Floors = BTreeMap<VolumeId, AttachEpoch>;
+/// A key's entry on each remaining member.
+type SourceStates = [Option<BlockState>; 2];
+
+pub(super) struct CatchUp<'a> {
+    node: &'a NodeContext,
+    join: &'a Join<'a>,
+    header: GroupHeader,
+    /// Whether the change has begun, so that the group waits for this pass.
+    is_last_pass: bool,
+    /// The two remaining members.
+    pub sources: [Member; 2],
+}
+
+fn get_bucket_bit(key: BlockKey) -> u64 {
+    1 << compute_bucket_index(key.volume_id, key.block_index.to_stripe_index())
+}
+
+/// Returns the state that a joining node takes from the states of both remaining members.
+fn merge_states([first, second]: [BlockState; 2]) -> BlockState {
+    let highest = if first.ballot >= second.ballot { first } else { second };
+    let is_on_majority = first.ballot == second.ballot && !is_floor_ballot(highest.ballot);
+    BlockState {
+        prepared: first.prepared.max(second.prepared).max(highest.ballot),
+        is_committed: highest.is_committed || is_on_majority,
+        ..highest
+    }
+}
+
+impl<'a> CatchUp<'a> {
+    /// `group` must contain the offer's leaving member.
+    pub fn new(join: &'a Join<'a>, group_id: GroupId, group: GroupEntry) -> Self {
+        let mut members = group.members;
+        members.sort_by_key(|&member| member == join.offer.change.leaving);
+        Self {
+            node: join.node,
+            join,
+            header: GroupHeader { group_id, group_epoch: group.epoch },
+            is_last_pass: group.change.is_some(),
+            sources: [members[0], members[1]],
+        }
+    }
+
+    /// Returns the number of blocks copied. The result is not yet durable.
+    pub async fn run_pass(&self) -> Result<usize, JoinError> {
+        let ((first_floors, first_mask), (second_floors, second_mask)) =
+            try_join(self.survey_source(self.sources[0]), self.survey_source(self.sources[1]))
+                .await?;
+        let floors = [first_floors, second_floors];
+        let bucket_mask = first_mask | second_mask | self.find_unsettled_local_buckets().await;
+
+        let mut copied_count = 0;
+        for chunk_mask in self.split_buckets(bucket_mask) {
+            copied_count += stream::iter(self.list_states(chunk_mask).await?)
+                .map(|(key, states)| self.copy_key(key, states, &floors))
+                .buffer_unordered(CONCURRENT_BLOCK_COUNT)
+                .try_fold(0, async |count, is_copied| Ok(count + usize::from(is_copied)))
+                .await?;
+        }
+        self.check_epoch()?;
+        if self.is_last_pass {
+            let [mut highest_floors, other_floors] = floors;
+            for (volume_id, floor) in other_floors {
+                let highest = highest_floors.entry(volume_id).or_default();
+                *highest = floor.max(*highest);
+            }
+            self.node.replace_floors(self.header.group_id, highest_floors);
+        }
+        Ok(copied_count)
+    }
+
+    /// Returns the member's floors, and the buckets in which its entries may differ from this
+    /// node's. The replies also carry the member's fences.
+    ///
+    /// The floors are read before any entry. A later floor could outrank a record that was
+    /// committed after the listing, and so make this node vote that the block is absent.
+    async fn survey_source(&self, source: Member) -> Result<(Floors, u64), JoinError> {
+        let (mut floors, mut bucket_mask) = (Floors::new(), 0);
+        // Digests leave out promises, so the entries that can hold one are always compared.
+        let mut pager =
+            EntryPager::new(self.node, source.node_id, self.header, Selection::Unsettled);
+        while let Some(page) = pager.fetch_page().await? {
+            floors.extend(page.floors);
+            page.entries.iter().for_each(|entry| bucket_mask |= get_bucket_bit(entry.key));
+        }
+        let differences = find_different_buckets(self.node, source.node_id, &[self.header]).await?;
+        let different_mask = differences.bucket_masks.into_iter().flatten().next();
+        Ok((
+            floors,
+            bucket_mask | different_mask.ok_or(JoinError::MemberUnavailable(source.node_id))?,
+        ))
+    }
+
+    /// Returns the buckets in which this node lacks a commit mark or a payload.
+    async fn find_unsettled_local_buckets(&self) -> u64 {
+        let group_id = self.header.group_id;
+        let counts = self.node.store.get_group_counts(group_id);
+        let mut bucket_mask = 0;
+        if counts.pending_count > 0 || counts.incomplete_count > 0 {
+            let visit = |key, state: BlockState| {
+                if !state.is_committed || state.payload_status != PayloadStatus::Present {
+                    bucket_mask |= get_bucket_bit(key);
+                }
+            };
+            self.node.visit_entries(&Scope::Group(group_id), visit).await;
+        }
+        bucket_mask
+    }
+
+    fn split_buckets(&self, bucket_mask: u64) -> Vec<u64> {
+        let slot_count = self.join.offer.count_slots() as usize / self.join.offer.groups.len();
+        let buckets_per_chunk = (KEYS_PER_CHUNK * DIGEST_BUCKET_COUNT).div_ceil(slot_count.max(1));
+        let bits = (0..DIGEST_BUCKET_COUNT).map(|bucket_index| bucket_mask & (1 << bucket_index));
+        let bits: Vec<u64> = bits.filter(|&bit| bit != 0).collect();
+        bits.chunks(buckets_per_chunk).map(|chunk| chunk.iter().sum()).collect()
+    }
+
+    /// Returns every key of the buckets that this node or a remaining member has an entry for.
+    async fn list_states(
+        &self,
+        bucket_mask: u64,
+    ) -> Result<BTreeMap<BlockKey, SourceStates>, JoinError> {
+        let mut states = BTreeMap::<BlockKey, SourceStates>::new();
+        let scope = Scope::GroupBuckets(self.header.group_id, bucket_mask);
+        self.node.visit_entries(&scope, |key, _| _ = states.insert(key, [None; 2])).await;
+        for (source_index, source) in self.sources.iter().enumerate() {
+            let selection = Selection::Buckets(bucket_mask);
+            let mut pager = EntryPager::new(self.node, source.node_id, self.header, selection);
+            while let Some(page) = pager.fetch_page().await? {
+                for entry in page.entries {
+                    states.entry(entry.key).or_default()[source_index] = Some(entry.state);
+                }
+            }
+        }
+        Ok(states)
+    }
+
+    /// Brings one key up to date, and returns whether that took a payload transfer.
+    async fn copy_key(
+        &self,
+        key: BlockKey,
+        mut states: SourceStates,
+        floors: &[Floors; 2],
+    ) -> Result<bool, JoinError> {
+        let mut fetched = None;
+        for _ in 0..MAX_FETCH_COUNT {
+            if states == [None; 2] || !self.node.is_reachable(key) {
+                return self.drop_entry(key).await.map(|()| false);
+            }
+            let merged = merge_states([0, 1].map(|index| {
+                let floor = floors[index].get(&key.volume_id).copied().unwrap_or_default();
+                states[index].unwrap_or(BlockState::from_floor(floor))
+            }));
+            let record = merged.record;
+            if record.kind != RecordKind::Payload
+                || self.node.store.has_payload(key, record.version)
+            {
+                return self.install_state(key, merged, None).await.map(|()| false);
+            }
+            if let Some((_, block)) = fetched.take().filter(|&(other, _)| other == record) {
+                return self.install_state(key, merged, Some(block)).await.map(|()| true);
+            }
+
+            let is_urgent = self.is_last_pass || self.join.offer.reason == ChangeReason::Full;
+            self.node.pace_transfer(BLOCK_BYTES, is_urgent).await;
+            let first_index = key.block_index.get() as usize % 2;
+            let holder_index = [first_index, 1 - first_index].into_iter().find(|&index| {
+                states[index].is_some_and(|state| {
+                    state.record == record && state.payload_status == PayloadStatus::Present
+                })
+            });
+            let Some(holder_index) = holder_index else {
+                let block = self.fetch_from_leaving_member(key, &merged).await?;
+                return self.install_state(key, merged, block).await.map(|()| true);
+            };
+            let current = self.fetch_current_block(self.sources[holder_index], key).await?;
+            states[holder_index] = current.state;
+            fetched = current.state.map(|state| state.record).zip(current.pages);
+        }
+        Err(JoinError::PayloadUnavailable(key))
+    }
+
+    async fn fetch_current_block(
+        &self,
+        source: Member,
+        key: BlockKey,
+    ) -> Result<CurrentBlock, JoinError> {
+        let request = FetchCurrentBlock { group_epoch: self.header.group_epoch, key };
+        let reply = self.node.cluster.call_node(source.node_id, &request).await?;
+        let mut current = reply.ok_or(JoinError::MemberUnavailable(source.node_id))?;
+        current.pages.take_if(|pages| pages.verify(key).is_err());
+        Ok(current)
+    }
+
+    /// Asks for a payload that both remaining members lack. Returns `None` if the change may be
+    /// activated without it, which needs the same report from every surviving member (R8).
+    async fn fetch_from_leaving_member(
+        &self,
+        key: BlockKey,
+        state: &BlockState,
+    ) -> Result<Option<Pages>, JoinError> {
+        let leaving = self.join.offer.change.leaving;
+        let request = ReadCopy { key, version: state.record.version, pages: PageMask::ALL };
+        match self.node.cluster.call_node(leaving.node_id, &request).await {
+            Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
+            // A second vote for a pending record would commit it over its intact predecessor.
+            Ok(None) if state.is_committed => Ok(None),
+            _ if get_member_health(&self.node.cluster.state(), leaving) == MemberHealth::Lost => {
+                Ok(None)
+            }
+            _ => Err(JoinError::PayloadUnavailable(key)),
+        }
+    }
+
+    async fn install_state(
+        &self,
+        key: BlockKey,
+        state: BlockState,
+        block: Option<Pages>,
+    ) -> Result<(), JoinError> {
+        let node = self.node;
+        let is_installed = node.store.get_state(key).is_some_and(|local| {
+            let prepared = local.prepared.max(local.ballot);
+            BlockState { prepared, payload_status: state.payload_status, ..local } == state
+        });
+        let mut reservation = match block {
+            Some(_) => self.reserve_slot(key).await?,
+            None if is_installed => return Ok(()),
+            None => Reservation::default(),
+        };
+        node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
+        self.check_epoch()?;
+        if node.is_reachable(key) {
+            node.store.replace_state(key, state, block.as_ref(), &mut reservation)?;
+            node.drop_hidden_layers(key);
+            node.check_high_water();
+        }
+        if block.is_some() {
+            let mut counters = node.membership.counters.borrow_mut();
+            *counters.received_bytes.entry(self.join.offer.reason).or_default() +=
+                BLOCK_BYTES as u64;
+        }
+        Ok(())
+    }
+
+    /// Takes an admitted slot for a new block. A block that replaces another, or that was written
+    /// after the admission, is reserved under the ordinary limit for its kind.
+    async fn reserve_slot(&self, key: BlockKey) -> Result<Reservation, WriteError> {
+        let store = &self.node.store;
+        let class = match store.has_slot(key) {
+            true => SpaceClass::Overwrite,
+            false if self.join.reservation.borrow().slot_count() > 0 => {
+                return Ok(self.join.reservation.borrow_mut().split_off(1));
+            }
+            false => get_space_class(self.join.offer.reason),
+        };
+        let mut backoff =
+            self.node.cluster.create_backoff(self.node.membership.config.reply_timeout);
+        loop {
+            match store.reserve(class, 1).await {
+                Err(WriteError::OutOfSpace { is_relief_expected: true, .. })
+                    if backoff.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Removes an entry that no remaining member has, or that nothing can see. This node would
+    /// otherwise vote with it after the activation.
+    async fn drop_entry(&self, key: BlockKey) -> Result<(), JoinError> {
+        self.node.wait_for_log_space(1, 0).await;
+        self.check_epoch()?;
+        if let Some(candidate) = self.node.store.select_entry(key) {
+            self.node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
+        }
+        Ok(())
+    }
+
+    /// This node does not vote in the pass's epoch, but could in a later one.
+    fn check_epoch(&self) -> Result<(), JoinError> {
+        let GroupHeader { group_id, group_epoch } = self.header;
+        match self.node.cluster.state().get_group(group_id) {
+            Some(group) if group.epoch == group_epoch => Ok(()),
+            _ => Err(JoinError::GroupChanged(group_id)),
+        }
+    }
+}
+
+/// Reads the copies that this node holds from an earlier membership, which flags the damaged ones.
+pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
+    let mut versions = Vec::new();
+    let visit = |key, state: BlockState| versions.push((key, state.record.version));
+    node.visit_entries(&Scope::Group(group_id), visit).await;
+    versions.retain(|&(key, version)| node.store.has_payload(key, version));
+    stream::iter(versions)
+        .for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, version)| {
+            node.pace_transfer(BLOCK_BYTES, false).await;
+            node.store.read_block_uncached(key, version).await.ok();
+        })
+        .await;
+}
+
+pub(super) async fn handle_fetch_current_block(
+    node: &NodeContext,
+    request: FetchCurrentBlock,
+) -> Option<CurrentBlock> {
+    let FetchCurrentBlock { group_epoch, key } = request;
+    let header = GroupHeader { group_id: node.compute_group_id(key), group_epoch };
+    for _ in 0..MAX_FETCH_COUNT {
+        node.check_group(header).ok()?;
+        let (state, sequence) = (node.store.get_state(key), node.store.get_block_sequence(key));
+        let stored = state.filter(|state| {
+            state.record.kind == RecordKind::Payload
+                && state.payload_status == PayloadStatus::Present
+        });
+        let pages = match stored {
+            Some(state) => match node.read_block_uncached(key, state.record.version).await {
+                Ok(pages) => Some(pages),
+                Err(ReadError::NotFound { .. } | ReadError::Damaged { .. }) => continue,
+            },
+            None => None,
+        };
+        node.wait_until_durable(sequence).await;
+        return Some(CurrentBlock { state, pages });
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::{AttachEpoch, BlockState, Record, RecordKind, Version};
+
+    use super::merge_states;
+
+    fn create_pending_state(sequence: u64) -> BlockState {
+        let version = Version { attach_epoch: AttachEpoch::new(3), sequence };
+        let record = Record { version, kind: RecordKind::Payload };
+        BlockState { ballot: version.to_ballot(), record, ..BlockState::UNWRITTEN }
+    }
+
+    #[test]
+    fn takes_highest_record_and_highest_promise_from_different_members() {
+        let promise = create_pending_state(9).ballot.to_next_round(7);
+        let lower = BlockState { prepared: promise, is_committed: true, ..create_pending_state(1) };
+        let higher = create_pending_state(2);
+
+        for states in [[lower, higher], [higher, lower]] {
+            assert_eq!(merge_states(states), BlockState { prepared: promise, ..higher });
+        }
+    }
+
+    #[test]
+    fn marks_record_committed_when_both_members_accepted_its_ballot() {
+        assert!(merge_states([create_pending_state(1); 2]).is_committed);
+    }
+
+    #[test]
+    fn takes_uncommitted_absent_record_when_floor_outranks_pending_write() {
+        let floor_state = BlockState::from_floor(AttachEpoch::new(4));
+
+        for other in [create_pending_state(1), floor_state] {
+            let merged = merge_states([other, floor_state]);
+            assert_eq!((merged.record, merged.is_committed), (Record::ABSENT, false));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Registration with the controllers, and heartbeats.
+
+use std::convert::Infallible;
+
+use qblock_protocol::message::control::{
+    ControlError, Heartbeat, HeartbeatReply, NodeReport, RegisterNode,
+};
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::{Member, NodeMode};
+use tokio::time::sleep;
+
+use super::identity::{check_incarnation, check_witness, request_incarnation};
+use super::metadata::{MetadataChange, Registration};
+use super::witness::run_rollback_check;
+use super::{Membership, groups, outcome};
+use crate::NodeError;
+use crate::context::NodeContext;
+
+/// Keeps the node registered, under a new incarnation whenever it loses the current one.
+pub(super) async fn run_incarnations(node: &NodeContext) -> Result<Infallible, NodeError> {
+    loop {
+        let Some(member) = node.membership.get_member() else {
+            register_node(node).await?;
+            continue;
+        };
+        tokio::select! {
+            biased;
+            () = node.membership.identity.member_lost.notified() => {}
+            Err(error) = send_heartbeats(node, member) => return Err(error),
+            never = run_rollback_check(node, member) => match never {},
+        }
+    }
+}
+
+/// Makes one attempt to obtain the incarnation that the journal requests.
+async fn register_node(node: &NodeContext) -> Result<(), NodeError> {
+    let membership = &node.membership;
+    let registration = node.journal.metadata().registration;
+    let Some(Registration::Requested { request_id, replaces }) = registration else {
+        unreachable!("the node has no member, but registration={registration:?}");
+    };
+    node.wait_until_metadata_durable().await;
+    let request =
+        RegisterNode { request_id, replaces, description: node.config.description.clone() };
+    match node.cluster.call_controller(&request).await {
+        Ok(Ok(member)) => {
+            node.append_metadata(MetadataChange::SetRegistration(Registration::Granted(member)));
+            node.wait_until_metadata_durable().await;
+            tracing::info!(node_id = %member.node_id, incarnation = %member.incarnation, "registered");
+            membership.identity.member.set(Some(member));
+            groups::apply_whole_state(node);
+        }
+        Ok(Err(ControlError::IncarnationMismatch { current })) => {
+            let registration = Registration::Requested { request_id, replaces: Some(current) };
+            node.append_metadata(MetadataChange::SetRegistration(registration));
+        }
+        Ok(Err(error)) => wait_after_failure(node, &check_refusal(error)?).await,
+        Err(error) => wait_after_failure(node, &error).await,
+    }
+    Ok(())
+}
+
+/// Fails if repeating the request cannot succeed.
+fn check_refusal(error: ControlError) -> Result<ControlError, NodeError> {
+    match error {
+        ControlError::NodeRemoved { .. } => Err(NodeError::Removed),
+        ControlError::InvalidArgument(message) => Err(NodeError::InvalidDescription(message)),
+        error => Ok(error),
+    }
+}
+
+async fn wait_after_failure(node: &NodeContext, error: &dyn std::error::Error) {
+    tracing::warn!(%error, "cannot register with the controllers");
+    sleep(node.membership.config.heartbeat_interval).await;
+}
+
+async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallible, NodeError> {
+    let membership = &node.membership;
+    let mut is_first_reply = true;
+    let mut last_failure = None;
+    loop {
+        let mode = node.cluster.state().get_node(member.node_id).map(|entry| entry.mode);
+        if mode == Some(NodeMode::Removed) {
+            return Err(NodeError::Removed);
+        }
+        let known_revision = node.cluster.state().revision();
+        let request = Heartbeat {
+            witness: Witness { member, position: membership.get_position() },
+            description: node.config.description.clone(),
+            known_revision,
+            report: node.create_report(),
+        };
+        let failure = match node.cluster.call_controller(&request).await {
+            Ok(Ok(reply)) => {
+                apply_reply(node, reply);
+                if std::mem::take(&mut is_first_reply) {
+                    groups::schedule_release(node, node.store.list_group_ids());
+                }
+                outcome::record_outcomes(node).await;
+                None
+            }
+            Ok(Err(error)) => Some(handle_refusal(node, member, error)?),
+            Err(error) => Some(error.to_string()),
+        };
+        if let Some(error) = failure.as_ref().filter(|_| last_failure.is_none()) {
+            tracing::warn!(%error, "heartbeat failed; serving from the stored cluster map");
+        }
+        last_failure = failure;
+        sleep(membership.config.heartbeat_interval).await;
+    }
+}
+
+fn apply_reply(node: &NodeContext, reply: HeartbeatReply) {
+    reply.witnesses.into_iter().for_each(|witness| check_witness(node, witness));
+    node.cluster.merge_state(reply.update);
+    node.membership.planner.cluster_space.set(Some(reply.space));
+    node.membership.wakeups.planner.notify_one();
+    node.membership.wakeups.purge.notify_one();
+}
+
+/// Returns the refusal's message if the node can carry on.
+fn handle_refusal(
+    node: &NodeContext,
+    member: Member,
+    error: ControlError,
+) -> Result<String, NodeError> {
+    let error = check_refusal(error)?;
+    match error {
+        ControlError::IncarnationMismatch { current } if current.node_id != member.node_id => {
+            return Err(NodeError::WrongDirectory {
+                stored_node_id: member.node_id,
+                node_id: current.node_id,
+            });
+        }
+        ControlError::IncarnationMismatch { current } => check_incarnation(node, current),
+        ControlError::NodeNotFound { .. } => request_incarnation(node, None),
+        _ => {}
+    }
+    Ok(error.to_string())
+}
+
+impl Membership {
+    /// Adds the change backlog, the abstentions, the reasons for waiting and the counters.
+    pub fn extend_report(&self, report: &mut NodeReport) {
+        let backlog = self.planner.backlog.borrow();
+        report.change_backlog_count = (backlog.group_count + self.joins.count_groups()) as u64;
+        report.abstaining_group_count = self.count_abstaining_groups() as u64;
+        report.wait_reasons.extend(backlog.wait_reasons.iter().cloned());
+        if report.abstaining_group_count > 0 {
+            report.wait_reasons.push(format!(
+            "does not vote in {} group(s) until it has checked or restored its copies with their \
+             other members",
+            report.abstaining_group_count
+        ));
+        }
+        report.counters.extend(self.counters.borrow().to_named_values());
+    }
+}

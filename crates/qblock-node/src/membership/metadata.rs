@@ -1,0 +1,115 @@
+//! The membership state that a node keeps in its journal.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use qblock_protocol::message::change::DecisionRegister;
+use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::{GroupEntry, GroupId, Member, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// A witness from an earlier boot than these is not compared.
+const MAX_BOOT_COUNT: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Metadata {
+    pub(super) registration: Option<Registration>,
+    /// The latest starts on this disk, oldest first.
+    pub(super) boots: VecDeque<LogPosition>,
+    /// The partners' latest log positions.
+    pub(super) witnesses: BTreeMap<NodeId, Witness>,
+    /// Changes whose outcome the controllers may not have recorded.
+    pub(super) decisions: BTreeMap<GroupId, Decision>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Registration {
+    /// The node abstains until the controllers issue a new incarnation (R9). Storing `request_id`
+    /// lets a node that crashes before it has stored the reply obtain the same incarnation again.
+    Requested {
+        request_id: u64,
+        replaces: Option<Member>,
+    },
+    Granted(Member),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    /// The group's entry with the change in progress.
+    pub group: GroupEntry,
+    pub register: DecisionRegister,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum MetadataChange {
+    SetRegistration(Registration),
+    /// A start, with the sequence at which recovery found the end of the log.
+    AddBoot(LogPosition),
+    SetWitnesses(Vec<Witness>),
+    SetDecisions(Vec<(GroupId, Decision)>),
+    RemoveDecisions(Vec<GroupId>),
+}
+
+impl Metadata {
+    pub(crate) fn apply(&mut self, change: MetadataChange) {
+        match change {
+            MetadataChange::SetRegistration(registration) => self.registration = Some(registration),
+            MetadataChange::AddBoot(boot) => {
+                if self.boots.len() == MAX_BOOT_COUNT {
+                    self.boots.pop_front();
+                }
+                self.boots.push_back(boot);
+            }
+            MetadataChange::SetWitnesses(witnesses) => {
+                let entries =
+                    witnesses.into_iter().map(|witness| (witness.member.node_id, witness));
+                self.witnesses.extend(entries);
+            }
+            MetadataChange::SetDecisions(decisions) => self.decisions.extend(decisions),
+            MetadataChange::RemoveDecisions(group_ids) => {
+                for group_id in group_ids {
+                    self.decisions.remove(&group_id);
+                }
+            }
+        }
+    }
+
+    /// Returns whether this disk lacks log entries that were once durable up to `position`.
+    pub(super) fn is_position_lost(&self, position: LogPosition, durable_sequence: u64) -> bool {
+        let mut end_sequence = durable_sequence;
+        for boot in self.boots.iter().rev() {
+            if position.boot_count >= boot.boot_count {
+                return (position.boot_count, position.boot_id) != (boot.boot_count, boot.boot_id)
+                    || position.sequence > end_sequence;
+            }
+            end_sequence = end_sequence.min(boot.sequence);
+        }
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{LogPosition, Metadata, MetadataChange};
+
+    #[test]
+    fn reports_position_as_lost_only_outside_the_boot_history() {
+        let mut metadata = Metadata::default();
+        for (boot_count, sequence, boot_id) in [(4, 10, 44), (5, 50, 55), (6, 80, 66)] {
+            metadata.apply(MetadataChange::AddBoot(LogPosition { boot_count, sequence, boot_id }));
+        }
+        let cases = [
+            ("before the history", 3, 999, 33, false),
+            ("end of an earlier boot", 4, 50, 44, false),
+            ("past the end of an earlier boot", 4, 51, 44, true),
+            ("past the end of the previous boot", 5, 81, 55, true),
+            ("same boot count on a diverged disk", 5, 60, 56, true),
+            ("durable end of the current boot", 6, 90, 66, false),
+            ("past the durable end", 6, 91, 66, true),
+            ("later boot", 7, 0, 77, true),
+        ];
+        for (name, boot_count, sequence, boot_id, expected) in cases {
+            let position = LogPosition { boot_count, sequence, boot_id };
+            assert_eq!(metadata.is_position_lost(position, 90), expected, "case={name}");
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Messages between nodes that detect rollbacks, change replica sets and purge records.
+
+use serde::{Deserialize, Serialize};
+
+use super::control::SpaceReport;
+use super::session::Witness;
+use crate::{
+    AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member, Pages,
+    ReplicaSetChange, StateUpdate, define_methods,
+};
+
+define_methods! {
+    250: CompareWitnesses => Option<CompareWitnesses>, [Node];
+    251: OfferGroups => OfferReply, [Node];
+    252: FetchCurrentBlock => Option<CurrentBlock>, [Node];
+    253: ExtendChanges => (), [Node];
+    254: VoteOnChanges => Option<ChangeVotes>, [Node];
+    255: ConfirmPurge => Vec<bool>, [Node];
+    256: PurgeRecords => (), [Node];
+}
+
+/// Sent by a restarted node to each partner, which replies in kind. Each side compares the witness
+/// that it receives with its own log (R9). A node without an incarnation replies `None`.
+///
+/// Neither side reveals its current position, which would replace the evidence of a rollback.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CompareWitnesses {
+    pub sender: Member,
+    /// The sender's latest witness of the receiver.
+    pub witness: Option<Witness>,
+}
+
+/// Why a member is replaced, in descending order of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChangeReason {
+    /// The member is dead, removed or an earlier incarnation of its node.
+    Replacement,
+    /// The member is down within its grace period, and another member is full (R7).
+    EarlyReplacement,
+    /// The member refuses writes or exceeds its quota.
+    Full,
+    Drain,
+    /// The member's required copies exceed the high-water mark.
+    HighWater,
+    /// The member shares a failure domain with another member.
+    FailureDomain,
+    /// The member is much fuller, or the receiver much emptier, than the cluster's mean.
+    Rebalance,
+}
+
+/// Asks the receiver to replace `change.leaving` in groups of one replica set.
+///
+/// The receiver admits all groups or none (R13), and then performs the change by itself. The sender
+/// repeats the request for as long as the status is `InProgress`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OfferGroups {
+    /// The sender's entries for the groups.
+    pub update: StateUpdate,
+    pub offer: Offer,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub change: ReplicaSetChange,
+    pub reason: ChangeReason,
+    /// Each group with the number of slots that it occupies on the sender.
+    pub groups: Vec<(GroupId, u32)>,
+    /// Fraction of its capacity that the receiver must stay below. For a relocation it is at most
+    /// the sender's fill after the move.
+    pub max_fill: f64,
+}
+
+impl Offer {
+    pub fn iter_group_ids(&self) -> impl Iterator<Item = GroupId> {
+        self.groups.iter().map(|&(group_id, _)| group_id)
+    }
+
+    pub fn count_slots(&self) -> u32 {
+        self.groups.iter().fold(0, |total, &(_, slot_count)| total.saturating_add(slot_count))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OfferReply {
+    pub status: OfferStatus,
+    pub space: SpaceReport,
+    /// The receiver's entries for the groups.
+    pub update: StateUpdate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OfferStatus {
+    InProgress,
+    /// The leaving member belongs to none of the groups any more.
+    Completed,
+    /// The receiver is at its limit of concurrent joins, or does not vote yet.
+    Busy,
+    NoRoom,
+    /// At least one group keeps the leaving member, for the given reason.
+    Failed(String),
+}
+
+/// Reads a key's state together with the payload of that state, so that a joining node cannot be
+/// starved by overwrites. The reply is `None` unless the node votes in `group_epoch`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FetchCurrentBlock {
+    pub group_epoch: GroupEpoch,
+    pub key: BlockKey,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CurrentBlock {
+    /// Durable state; `None` if the node has no entry.
+    pub state: Option<BlockState>,
+    /// The whole block, if the record has an intact payload.
+    pub pages: Option<Pages>,
+}
+
+/// A group and the epoch in which one of its changes is in progress.
+pub type ChangeId = (GroupId, GroupEpoch);
+
+/// Tells the members that the joining node is making progress, which restarts their abort timers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExtendChanges {
+    pub changes: Vec<ChangeId>,
+}
+
+/// Ballot of the Paxos register that decides a change's outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DecisionBallot {
+    pub round: u32,
+    /// A new random value for each attempt.
+    pub proposer: u64,
+}
+
+impl DecisionBallot {
+    /// The lowest ballot, which needs no prepare. Only the joining node uses it, only to activate.
+    pub const ACTIVATION: Self = Self { round: 0, proposer: 0 };
+}
+
+/// One member's state of the register that decides a change's outcome.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DecisionRegister {
+    pub promise: DecisionBallot,
+    pub accepted: Option<(DecisionBallot, ChangeOutcome)>,
+}
+
+impl DecisionRegister {
+    /// Prepares `ballot`, and accepts `outcome` if there is one, unless the promise is higher.
+    pub fn apply_vote(&mut self, ballot: DecisionBallot, outcome: Option<ChangeOutcome>) {
+        if ballot >= self.promise {
+            self.promise = ballot;
+            self.accepted = outcome.map(|outcome| (ballot, outcome)).or(self.accepted);
+        }
+    }
+}
+
+/// Paxos phase 1 for each change without an outcome, and phase 2 for each change with one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VoteOnChanges {
+    /// The sender's entries for the groups.
+    pub update: StateUpdate,
+    /// The sender's position. For an activation it covers all that the sender has copied.
+    pub witness: Option<Witness>,
+    pub ballot: DecisionBallot,
+    pub proposals: Vec<(ChangeId, Option<ChangeOutcome>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeVotes {
+    /// The voter, with a position at which `registers` are durable.
+    pub witness: Witness,
+    /// The register after each proposal, in order; `None` if the node does not vote on it. A vote
+    /// was granted if the promise equals the request's ballot.
+    pub registers: Vec<Option<DecisionRegister>>,
+    /// The node's entries for the groups, which show the changes that it knows to have ended.
+    pub update: StateUpdate,
+}
+
+/// A tombstone or absent record that its holder could purge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeCandidate {
+    pub key: BlockKey,
+    pub ballot: Ballot,
+    /// The volume's attach epoch. Every member must have exactly this fence in both phases.
+    pub fence: AttachEpoch,
+}
+
+/// Asks a member which of the candidates it durably holds and could purge (R10). The reply is
+/// empty unless the node votes in `group_epoch`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConfirmPurge(pub PurgeBatch);
+
+/// Purges candidates that all three members confirmed in the epoch before `group_epoch`. Sent once
+/// all three have adopted `group_epoch` (R10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeRecords(pub PurgeBatch);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeBatch {
+    pub group_id: GroupId,
+    pub group_epoch: GroupEpoch,
+    pub candidates: Vec<PurgeCandidate>,
+}
