@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FetchLatestState};
-use qblock_protocol::{Snapshot, VolumeEntry};
+use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::timeout;
@@ -79,6 +79,12 @@ impl Client {
             names.extend(entry.snapshots.iter().map(format_name));
         }
         names
+    }
+
+    /// Returns whether this client holds the volume's attachment, which can outlast its handles.
+    pub fn is_attached(&self, volume_id: VolumeId) -> bool {
+        let volumes = self.session.volumes.borrow();
+        volumes.get(&volume_id).is_some_and(|volume| volume.get_held_epoch().is_some())
     }
 
     /// Finishes the earlier writes and ends all attachments, for use before the process exits.

@@ -3,6 +3,7 @@
 mod commands;
 mod config_file;
 mod data_directory;
+mod image;
 pub mod launcher;
 mod output;
 mod provisioning;

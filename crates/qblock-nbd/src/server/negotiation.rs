@@ -30,7 +30,8 @@ pub async fn negotiate<C: ExportCatalog>(
     tls_acceptor: Option<&TlsAcceptor>,
 ) -> io::Result<Option<Session>> {
     let mut stream = Either::Left(socket);
-    let needs_padding = exchange_greeting(&mut stream).await? & handshake_flag::NO_ZEROES == 0;
+    let Some(client_flags) = exchange_greeting(&mut stream).await? else { return Ok(None) };
+    let needs_padding = client_flags & handshake_flag::NO_ZEROES == 0;
     let tls_state = tls_acceptor.map_or(TlsState::Disabled, TlsState::Required);
     let mut negotiation = Negotiation {
         catalog,
@@ -69,27 +70,35 @@ pub async fn negotiate<C: ExportCatalog>(
     Ok(None)
 }
 
-/// Returns the client's flags.
-async fn exchange_greeting(stream: &mut Stream) -> io::Result<u16> {
+/// Returns the client's flags, or `None` if it only probed the port.
+async fn exchange_greeting(stream: &mut Stream) -> io::Result<Option<u16>> {
     let mut greeting = Vec::new();
     greeting.put_u64(INIT_MAGIC);
     greeting.put_u64(OPTION_MAGIC);
     greeting.put_u16(handshake_flag::ALL);
-    stream.write_all(&greeting).await?;
-    let flags = stream.read_u32().await?;
+    let Some(()) = ignore_hangup(stream.write_all(&greeting).await)? else { return Ok(None) };
+    let Some(flags) = ignore_hangup(stream.read_u32().await)? else { return Ok(None) };
     if flags & !u32::from(handshake_flag::ALL) != 0 {
         return Err(create_protocol_error(format!("unknown NBD client flags: {flags:#x}")));
     }
-    Ok(flags as u16)
+    Ok(Some(flags as u16))
+}
+
+/// Returns `None` if the client has closed the connection.
+fn ignore_hangup<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    match result {
+        Err(error) if matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof) => {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
 }
 
 /// Returns the next option, with its payload unless that exceeds `MAX_OPTION_BYTES`.
 async fn read_option(stream: &mut Stream) -> io::Result<Option<(u32, Option<Vec<u8>>)>> {
     let mut header = [0; 16];
-    match stream.read_exact(&mut header).await {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-        result => result?,
-    };
+    let Some(_) = ignore_hangup(stream.read_exact(&mut header).await)? else { return Ok(None) };
     let mut header = &header[..];
     check_magic("option", header.get_u64(), OPTION_MAGIC)?;
     let (option, length) = (header.get_u32(), header.get_u32());

@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod config;
 mod credentials;
+mod gateway;
 mod maintenance;
 mod node;
 mod snapshot;
@@ -61,6 +62,9 @@ enum Command {
     /// Run, list, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
+    /// Run an NBD gateway
+    #[command(subcommand)]
+    Gateway(gateway::Command),
     /// Show or change the cluster's settings
     #[command(subcommand)]
     Config(config::Command),
@@ -88,6 +92,7 @@ impl Command {
             Self::Snapshot(command) => command.run(options).await,
             Self::Status => status::print_status(options).await,
             Self::Node(command) => command.run(options).await,
+            Self::Gateway(command) => command.run(options).await,
             Self::Config(command) => command.run(options).await,
             Self::Maintenance(command) => command.run(options).await,
             Self::Credentials(command) => command.run(options),

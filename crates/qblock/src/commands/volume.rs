@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::GlobalOptions;
 use super::snapshot::SnapshotName;
+use crate::image::{ExportOptions, ImportOptions, export_volume, import_volume};
 use crate::output::{format_fields, format_table};
 use crate::units::{format_size, parse_name, parse_size};
 
@@ -61,6 +62,10 @@ pub enum Command {
         #[arg(long)]
         multi_attach: bool,
     },
+    /// Create a volume from a raw image
+    Import(ImportOptions),
+    /// Write a volume or snapshot to a sparse raw image
+    Export(ExportOptions),
     /// Permit one hand-over of a volume to another gateway, for live migration
     Transfer {
         #[arg(value_parser = parse_name)]
@@ -107,6 +112,11 @@ impl Command {
                 admin.change_volume(&source.volume, command).await?;
                 format!("Created volume {new_name:?} as a clone of {source}.")
             }
+            Self::Import(import_options) => import_volume(&admin, import_options).await?,
+            Self::Export(export_options) => match export_volume(&admin, export_options).await? {
+                Some(confirmation) => confirmation,
+                None => return Ok(()),
+            },
             Self::Transfer { name, to } => {
                 let command = VolumeCommand::Transfer { gateway_name: to.clone() };
                 admin.change_volume(&name, command).await?;

@@ -1,0 +1,94 @@
+//! A volume as an NBD block device.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use bytes::Bytes;
+use qblock_client::{ErrorKind, Volume, VolumeError};
+use qblock_nbd::{BlockDevice, ErrorCode, ExportInfo, Extent, RequestError, Segment};
+use qblock_protocol::BLOCK_BYTES;
+use tokio::time::Instant;
+
+use crate::NbdCounters;
+
+/// An overwrite of this size always fits in a node's recovery reserve.
+const ADVERTISED_MAX_PAYLOAD_BYTES: u32 = 2 << 20;
+/// A full cluster fails every write of a client that retries, so the log is rate-limited.
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct VolumeDevice<'a> {
+    export_name: &'a str,
+    volume: &'a Volume,
+    counters: &'a RefCell<NbdCounters>,
+    last_error_log_time: Cell<Option<Instant>>,
+}
+
+impl<'a> VolumeDevice<'a> {
+    pub fn new(
+        export_name: &'a str,
+        volume: &'a Volume,
+        counters: &'a RefCell<NbdCounters>,
+    ) -> Self {
+        Self { export_name, volume, counters, last_error_log_time: Cell::new(None) }
+    }
+
+    /// The result does not depend on which gateway holds the volume: QEMU aborts if an export has
+    /// become read-only when it reconnects.
+    pub fn describe_export(&self) -> ExportInfo {
+        ExportInfo {
+            size_bytes: self.volume.size_bytes(),
+            is_read_only: self.volume.is_read_only(),
+            preferred_block_bytes: BLOCK_BYTES as u32,
+            advertised_max_payload_bytes: ADVERTISED_MAX_PAYLOAD_BYTES,
+        }
+    }
+
+    fn report_error(&self, error: &VolumeError) -> RequestError {
+        let code = match error.kind() {
+            ErrorKind::OutOfSpace => ErrorCode::NoSpace,
+            ErrorKind::NotPermitted => ErrorCode::NotPermitted,
+            ErrorKind::InvalidArgument => ErrorCode::InvalidArgument,
+            ErrorKind::NotFound | ErrorKind::Io => ErrorCode::Io,
+        };
+        let mut counters = self.counters.borrow_mut();
+        match code {
+            ErrorCode::NoSpace => counters.out_of_space_error_count += 1,
+            ErrorCode::NotPermitted => counters.permission_error_count += 1,
+            _ => counters.other_error_count += 1,
+        }
+        if self.last_error_log_time.get().is_none_or(|time| time.elapsed() >= ERROR_LOG_INTERVAL) {
+            self.last_error_log_time.set(Some(Instant::now()));
+            tracing::warn!(export_name = self.export_name, %code, %error, "NBD request failed");
+        }
+        RequestError::new(code, error.to_string())
+    }
+}
+
+/// Segments and extents lie within the request, so their lengths fit in 32 bits.
+impl BlockDevice for VolumeDevice<'_> {
+    async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
+        let result = self.volume.read(offset, length as usize).await;
+        let segments = result.map_err(|error| self.report_error(&error))?;
+        let convert_segment = |segment| match segment {
+            qblock_client::Segment::Data(data) => Segment::Data(data),
+            qblock_client::Segment::Hole(length) => Segment::Hole(length as u32),
+        };
+        Ok(segments.into_iter().map(convert_segment).collect())
+    }
+
+    async fn write(&self, offset: u64, data: Bytes) -> Result<(), RequestError> {
+        self.volume.write(offset, data).await.map_err(|error| self.report_error(&error))
+    }
+
+    async fn discard(&self, offset: u64, length: u32) -> Result<(), RequestError> {
+        self.volume.discard(offset, length.into()).await.map_err(|error| self.report_error(&error))
+    }
+
+    async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {
+        let result = self.volume.list_extents(offset, length.into()).await;
+        let extents = result.map_err(|error| self.report_error(&error))?;
+        Ok((extents.iter())
+            .map(|extent| Extent { length: extent.length_bytes as u32, is_hole: extent.is_hole })
+            .collect())
+    }
+}

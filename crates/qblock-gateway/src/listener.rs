@@ -1,0 +1,92 @@
+//! Binding NBD listeners. NBD has no authentication of its own, so a listener without TLS must be
+//! unreachable from other machines.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::Path;
+
+use qblock_nbd::{Address, Listener};
+use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
+
+use crate::GatewayError;
+
+/// The gateway's user and group may connect.
+const SOCKET_MODE: u32 = 0o660;
+const SOCKET_BACKLOG: u32 = 1024;
+
+pub async fn bind_listener(address: &Address, has_tls: bool) -> Result<Listener, GatewayError> {
+    let result = match address {
+        Address::Tcp(tcp_address) if has_tls || tcp_address.ip().to_canonical().is_loopback() => {
+            TcpListener::bind(tcp_address).await.map(Listener::Tcp)
+        }
+        Address::Tcp(_) => {
+            return Err(GatewayError::UnauthenticatedListener { address: address.clone() });
+        }
+        Address::Unix(path) => bind_unix_listener(path).await.map(Listener::Unix),
+    };
+    result.map_err(|source| GatewayError::Listen { address: address.clone(), source })
+}
+
+async fn bind_unix_listener(path: &Path) -> io::Result<UnixListener> {
+    if is_stale_socket(path).await {
+        fs::remove_file(path)?;
+    }
+    let socket = UnixSocket::new_stream()?;
+    socket.bind(path)?;
+    // No client can connect before `listen`, so the umask never decides who has access.
+    fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+    socket.listen(SOCKET_BACKLOG)
+}
+
+/// Returns whether `path` is a socket whose process has exited.
+async fn is_stale_socket(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|metadata| metadata.file_type().is_socket())
+        && (UnixStream::connect(path).await)
+            .is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::PermissionsExt;
+
+    use qblock_nbd::Address;
+
+    use super::bind_listener;
+    use crate::GatewayError;
+
+    #[tokio::test]
+    async fn refuses_non_loopback_address_without_tls() {
+        for address in ["0.0.0.0:0", "[::]:0", "[::ffff:0.0.0.0]:0"] {
+            let result = bind_listener(&Address::Tcp(address.parse().unwrap()), false).await;
+            let is_refused = matches!(result, Err(GatewayError::UnauthenticatedListener { .. }));
+            assert!(is_refused, "result={result:?}");
+        }
+        bind_listener(&Address::Tcp("127.0.0.1:0".parse().unwrap()), false).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn replaces_unix_socket_only_after_its_listener_has_closed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("nbd.sock");
+        let address = Address::Unix(path.clone());
+        let listener = bind_listener(&address, false).await.unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o660);
+
+        bind_listener(&address, false).await.expect_err("the socket is in use");
+        drop(listener);
+        bind_listener(&address, false).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn preserves_regular_file_at_socket_path() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("disk.raw");
+        fs::write(&path, "content").unwrap();
+
+        bind_listener(&Address::Unix(path.clone()), false).await.expect_err("the path exists");
+
+        assert_eq!(fs::read_to_string(path).unwrap(), "content");
+    }
+}

@@ -1,0 +1,183 @@
+//! A thread with one cluster client, which serves the exports assigned to it.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::error::Error;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_client::{Client, Volume};
+use qblock_nbd::{ExportInfo, Session, WriteTracker};
+use qblock_protocol::VolumeId;
+use tokio::runtime;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::{JoinSet, LocalSet};
+use tokio::time::{interval, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::assignment::Assignment;
+use crate::device::VolumeDevice;
+use crate::{GatewayError, NbdCounters, WorkerCounters};
+
+const COMMAND_QUEUE_CAPACITY: usize = 256;
+const EXPORT_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+pub const SESSION_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// An export that a worker keeps open until it receives the session or `session_sender` is dropped.
+///
+/// The session is thus served by the volume that `info` describes, even if the name is reused.
+pub struct OpenExport {
+    pub info: ExportInfo,
+    pub session_sender: oneshot::Sender<Session>,
+}
+
+/// An `Err` in a reply is a message for the NBD client.
+pub enum Command {
+    OpenExport(Assignment, oneshot::Sender<Result<OpenExport, String>>),
+    ListExports(oneshot::Sender<Vec<String>>),
+    GetCounters(oneshot::Sender<WorkerCounters>),
+}
+
+pub struct WorkerHandle {
+    commands: mpsc::Sender<Command>,
+}
+
+impl WorkerHandle {
+    /// Starts the thread, and calls `create_client` on it. The thread stops after `shutdown` is
+    /// cancelled or the handle is dropped, once all its volumes are closed.
+    pub async fn spawn<E: Into<Box<dyn Error + Send + Sync>>>(
+        worker_index: usize,
+        create_client: impl FnOnce() -> Result<Client, E> + Send + 'static,
+        shutdown: CancellationToken,
+    ) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
+        let (start_sender, start_result) = oneshot::channel();
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let run_worker = async move || match create_client() {
+            Ok(client) => {
+                let _ = start_sender.send(Ok(()));
+                let (exports, counters) = Default::default();
+                let worker = Rc::new(Worker { client, shutdown, exports, counters });
+                worker.run(command_receiver).await;
+            }
+            Err(error) => drop(start_sender.send(Err(error.into()))),
+        };
+        std::thread::Builder::new()
+            .name(format!("worker-{worker_index}"))
+            .spawn(move || LocalSet::new().block_on(&runtime, run_worker()))?;
+        start_result.await??;
+        Ok(Self { commands })
+    }
+
+    pub async fn send_command<T>(
+        &self,
+        create_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> Result<T, GatewayError> {
+        let (reply_sender, reply) = oneshot::channel();
+        // If the worker has stopped, this drops `reply_sender`.
+        let _ = self.commands.send(create_command(reply_sender)).await;
+        reply.await.map_err(|_| GatewayError::WorkerStopped)
+    }
+
+    pub async fn wait_until_stopped(&self) {
+        self.commands.closed().await;
+    }
+}
+
+struct Worker {
+    client: Client,
+    shutdown: CancellationToken,
+    /// The exports that are open, attached or recently closed, by name.
+    exports: RefCell<HashMap<String, Rc<Export>>>,
+    counters: RefCell<NbdCounters>,
+}
+
+/// State that all connections to one export name share.
+struct Export {
+    assignment: Assignment,
+    /// The volume that had the name when it was last opened.
+    volume_id: Cell<VolumeId>,
+    write_tracker: WriteTracker,
+}
+
+impl Worker {
+    async fn run(self: Rc<Self>, mut commands: mpsc::Receiver<Command>) {
+        let mut tasks = JoinSet::new();
+        let mut release_timer = interval(EXPORT_RELEASE_INTERVAL);
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = tasks.join_next() => result.expect("a worker task must not panic"),
+                command = self.shutdown.run_until_cancelled(commands.recv()) => {
+                    let Some(command) = command.flatten() else { break };
+                    tasks.spawn_local(Rc::clone(&self).handle_command(command));
+                }
+                _ = release_timer.tick() => self.release_unused_exports(),
+            }
+        }
+        // A session that cannot finish must not keep the other volumes from detaching cleanly.
+        if timeout(SESSION_DRAIN_TIMEOUT, tasks.join_all()).await.is_err() {
+            tracing::warn!("closing NBD connections that have unanswered requests");
+        }
+        self.client.detach_volumes().await;
+    }
+
+    /// The client keeps a closed volume attached for a while. Its export stays on this worker as
+    /// long, so a reconnecting guest can write without the controllers.
+    fn release_unused_exports(&self) {
+        self.exports.borrow_mut().retain(|_, export| {
+            Rc::strong_count(export) > 1 || self.client.is_attached(export.volume_id.get())
+        });
+    }
+
+    /// A reply is discarded if its connection has closed meanwhile.
+    async fn handle_command(self: Rc<Self>, command: Command) {
+        match command {
+            Command::OpenExport(assignment, reply) => {
+                match self.client.open_volume(&assignment.export_name).await {
+                    Ok(volume) => {
+                        let export = self.register_export(assignment, volume.volume_id());
+                        self.serve_export(&export, &volume, reply).await;
+                    }
+                    Err(error) => drop(reply.send(Err(error.to_string()))),
+                }
+            }
+            Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
+            Command::GetCounters(reply) => {
+                let nbd = *self.counters.borrow();
+                let _ = reply.send(WorkerCounters { nbd, client: self.client.get_counters() });
+            }
+        }
+    }
+
+    fn register_export(&self, assignment: Assignment, volume_id: VolumeId) -> Rc<Export> {
+        let mut exports = self.exports.borrow_mut();
+        let export = exports.entry(assignment.export_name.clone()).or_insert_with(|| {
+            let write_tracker = WriteTracker::default();
+            Rc::new(Export { assignment, volume_id: volume_id.into(), write_tracker })
+        });
+        export.volume_id.set(volume_id);
+        Rc::clone(export)
+    }
+
+    async fn serve_export(
+        &self,
+        export: &Export,
+        volume: &Volume,
+        reply: oneshot::Sender<Result<OpenExport, String>>,
+    ) {
+        let export_name = &export.assignment.export_name;
+        let device = VolumeDevice::new(export_name, volume, &self.counters);
+        let (session_sender, session) = oneshot::channel();
+        let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
+        let Ok(session) = session.await else { return };
+
+        self.counters.borrow_mut().open_connection_count += 1;
+        // A session polls its token on every pass, which takes a lock: a child token is uncontended.
+        let shutdown = self.shutdown.child_token().cancelled_owned();
+        if let Err(error) = session.serve(&device, &export.write_tracker, shutdown).await {
+            tracing::info!(export_name, %error, "NBD connection ended with an error");
+        }
+        self.counters.borrow_mut().open_connection_count -= 1;
+    }
+}

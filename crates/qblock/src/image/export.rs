@@ -1,0 +1,141 @@
+//! `qblock volume export`. The image always shows the volume at one point in time.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use qblock_client::admin::Admin;
+use qblock_client::{Client, ClientConfig, Segment, Volume, VolumeError};
+use qblock_protocol::message::control::VolumeCommand;
+use tokio::sync::mpsc;
+
+use super::writer::{ImageWriter, PendingFile};
+use super::{
+    Chunk, MAX_CHUNK_BYTES, MAX_CONCURRENT_CHUNKS, create_progress_bar, run_on_thread,
+    run_until_terminated,
+};
+use crate::service::listen_for_termination;
+use crate::units::{format_size, parse_name};
+
+#[derive(clap::Args)]
+pub struct ExportOptions {
+    /// A volume that is attached is exported through a temporary snapshot
+    #[arg(value_name = "NAME[@SNAPSHOT]", value_parser = parse_name)]
+    name: String,
+    /// The raw image to create, or - for standard output
+    file: PathBuf,
+    /// Overwrite an existing file or block device
+    #[arg(long)]
+    force: bool,
+}
+
+/// Returns the confirmation for the user, unless the image may have gone to standard output.
+pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Option<String>> {
+    let ExportOptions { name, file, force } = options;
+    let client = Client::new(admin.cluster().clone(), ClientConfig::default());
+    let volume = client.open_volume(&name).await?;
+    let path = file.clone();
+    let export = async {
+        let (writer, pending_file) = run_on_thread(move || ImageWriter::open(&path, force)).await?;
+        write_consistent_image(admin, &client, &volume, writer).await?;
+        pending_file.map(PendingFile::commit).transpose()
+    };
+    let size = format_size(volume.size_bytes());
+    let commit = export.await.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
+    Ok(commit.map(|()| format!("Exported {name:?} of {size} to {file:?}.")))
+}
+
+async fn write_consistent_image(
+    admin: &Admin,
+    client: &Client,
+    volume: &Volume,
+    writer: ImageWriter,
+) -> Result<()> {
+    let termination = listen_for_termination()?;
+    let write_image = async |source: &Volume| {
+        run_until_terminated(termination, write_image(source, writer)).await
+    };
+    if volume.is_read_only() {
+        return write_image(volume).await;
+    }
+    let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
+    let entry = entry.context("the volume was deleted")?;
+    let name = &entry.name;
+    if entry.holder.is_none() {
+        write_image(volume).await?;
+        // No write or revert is possible without a new attach epoch.
+        let current = admin.fetch_volume(name).await?;
+        ensure!(
+            (current.volume_id, current.attach_epoch) == (entry.volume_id, entry.attach_epoch),
+            "the volume may have changed during the export; run the command again"
+        );
+        return Ok(());
+    }
+
+    let snapshot_name = format!("export-{:08x}", rand::random::<u32>());
+    let export_name = format!("{name}@{snapshot_name}");
+    let command = VolumeCommand::CreateSnapshot { snapshot_name: snapshot_name.clone() };
+    admin.change_volume(name, command).await?;
+    let result = async { write_image(&client.open_volume(&export_name).await?).await }.await;
+    let deletion = admin.change_volume(name, VolumeCommand::DeleteSnapshot { snapshot_name }).await;
+    if let Err(error) = deletion {
+        tracing::warn!(export_name, %error, "cannot delete the temporary snapshot");
+    }
+    result
+}
+
+async fn write_image(volume: &Volume, writer: ImageWriter) -> Result<()> {
+    let (sender, chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+    let write_chunks = run_on_thread(move || Ok(writer.write_chunks(chunks)?));
+    let (write_result, read_result) = tokio::join!(write_chunks, read_chunks(volume, sender));
+    // A failed writer also fails the reader, so its error is the cause.
+    write_result.and(read_result)
+}
+
+async fn read_chunks(volume: &Volume, chunks: mpsc::Sender<Chunk>) -> Result<()> {
+    let size_bytes = volume.size_bytes();
+    let progress = create_progress_bar(Some(size_bytes))?;
+    let read_range =
+        async |Range { start, end }| Ok((start, volume.read(start, (end - start) as usize).await?));
+    let reads = list_data_ranges(volume, size_bytes).map_ok(read_range);
+    let mut reads = pin!(reads.try_buffered(MAX_CONCURRENT_CHUNKS));
+    while let Some((mut offset, segments)) = reads.try_next().await? {
+        for segment in segments {
+            offset += match segment {
+                Segment::Hole(length) => length as u64,
+                Segment::Data(data) => {
+                    let length = data.len() as u64;
+                    chunks.send(Chunk { offset, data }).await?;
+                    length
+                }
+            };
+        }
+        progress.set_position(offset);
+    }
+    Ok(chunks.send(Chunk { offset: size_bytes, data: Bytes::new() }).await?)
+}
+
+/// Yields the allocated ranges in ascending order, in pieces of at most `MAX_CHUNK_BYTES`.
+fn list_data_ranges(
+    volume: &Volume,
+    size_bytes: u64,
+) -> impl Stream<Item = Result<Range<u64>, VolumeError>> {
+    let list_next_ranges = move |mut offset: u64| async move {
+        let extents = volume.list_extents(offset, size_bytes - offset).await?;
+        let mut ranges = Vec::new();
+        for extent in &extents {
+            let end = offset + extent.length_bytes;
+            if !extent.is_hole {
+                let starts = (offset..end).step_by(MAX_CHUNK_BYTES);
+                ranges
+                    .extend(starts.map(|start| Ok(start..end.min(start + MAX_CHUNK_BYTES as u64))));
+            }
+            offset = end;
+        }
+        Ok::<_, VolumeError>((!extents.is_empty()).then(|| (stream::iter(ranges), offset)))
+    };
+    stream::try_unfold(0, list_next_ranges).try_flatten()
+}

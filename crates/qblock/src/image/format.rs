@@ -1,0 +1,83 @@
+//! Recognition of files that are not raw images.
+
+use anyhow::{Result, bail};
+
+/// Number of leading bytes that [`check_raw_format`] needs.
+pub const HEADER_BYTES: usize = 1024;
+
+/// The format's name in `qemu-img`, and the offset and value of its signature.
+const CONTAINER_SIGNATURES: [(&str, usize, &[u8]); 7] = [
+    ("qcow2", 0, b"QFI\xfb"),
+    ("qed", 0, b"QED\0"),
+    ("vdi", 64, b"\x7f\x10\xda\xbe"),
+    ("vhdx", 0, b"vhdxfile"),
+    ("vmdk", 0, b"KDMV"),
+    ("vmdk", 0, b"COWD"),
+    ("vpc", 0, b"conectix"),
+];
+/// A VMDK descriptor is a text file, which always has this key.
+const VMDK_DESCRIPTOR_KEY: &str = "createtype";
+
+/// The decompression program and the signature.
+const COMPRESSION_SIGNATURES: [(&str, &[u8]); 4] = [
+    ("bzip2", b"BZh91AY&SY"),
+    ("gzip", b"\x1f\x8b\x08"),
+    ("xz", b"\xfd7zXZ\0"),
+    ("zstd", b"\x28\xb5\x2f\xfd"),
+];
+
+/// Fails, with the commands to use instead, if `header` starts a container or compressed file.
+pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Result<()> {
+    let (file, name) = (shell_words::quote(file_name), shell_words::quote(volume_name));
+    let advice = if let Some(format) = detect_container(header) {
+        format!(
+            "is in {format} format, not raw; write it to a volume with:\n  \
+             qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
+             qemu-img convert -n -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
+        )
+    } else if let Some((program, _)) =
+        COMPRESSION_SIGNATURES.iter().find(|(_, signature)| header.starts_with(signature))
+    {
+        format!(
+            "is compressed with {program}; import its content with:\n  \
+             {program} -dc {file} | qblock volume import {name} -"
+        )
+    } else {
+        return Ok(());
+    };
+    bail!("the image {advice}\nor pass --raw to import its bytes unchanged")
+}
+
+fn detect_container(header: &[u8]) -> Option<&'static str> {
+    let is_vmdk_descriptor = !header.contains(&0)
+        && String::from_utf8_lossy(header).to_lowercase().contains(VMDK_DESCRIPTOR_KEY);
+    let container = CONTAINER_SIGNATURES.into_iter().find(|&(_, offset, signature)| {
+        header.get(offset..).is_some_and(|bytes| bytes.starts_with(signature))
+    });
+    container.map(|(format, ..)| format).or(is_vmdk_descriptor.then_some("vmdk"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::check_raw_format;
+
+    #[test]
+    fn gives_quoted_command_for_each_kind_of_non_raw_file() {
+        let cases: [(&[u8], &str); 3] = [
+            (b"QFI\xfb\0\0\0\x03", "qemu-img convert -n -p -W -f qcow2 -O raw 'my disk' nbd://"),
+            (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", "-f vmdk"),
+            (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden -"),
+        ];
+        for (header, expected) in cases {
+            let message = check_raw_format(header, "my disk", "golden").unwrap_err().to_string();
+            assert!(message.contains(expected), "message={message}");
+        }
+    }
+
+    #[test]
+    fn accepts_short_and_zero_headers() {
+        for header in [&b"QF"[..], &[0; 1024]] {
+            check_raw_format(header, "disk", "golden").unwrap();
+        }
+    }
+}

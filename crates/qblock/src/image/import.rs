@@ -1,0 +1,139 @@
+//! `qblock volume import`.
+//!
+//! The volume is marked incomplete, and is not exported, until every byte is durable.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_client::admin::{Admin, AdminError};
+use qblock_client::{Client, ClientConfig, Volume};
+use qblock_protocol::message::control::{AdminCommand, ControlError};
+use qblock_protocol::{MAX_VOLUME_BYTES, VolumeId};
+use tokio::sync::mpsc;
+
+use super::format::check_raw_format;
+use super::reader::ImageReader;
+use super::{
+    Chunk, MAX_CONCURRENT_CHUNKS, create_progress_bar, is_standard_stream, run_on_thread,
+    run_until_terminated,
+};
+use crate::service::listen_for_termination;
+use crate::units::{format_size, parse_name, parse_size};
+
+#[derive(clap::Args)]
+pub struct ImportOptions {
+    /// Name of the new volume
+    #[arg(value_parser = parse_name)]
+    name: String,
+    /// A raw image or block device, or - for standard input
+    file: PathBuf,
+    /// Fail unless the image has exactly this size, which detects a pipe that ends early
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+    /// Import the bytes unchanged even if they look like another format, such as qcow2
+    #[arg(long)]
+    raw: bool,
+    /// Let several gateways write in turn, instead of refusing all but the first
+    #[arg(long)]
+    multi_attach: bool,
+}
+
+/// Returns the confirmation for the user. On failure, deletes the volume again.
+pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<String> {
+    let ImportOptions { name, file, .. } = &options;
+    let path = file.clone();
+    let reader = (run_on_thread(move || Ok(ImageReader::open(&path)?)).await)
+        .with_context(|| format!("cannot read {file:?}"))?;
+    ensure!(!reader.header.is_empty(), "the image {file:?} is empty");
+    if !options.raw {
+        let file_name =
+            if is_standard_stream(file) { "FILE".into() } else { file.to_string_lossy() };
+        check_raw_format(&reader.header, &file_name, name)?;
+    }
+    reader.size_bytes.map_or(Ok(()), |size_bytes| check_size(size_bytes, options.size))?;
+    let expected_bytes = reader.size_bytes.or(options.size);
+
+    abort_abandoned_import(admin, name).await?;
+    let termination = listen_for_termination()?;
+    let command = AdminCommand::CreateVolume {
+        name: name.clone(),
+        size_bytes: expected_bytes.unwrap_or(MAX_VOLUME_BYTES),
+        is_multi_attach: options.multi_attach,
+        is_incomplete: true,
+    };
+    let volume_id = admin.run_command(command).await?.context("the reply names no volume")?;
+    let config = ClientConfig { name: "import".into(), ..ClientConfig::default() };
+    // The client outlives the volume, so that it can release the attachment for `AbortImport`.
+    let client = Client::new(admin.cluster().clone(), config);
+    let fill_volume = async {
+        let volume = open_created_volume(&client, name, volume_id).await?;
+        let size_bytes = write_image(&volume, reader, expected_bytes).await?;
+        volume.close().await;
+        Ok(size_bytes)
+    };
+    match run_until_terminated(termination, fill_volume).await {
+        Ok(size_bytes) => {
+            admin.run_command(AdminCommand::CompleteVolume { volume_id, size_bytes }).await?;
+            Ok(format!("Imported volume {name:?} of {}.", format_size(size_bytes)))
+        }
+        Err(error) => {
+            if let Err(error) = admin.run_command(AdminCommand::AbortImport { volume_id }).await {
+                tracing::warn!(name, %error, "cannot delete the incomplete volume");
+            }
+            Err(error.context(format!("cannot import volume {name:?}")))
+        }
+    }
+}
+
+/// Deletes what a killed import of `name` left behind, so that the command can be retried.
+async fn abort_abandoned_import(admin: &Admin, name: &str) -> Result<()> {
+    let volume = admin.fetch_state().await?.find_volume(name).cloned();
+    let Some(volume) = volume.filter(|volume| volume.is_incomplete) else { return Ok(()) };
+    let result = admin.run_command(AdminCommand::AbortImport { volume_id: volume.volume_id }).await;
+    ensure!(
+        !matches!(result, Err(AdminError::Refused(ControlError::VolumeInUse { .. }))),
+        "another import of volume {name:?} is running; wait for it, or choose another name"
+    );
+    Ok(result.map(drop)?)
+}
+
+async fn open_created_volume(client: &Client, name: &str, volume_id: VolumeId) -> Result<Volume> {
+    let volume = client.open_incomplete_volume(name).await?;
+    ensure!(volume.volume_id() == volume_id, "another command has replaced the volume");
+    // The attachment tells a second import that this one is running.
+    volume.attach().await?;
+    Ok(volume)
+}
+
+/// Returns the size of the image.
+async fn write_image(
+    volume: &Volume,
+    reader: ImageReader,
+    expected_bytes: Option<u64>,
+) -> Result<u64> {
+    let progress = create_progress_bar(expected_bytes)?;
+    let (sender, mut chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
+    let read_chunks = run_on_thread(move || {
+        reader.send_chunks(&sender, &progress).context("cannot read the image")
+    });
+    let write_chunk = async |Chunk { offset, data }| {
+        let size_bytes = volume.size_bytes();
+        ensure!(offset + data.len() as u64 <= size_bytes, "the image exceeds {size_bytes} bytes");
+        Ok(volume.write(offset, data).await?)
+    };
+    let write_chunks = (stream::poll_fn(|context| chunks.poll_recv(context)).map(Ok))
+        .try_for_each_concurrent(MAX_CONCURRENT_CHUNKS, write_chunk);
+    let (size_bytes, ()) = tokio::try_join!(read_chunks, write_chunks)?;
+    check_size(size_bytes, expected_bytes)?;
+    Ok(size_bytes)
+}
+
+fn check_size(size_bytes: u64, expected_bytes: Option<u64>) -> Result<()> {
+    let expected_bytes = expected_bytes.unwrap_or(size_bytes);
+    ensure!(
+        size_bytes == expected_bytes,
+        "the image has {size_bytes} bytes, but {expected_bytes} bytes were expected"
+    );
+    Ok(())
+}
