@@ -69,6 +69,10 @@ fn format_columns<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> St
     table.trim_fmt()
 }
 
+pub fn format_list(names: &[String]) -> String {
+    if names.is_empty() { "none".into() } else { names.join(", ") }
+}
+
 pub fn format_timestamp(unix_seconds: u64) -> String {
     const END_OF_YEAR_9999: u64 = 253_402_300_799;
     let time = UNIX_EPOCH + Duration::from_secs(unix_seconds.min(END_OF_YEAR_9999));

@@ -1,8 +1,12 @@
 //! Administration: operator commands, status, and inspection of the stored copies.
 
 mod availability;
+mod copies;
+mod fsck;
 mod health;
+mod locate;
 mod status;
+mod usage;
 
 use std::cell::Ref;
 use std::future::pending;
@@ -15,14 +19,17 @@ use qblock_protocol::message::control::{
     AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, NodeCommand,
     VolumeCommand,
 };
-use qblock_protocol::{ClusterState, Method, VolumeEntry, VolumeId};
+use qblock_protocol::{BlockIndex, ClusterState, Method, NodeId, NodeMode, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use qblock_rpc::{Connection, RpcError};
 use tokio::time::timeout;
 
 pub use self::availability::Availability;
+pub use self::fsck::{BlockCounts, FsckReport};
 pub use self::health::Health;
+pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::status::{NodeState, NodeSummary, Status};
+pub use self::usage::{UsageReport, UsageSummary};
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -36,6 +43,10 @@ pub enum AdminError {
          (`qblock cluster up` starts a local cluster)"
     )]
     ControllersUnavailable { reason: String },
+    #[error(
+        "block_index={block_index} is out of range: the volume has {block_count} blocks of 64 KiB"
+    )]
+    BlockOutOfRange { block_index: BlockIndex, block_count: u64 },
 }
 
 /// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.
@@ -103,6 +114,18 @@ impl Admin {
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
         let volume = self.fetch_state().await?.find_volume(name).cloned();
         volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
+    }
+
+    /// Lists the nodes of the cached state that have not been removed.
+    fn list_node_ids(&self) -> Vec<NodeId> {
+        let state = self.cluster.state();
+        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        nodes.map(|node| node.node_id).collect()
+    }
+
+    fn get_node_name(&self, node_id: NodeId) -> String {
+        let name = self.cluster.state().get_node(node_id).map(|node| node.name.clone());
+        name.unwrap_or_else(|| format!("node_id={node_id}"))
     }
 
     /// Returns whether a follower or a node supplied a state with placed groups.

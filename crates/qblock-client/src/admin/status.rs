@@ -5,7 +5,7 @@ use std::fmt;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControllerInfo, GetStatus, Hold, NodeReport, SpaceReport};
-use qblock_protocol::message::session::Hello;
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 
@@ -161,18 +161,10 @@ impl Admin {
 
     async fn poll_nodes(&self, status: Status) -> Status {
         let calls = self.list_node_ids().into_iter().map(async |node_id| {
-            self.cluster.call_node(node_id, &Hello { witness: None }).await.ok()?;
-            Some((node_id, NodeReport::default()))
+            Some((node_id, self.cluster.call_node(node_id, &GetNodeReport).await.ok()?))
         });
         let reports = join_all(calls).await.into_iter().flatten().collect();
         status.add_nodes(&self.cluster.state(), reports, ReportSource::DirectCall)
-    }
-
-    /// Lists the nodes of the cached state that have not been removed.
-    pub(super) fn list_node_ids(&self) -> Vec<NodeId> {
-        let state = self.cluster.state();
-        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
-        nodes.map(|node| node.node_id).collect()
     }
 }
 

@@ -1,14 +1,18 @@
 //! The command line: one module for each noun.
 
 mod bench;
+mod block;
 mod cluster;
 mod config;
 mod credentials;
+mod fsck;
 mod gateway;
 mod maintenance;
 mod node;
+mod node_service;
 mod snapshot;
 mod status;
+mod usage;
 mod volume;
 
 use std::io::{IsTerminal, Write, stderr};
@@ -59,6 +63,11 @@ enum Command {
     Snapshot(snapshot::Command),
     /// Show the cluster's health, the reasons for it, and each node's space
     Status,
+    /// Read every node's actual copies and count the missing and corrupt ones
+    Fsck,
+    /// Find the copies of a block
+    #[command(subcommand)]
+    Block(block::Command),
     /// Run, list, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
@@ -91,6 +100,8 @@ impl Command {
             Self::Volume(command) => command.run(options).await,
             Self::Snapshot(command) => command.run(options).await,
             Self::Status => status::print_status(options).await,
+            Self::Fsck => fsck::check_cluster(options).await,
+            Self::Block(command) => command.run(options).await,
             Self::Node(command) => command.run(options).await,
             Self::Gateway(command) => command.run(options).await,
             Self::Config(command) => command.run(options).await,

@@ -5,6 +5,7 @@ use clap::Subcommand;
 use qblock_protocol::message::control::NodeCommand;
 
 use super::GlobalOptions;
+use super::node_service::{RunArguments, run_node};
 use super::status::format_node_table;
 use crate::units::{format_size, parse_name, parse_size};
 
@@ -12,6 +13,8 @@ const MIN_QUOTA_BYTES: u64 = 16 << 20;
 
 #[derive(Subcommand)]
 pub enum Command {
+    /// Run a storage node in the foreground, under the name in its certificate
+    Run(RunArguments),
     /// List the nodes and their space
     List,
     /// Change the most bytes that a node stores; it relocates what no longer fits
@@ -44,6 +47,7 @@ pub enum Command {
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
         let (command, confirmation, node) = match self {
+            Self::Run(arguments) => return run_node(options, arguments).await,
             Self::List => {
                 let nodes = options.connect_admin()?.fetch_status().await?.nodes;
                 return options.output.print_report(&nodes, |nodes| format_node_table(nodes));

@@ -9,8 +9,9 @@ use serde::Serialize;
 
 use super::GlobalOptions;
 use super::snapshot::SnapshotName;
+use super::usage::{UsageArguments, print_usage};
 use crate::image::{ExportOptions, ImportOptions, export_volume, import_volume};
-use crate::output::{format_fields, format_table};
+use crate::output::{format_fields, format_list, format_table};
 use crate::units::{format_size, parse_name, parse_size};
 
 #[derive(Subcommand)]
@@ -33,6 +34,8 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         name: String,
     },
+    /// Show the space, growth and request rates of volumes
+    Usage(UsageArguments),
     /// Delete a volume and its snapshots
     Delete {
         #[arg(value_parser = parse_name)]
@@ -90,6 +93,7 @@ impl Command {
         let confirmation = match self {
             Self::List => return print_volume_list(options, &admin).await,
             Self::Info { name } => return print_volume_info(options, &admin, &name).await,
+            Self::Usage(arguments) => return print_usage(options, &admin, arguments).await,
             Self::Create { name, size, multi_attach } => {
                 admin.create_volume(&name, size, multi_attach).await?;
                 format!("Created volume {name:?} of {}.", format_size(size))
@@ -211,7 +215,7 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
             ("State", volume.describe_state()),
             ("Multi-attach", volume.multi_attach.to_string()),
             ("Parent", volume.describe_parent()),
-            ("Snapshots", volume.snapshots.join(", ")),
+            ("Snapshots", format_list(&volume.snapshots)),
         ])
     })
 }

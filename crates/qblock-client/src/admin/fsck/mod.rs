@@ -1,0 +1,184 @@
+//! Checks the copies that the nodes actually hold, while the cluster keeps serving.
+//!
+//! The members of a group are not listed at one instant, so a concurrent write, deletion or replica
+//! set change can look like a missing copy. Each finding is therefore confirmed before it counts.
+
+mod counts;
+mod scan;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use qblock_protocol::message::inspect::LocateBlock;
+use qblock_protocol::message::session::FetchState;
+use qblock_protocol::{GroupId, LayerId, NodeId, REPLICA_COUNT, Record, VolumeId};
+use serde::Serialize;
+use tokio::time::sleep;
+
+pub use self::counts::BlockCounts;
+use self::scan::{GroupScan, ListingFailed};
+use super::copies::BlockCopies;
+use super::{Admin, AdminError};
+
+/// Time in which the third member normally receives a write that a majority has acknowledged.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
+/// More findings than this in one group cannot stem from writes in flight, and count unconfirmed.
+const MAX_SUSPECTS_PER_GROUP: usize = 256;
+const MIN_CONCURRENT_GROUPS: usize = 32;
+const MAX_CONCURRENT_GROUPS: usize = 512;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FsckReport {
+    #[serde(flatten)]
+    pub counts: BlockCounts,
+    /// Groups with no reachable member. The other counts omit their blocks.
+    pub unchecked_group_count: u64,
+    pub unreachable_nodes: Vec<String>,
+}
+
+impl Admin {
+    /// Has every member read and verify its required copies, and compares them. Changes no data.
+    ///
+    /// Calls `report_progress` with the number of groups checked so far and the number of all.
+    pub async fn check_copies(
+        &self,
+        report_progress: impl Fn(u32, u32),
+    ) -> Result<FsckReport, AdminError> {
+        let group_count = self.fetch_state().await?.group_count();
+        let checker = Checker { admin: self, unreachable_node_ids: RefCell::default() };
+        let concurrency =
+            self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
+        let mut results = stream::iter(0..group_count)
+            .map(|index| checker.check_group(GroupId::new(index)))
+            .buffer_unordered(concurrency)
+            .zip(stream::iter(1..));
+        let mut report = FsckReport::default();
+        while let Some((result, checked_count)) = results.next().await {
+            match result {
+                Some(counts) => report.counts += counts,
+                None => report.unchecked_group_count += 1,
+            }
+            report_progress(checked_count, group_count);
+        }
+        let node_ids = checker.unreachable_node_ids.take().into_iter();
+        report.unreachable_nodes = node_ids.map(|node_id| self.get_node_name(node_id)).collect();
+        Ok(report)
+    }
+}
+
+struct Checker<'a> {
+    admin: &'a Admin,
+    /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
+    unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
+}
+
+/// A block whose members disagreed when they were listed.
+struct Suspect {
+    block: LocateBlock,
+    records: BTreeMap<LayerId, Record>,
+    counts: BlockCounts,
+}
+
+impl Checker<'_> {
+    /// Returns `None` if no member is reachable.
+    async fn check_group(&self, group_id: GroupId) -> Option<BlockCounts> {
+        loop {
+            let node_ids = self.list_reachable_members(group_id);
+            if node_ids.is_empty() {
+                return None;
+            }
+            match self.check_members(group_id, &node_ids).await {
+                Ok(counts) if self.list_reachable_members(group_id) == node_ids => {
+                    return Some(counts);
+                }
+                Ok(_) => tracing::debug!(%group_id, "the replica set changed during the check"),
+                Err(ListingFailed { node_id, error }) => {
+                    tracing::debug!(%node_id, %error, "cannot list the node's copies");
+                    self.unreachable_node_ids.borrow_mut().insert(node_id);
+                }
+            }
+        }
+    }
+
+    fn list_reachable_members(&self, group_id: GroupId) -> Vec<NodeId> {
+        let state = self.admin.cluster.state();
+        (state.get_group(group_id).into_iter())
+            .flat_map(|group| group.members.map(|member| member.node_id))
+            .filter(|node_id| !self.unreachable_node_ids.borrow().contains(node_id))
+            .collect()
+    }
+
+    async fn check_members(
+        &self,
+        group_id: GroupId,
+        node_ids: &[NodeId],
+    ) -> Result<BlockCounts, ListingFailed> {
+        let mut scan = GroupScan::new(&self.admin.cluster, group_id, node_ids);
+        let (mut total, mut suspects) = (BlockCounts::default(), Vec::new());
+        while let Some((block, copies)) = scan.read_block().await? {
+            let records = self.find_live_records(block.volume_id, &copies);
+            let counts = BlockCounts::from_block(&copies, records.clone());
+            let has_lagging_member = records.iter().any(|(&layer_id, &record)| {
+                copies.count_current_copies(layer_id, record) < node_ids.len()
+            });
+            let may_be_transient =
+                counts.has_findings() && has_lagging_member && counts.corrupt_count == 0;
+            if may_be_transient && suspects.len() < MAX_SUSPECTS_PER_GROUP {
+                suspects.push(Suspect { block, records, counts });
+            } else {
+                total += counts;
+            }
+        }
+        if !suspects.is_empty() {
+            sleep(CONFIRMATION_DELAY).await;
+        }
+        if !suspects.is_empty() || node_ids.len() < REPLICA_COUNT {
+            self.refresh_state(node_ids).await;
+        }
+        let confirmations = suspects.iter().map(|suspect| self.confirm_finding(suspect, node_ids));
+        join_all(confirmations).await.into_iter().for_each(|counts| total += counts);
+        Ok(total)
+    }
+
+    /// Returns no record of a deleted volume, and all records of one that is newer than the state.
+    fn find_live_records(
+        &self,
+        volume_id: VolumeId,
+        copies: &BlockCopies,
+    ) -> BTreeMap<LayerId, Record> {
+        let state = self.admin.cluster.state();
+        match state.get_volume(volume_id) {
+            Some(volume) => copies.find_reachable_records(volume),
+            None if state.is_volume_deleted(volume_id) => BTreeMap::new(),
+            None => copies.find_committed_records(),
+        }
+    }
+
+    /// Fetches the deletions and replica set changes on which the members may have acted.
+    async fn refresh_state(&self, node_ids: &[NodeId]) {
+        let cluster = &self.admin.cluster;
+        let request = FetchState { known_revision: cluster.state().revision() };
+        let calls = node_ids.iter().map(|&node_id| cluster.call_node(node_id, &request));
+        for update in join_all(calls).await.into_iter().flatten() {
+            cluster.merge_state(update);
+        }
+    }
+
+    /// Checks again for the versions seen at first, so that a later write in flight has no effect.
+    async fn confirm_finding(&self, suspect: &Suspect, node_ids: &[NodeId]) -> BlockCounts {
+        let (copies, unreachable_node_ids) =
+            self.admin.collect_copies(node_ids, &suspect.block).await;
+        if !unreachable_node_ids.is_empty() {
+            return suspect.counts;
+        }
+        let live_records = self.find_live_records(suspect.block.volume_id, &copies);
+        let records = suspect.records.clone().into_iter();
+        BlockCounts::from_block(
+            &copies,
+            records.filter(|(layer_id, _)| live_records.contains_key(layer_id)),
+        )
+    }
+}

@@ -1,0 +1,157 @@
+//! Space and activity of each volume, summed from the nodes' counters.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
+use qblock_protocol::{ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId};
+use qblock_quorum::CallError;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::{Admin, AdminError};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct UsageReport {
+    pub volumes: Vec<UsageSummary>,
+    /// The figures omit the copies and requests of these nodes.
+    pub unreachable_nodes: Vec<String>,
+}
+
+/// Sizes count each block once; the cluster stores three times as much.
+#[derive(Clone, Debug, Serialize)]
+pub struct UsageSummary {
+    pub name: String,
+    pub size_bytes: u64,
+    /// Blocks written since the latest snapshot or revert.
+    pub exclusive_bytes: u64,
+    /// Blocks in the volume's sealed layers.
+    pub snapshot_bytes: u64,
+    /// Blocks in the layers of other volumes on which this clone is based.
+    pub shared_bytes: u64,
+    pub growth_bytes_per_second: f64,
+    /// Requests that reach the nodes. Reads from a gateway's memory are not included.
+    pub reads_per_second: f64,
+    pub writes_per_second: f64,
+}
+
+/// One volume's figures, summed over the nodes.
+#[derive(Default)]
+struct Totals {
+    layer_bytes: BTreeMap<LayerId, u64>,
+    growth_bytes_per_second: f64,
+    reads_per_second: f64,
+    writes_per_second: f64,
+}
+
+struct NodeSamples {
+    earlier: Vec<VolumeUsage>,
+    later: Vec<VolumeUsage>,
+    interval: Duration,
+}
+
+impl Admin {
+    /// Samples every node twice, `interval` apart, for one volume or for all.
+    pub async fn measure_usage(
+        &self,
+        volume_name: Option<&str>,
+        interval: Duration,
+    ) -> Result<UsageReport, AdminError> {
+        let volume_id = match volume_name {
+            Some(name) => Some(self.fetch_volume(name).await?.volume_id),
+            None => self.fetch_state().await.map(|_| None)?,
+        };
+        let (request, node_ids) = (GetVolumeUsage { volume_id }, self.list_node_ids());
+        let samplers =
+            node_ids.iter().map(|&node_id| self.sample_node(node_id, &request, interval));
+        let (mut totals, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());
+        for (samples, &node_id) in join_all(samplers).await.into_iter().zip(&node_ids) {
+            match samples {
+                Ok(samples) => add_samples(&mut totals, &samples),
+                Err(_) => unreachable_nodes.push(self.get_node_name(node_id)),
+            }
+        }
+        let state = self.cluster.state();
+        let volumes = (state.iter_volumes())
+            .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
+            .map(|volume| summarize_usage(&state, volume, &totals));
+        Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes })
+    }
+
+    async fn sample_node(
+        &self,
+        node_id: NodeId,
+        request: &GetVolumeUsage,
+        interval: Duration,
+    ) -> Result<NodeSamples, CallError> {
+        let earlier = self.cluster.call_node(node_id, request).await?;
+        let start_time = Instant::now();
+        sleep(interval).await;
+        let later = self.cluster.call_node(node_id, request).await?;
+        Ok(NodeSamples { earlier, later, interval: start_time.elapsed() })
+    }
+}
+
+fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
+    let mut differences = BTreeMap::<_, [i128; 3]>::new();
+    for (usages, sign) in [(&samples.earlier, -1), (&samples.later, 1)] {
+        for usage in usages {
+            let required_bytes = usage.layers.iter().map(|layer| layer.required_bytes).sum();
+            let values = [required_bytes, usage.activity.read_count, usage.activity.write_count];
+            for (sum, value) in
+                differences.entry(usage.volume_id).or_default().iter_mut().zip(values)
+            {
+                *sum += sign * i128::from(value);
+            }
+        }
+    }
+    for (volume_id, differences) in differences {
+        let [growth, reads, writes] =
+            differences.map(|difference| difference as f64 / samples.interval.as_secs_f64());
+        let total = totals.entry(volume_id).or_default();
+        total.growth_bytes_per_second += growth;
+        // A node's request counters return to zero when it restarts.
+        total.reads_per_second += reads.max(0.0);
+        total.writes_per_second += writes.max(0.0);
+    }
+    for usage in &samples.later {
+        let layer_bytes = &mut totals.entry(usage.volume_id).or_default().layer_bytes;
+        for layer in &usage.layers {
+            *layer_bytes.entry(layer.layer_id).or_default() += layer.required_bytes;
+        }
+    }
+}
+
+fn summarize_usage(
+    state: &ClusterState,
+    volume: &VolumeEntry,
+    totals: &BTreeMap<VolumeId, Totals>,
+) -> UsageSummary {
+    let no_totals = Totals::default();
+    let get_totals = |volume: &VolumeEntry| totals.get(&volume.volume_id).unwrap_or(&no_totals);
+    let sum_layers = |volume: &VolumeEntry, is_selected: &dyn Fn(LayerId) -> bool| {
+        let layers = get_totals(volume).layer_bytes.iter();
+        let sizes = layers.filter_map(|(&layer_id, bytes)| is_selected(layer_id).then_some(bytes));
+        sizes.sum::<u64>() / REPLICA_COUNT as u64
+    };
+    let (mut shared_bytes, mut next_parent) = (0, volume.parent);
+    while let Some(parent) = next_parent
+        && let Some(source) = state.get_volume(parent.volume_id)
+    {
+        shared_bytes +=
+            sum_layers(source, &|layer_id| source.is_in_chain(layer_id, parent.layer_id));
+        next_parent = source.parent;
+    }
+    let total = get_totals(volume);
+    UsageSummary {
+        name: volume.name.clone(),
+        size_bytes: volume.size_bytes,
+        exclusive_bytes: sum_layers(volume, &|layer_id| layer_id >= volume.head_layer_id),
+        snapshot_bytes: sum_layers(volume, &|layer_id| layer_id < volume.head_layer_id),
+        shared_bytes,
+        growth_bytes_per_second: total.growth_bytes_per_second / REPLICA_COUNT as f64,
+        reads_per_second: total.reads_per_second,
+        writes_per_second: total.writes_per_second / REPLICA_COUNT as f64,
+    }
+}

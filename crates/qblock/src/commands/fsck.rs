@@ -1,0 +1,42 @@
+//! `qblock fsck`.
+
+use anyhow::{Result, ensure};
+use indicatif::ProgressBar;
+use qblock_client::admin::FsckReport;
+
+use super::GlobalOptions;
+use crate::output::{format_fields, format_list};
+
+/// Fails, after printing the report, if a block may lack a majority of intact copies.
+pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
+    let admin = options.connect_admin()?;
+    let progress_bar = ProgressBar::no_length();
+    let show_progress = |checked_count: u32, group_count: u32| {
+        progress_bar.set_length(group_count.into());
+        progress_bar.set_position(checked_count.into());
+    };
+    let report = admin.check_copies(show_progress).await?;
+    progress_bar.finish_and_clear();
+    options.output.print_report(&report, format_report)?;
+    ensure!(
+        report.counts.below_quorum_count == 0 && report.unchecked_group_count == 0,
+        "{} blocks have fewer than two current copies on reachable nodes, and {} groups have no \
+         reachable member; start the nodes that `qblock status` shows as down",
+        report.counts.below_quorum_count,
+        report.unchecked_group_count,
+    );
+    Ok(())
+}
+
+fn format_report(report: &FsckReport) -> String {
+    let counts = &report.counts;
+    format_fields([
+        ("Blocks", counts.block_count.to_string()),
+        ("Under-replicated blocks", counts.under_replicated_count.to_string()),
+        ("Blocks below quorum", counts.below_quorum_count.to_string()),
+        ("Corrupt copies", counts.corrupt_count.to_string()),
+        ("Missed discards", counts.missed_discard_count.to_string()),
+        ("Unchecked groups", report.unchecked_group_count.to_string()),
+        ("Unreachable nodes", format_list(&report.unreachable_nodes)),
+    ])
+}

@@ -1,0 +1,96 @@
+//! `qblock node run`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use qblock_client::ClusterDirectory;
+use qblock_disk::{Backend, open_disk};
+use qblock_node::{Node, NodeConfig};
+use qblock_protocol::Role;
+use qblock_protocol::message::control::NodeDescription;
+use qblock_quorum::ClusterConfig;
+use qblock_store::StoreConfig;
+
+use super::GlobalOptions;
+use super::node::parse_quota;
+use crate::config_file::ConfigFileOption;
+use crate::data_directory::DataDirectoryLock;
+use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
+use crate::units::{parse_address, parse_label};
+
+#[derive(Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    _config: ConfigFileOption,
+    /// Directory for the node's files, on the disk that it manages
+    #[arg(long, value_name = "DIRECTORY")]
+    data: PathBuf,
+    /// Most bytes that the node stores
+    #[arg(long, value_name = "SIZE", value_parser = parse_quota)]
+    quota: u64,
+    /// Address on which the node accepts connections from the cluster
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    listen: String,
+    /// Address at which other machines reach the node [default: that of --listen]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    advertise: Option<String>,
+    /// Nodes with the same host label never share a block [default: the machine's host name]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
+    host: Option<String>,
+    /// With three or more racks, each block is stored in three of them
+    #[arg(long, value_name = "NAME", default_value = "default", value_parser = parse_label)]
+    rack: String,
+    /// auto, io_uring or thread_pool
+    #[arg(long, value_name = "BACKEND", default_value = "auto", env = "QBLOCK_DISK_BACKEND")]
+    disk_backend: Backend,
+}
+
+pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -> Result<()> {
+    let directory = open_service_directory(&options.get_cluster_path()?, Role::Node)?;
+    let _lock = DataDirectoryLock::acquire(&arguments.data, directory.certificate())?;
+    let network = directory.open_network()?;
+    let listener = network.listen(&arguments.listen)?;
+    let config = create_config(&directory, &arguments, listener.local_address())?;
+    tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
+    let open_node = async {
+        let disk = open_disk(&arguments.data, arguments.disk_backend)?;
+        anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
+    };
+    let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
+    tokio::select! {
+        error = node.run(listener) => Err(error.into()),
+        () = listen_for_termination()? => Ok(node.store().flush().await?),
+    }
+}
+
+fn create_config(
+    directory: &ClusterDirectory,
+    arguments: &RunArguments,
+    local_address: &str,
+) -> Result<NodeConfig> {
+    let address = arguments.advertise.as_deref().unwrap_or(local_address);
+    ensure!(
+        !is_wildcard_address(address),
+        "other machines cannot connect to {address}; pass --advertise HOST:PORT"
+    );
+    let read_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let description = NodeDescription {
+        address: address.into(),
+        host: arguments.host.clone().unwrap_or_else(read_host_name),
+        rack: arguments.rack.clone(),
+        quota_bytes: arguments.quota,
+    };
+    let store = StoreConfig::new(
+        directory.certificate().cluster_id,
+        directory.description().group_count,
+        arguments.quota,
+        rand::random(),
+    );
+    let rack = Some(arguments.rack.clone());
+    Ok(NodeConfig::new(
+        description,
+        store,
+        ClusterConfig { rack, ..directory.create_cluster_config() },
+    ))
+}

@@ -1,0 +1,61 @@
+//! `qblock volume usage`.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use qblock_client::admin::{Admin, UsageReport};
+
+use super::GlobalOptions;
+use crate::output::{format_list, format_table, start_spinner};
+use crate::units::{format_size, parse_duration, parse_name};
+
+#[derive(Args)]
+pub struct UsageArguments {
+    /// [default: all volumes, largest first]
+    #[arg(value_parser = parse_name)]
+    name: Option<String>,
+    /// Time over which the rates are measured
+    #[arg(long, default_value = "1s", value_parser = parse_duration)]
+    interval: Duration,
+}
+
+pub(super) async fn print_usage(
+    options: &GlobalOptions,
+    admin: &Admin,
+    arguments: UsageArguments,
+) -> Result<()> {
+    let spinner = start_spinner("Measuring");
+    let mut report = admin.measure_usage(arguments.name.as_deref(), arguments.interval).await?;
+    drop(spinner);
+    report.volumes.sort_by_key(|volume| Reverse(volume.exclusive_bytes + volume.snapshot_bytes));
+    options.output.print_report(&report, format_report)
+}
+
+fn format_report(report: &UsageReport) -> String {
+    let header =
+        ["NAME", "SIZE", "EXCLUSIVE", "SNAPSHOTS", "SHARED", "GROWTH", "READS/S", "WRITES/S"];
+    let rows = report.volumes.iter().map(|volume| {
+        let growth = volume.growth_bytes_per_second;
+        [
+            volume.name.clone(),
+            format_size(volume.size_bytes),
+            format_size(volume.exclusive_bytes),
+            format_size(volume.snapshot_bytes),
+            format_size(volume.shared_bytes),
+            format!(
+                "{}{}/s",
+                if growth < 0.0 { "-" } else { "" },
+                format_size(growth.abs() as u64)
+            ),
+            format!("{:.0}", volume.reads_per_second),
+            format!("{:.0}", volume.writes_per_second),
+        ]
+    });
+    let table = format_table(header, rows);
+    match report.unreachable_nodes.as_slice() {
+        [] => table,
+        nodes => format!("{table}\nThe figures omit unreachable nodes: {}", format_list(nodes)),
+    }
+}

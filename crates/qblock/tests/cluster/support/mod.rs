@@ -1,0 +1,51 @@
+//! What the tests of real processes share. Every function panics on an unexpected failure.
+
+mod cluster;
+mod command;
+mod volume;
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use tempfile::TempDir;
+
+pub use self::cluster::TestCluster;
+pub use self::command::{CommandRunner, EXECUTABLE};
+pub use self::volume::TestVolume;
+
+pub const MIB: usize = 1 << 20;
+/// Long enough for a loaded machine with two cores. Only a failing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_mins(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Creates a directory under `target/`, because `/tmp` may not support direct I/O.
+pub fn create_test_directory() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+/// Returns incompressible data that depends only on `seed` and `length`.
+pub fn generate_data(seed: u64, length: usize) -> Bytes {
+    let mut data = vec![0; length];
+    SmallRng::seed_from_u64(seed).fill_bytes(&mut data);
+    data.into()
+}
+
+/// Repeats `observe` until `condition` accepts its result, which it returns.
+#[track_caller]
+pub fn wait_until<T: std::fmt::Display>(
+    mut observe: impl FnMut() -> T,
+    condition: impl Fn(&T) -> bool,
+) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let observation = observe();
+        if condition(&observation) {
+            return observation;
+        }
+        assert!(Instant::now() < deadline, "timed out; the last observation was {observation:#}");
+        sleep(POLL_INTERVAL);
+    }
+}
