@@ -2,17 +2,25 @@
 //!
 //! `machine` is the replicated state and its commands, without I/O or time. `service` adds the
 //! request handlers, the timers and the leader's soft state, on top of a replicated log.
-//! [`MemoryLog`] runs that service without disks, for tests and the simulator.
+//! `run_controller` runs that service on Raft; [`MemoryLog`] runs it for tests and the simulator.
 
 mod config;
+mod encoding;
 mod log;
 mod machine;
 mod memory_log;
 mod placement;
+#[cfg(feature = "raft")]
+mod raft;
+mod recovery;
 mod service;
 mod validation;
 mod witness;
 
 pub use config::ServiceConfig;
+pub use encoding::DecodeError;
 pub use memory_log::MemoryLog;
 pub use placement::{MAX_GROUP_COUNT, choose_group_count};
+#[cfg(feature = "raft")]
+pub use raft::{ControllerConfig, ControllerError, run_controller};
+pub use recovery::{Backup, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};

@@ -173,6 +173,7 @@ impl ReplicatedLog for ControllerView {
     fn list_controllers(&self) -> ControllerList {
         let Shared { addresses, server_counts, leader_index, .. } = &*self.shared;
         let controllers = addresses.iter().enumerate().map(|(index, address)| ControllerInfo {
+            raft_id: index as u64,
             name: format!("controller-{index}"),
             address: address.clone(),
             is_leader: leader_index.get() == Some(index),

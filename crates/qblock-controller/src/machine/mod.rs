@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
+pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
 use crate::witness::WitnessTable;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -222,8 +222,12 @@ impl ClusterState {
         } else {
             update.groups.retain(|(group_id, group)| {
                 let old = self.groups.get_mut(group_id.get() as usize);
-                let old =
-                    old.filter(|old| (old.epoch, old.revision) < (group.epoch, group.revision));
+                // A later epoch has an earlier revision only if controllers that were lost issued
+                // it. Their rebuild relies on its refusal.
+                let old = old.filter(|old| {
+                    (old.epoch, old.revision) < (group.epoch, group.revision)
+                        && old.revision <= group.revision
+                });
                 old.map(|old| *old = *group).is_some()
             });
         }

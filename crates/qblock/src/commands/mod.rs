@@ -4,6 +4,7 @@ mod bench;
 mod block;
 mod cluster;
 mod config;
+mod controller;
 mod credentials;
 mod fsck;
 mod gateway;
@@ -74,6 +75,9 @@ enum Command {
     /// Run an NBD gateway
     #[command(subcommand)]
     Gateway(gateway::Command),
+    /// Run, list, remove, back up and rebuild controllers
+    #[command(subcommand)]
+    Controller(controller::Command),
     /// Show or change the cluster's settings
     #[command(subcommand)]
     Config(config::Command),
@@ -104,6 +108,7 @@ impl Command {
             Self::Block(command) => command.run(options).await,
             Self::Node(command) => command.run(options).await,
             Self::Gateway(command) => command.run(options).await,
+            Self::Controller(command) => command.run(options).await,
             Self::Config(command) => command.run(options).await,
             Self::Maintenance(command) => command.run(options).await,
             Self::Credentials(command) => command.run(options),

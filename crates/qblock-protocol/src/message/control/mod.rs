@@ -30,7 +30,7 @@ pub use self::node::{
     FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
     SpaceReport, SpaceSummary,
 };
-pub use self::recovery::{PrepareRebuild, RestoreState};
+pub use self::recovery::{PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
 };
@@ -61,6 +61,7 @@ define_methods! {
 
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
     141: RestoreState => ControlReply<()>, [Admin];
+    142: RemoveController => ControlReply<()>, [Admin];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time

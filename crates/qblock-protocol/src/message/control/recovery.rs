@@ -1,8 +1,15 @@
-//! Messages that rebuild the controllers' state from the nodes' copies.
+//! Messages that replace a controller, or rebuild the controllers' state from the nodes' copies.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterState;
+
+/// Removes a controller from the Raft group, if it is a member. A new controller needs no message:
+/// it joins when it starts with an empty data directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveController {
+    pub raft_id: u64,
+}
 
 /// Returns the addresses of the nodes whose heartbeats the leader has refused with `StateLost`.
 /// Refused if the controllers hold a usable state.

@@ -56,6 +56,8 @@ pub struct ControllerList {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerInfo {
+    /// Identifier in the Raft group. A controller that has lost its disk takes a new one.
+    pub raft_id: u64,
     pub name: String,
     pub address: String,
     pub is_leader: bool,

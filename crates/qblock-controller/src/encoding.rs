@@ -1,0 +1,43 @@
+//! The envelope of every value that a controller stores, and of backup files.
+//!
+//! | Bytes | Content |
+//! | --- | --- |
+//! | 0..4 | CRC-32C of all following bytes, little-endian |
+//! | 4..8 | Format version, little-endian |
+//! | 8.. | The value, encoded with postcard |
+
+use crc_fast::crc32_iscsi;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Must change with the encoding of any stored type, and with the effect of any command.
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("the checksum does not match, so the data is damaged or of another kind")]
+    Damaged,
+    #[error("the data has format_version={0}, and this program reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the data is not a value of the expected type: {0}")]
+    Malformed(#[from] postcard::Error),
+}
+
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    let header = [[0; 4], FORMAT_VERSION.to_le_bytes()].concat();
+    let mut bytes = postcard::to_io(value, header).expect("every stored type has an encoding");
+    let checksum = crc32_iscsi(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    bytes
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let (version, body) = (bytes.split_first_chunk())
+        .filter(|(checksum, rest)| u32::from_le_bytes(**checksum) == crc32_iscsi(rest))
+        .and_then(|(_, rest)| rest.split_first_chunk())
+        .ok_or(DecodeError::Damaged)?;
+    match u32::from_le_bytes(*version) {
+        FORMAT_VERSION => Ok(postcard::from_bytes(body)?),
+        version => Err(DecodeError::UnsupportedVersion(version)),
+    }
+}

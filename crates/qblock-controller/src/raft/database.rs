@@ -1,0 +1,156 @@
+//! The redb file. Every value has the envelope of `crate::encoding`.
+//!
+//! | Table | Key | Value |
+//! | --- | --- | --- |
+//! | `entries` | Log index | One Raft entry |
+//! | `singletons` | `metadata` | `storage::Metadata` |
+//! | `singletons` | `snapshot` | `state_store::AppliedState` |
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use redb::backends::FileBackend;
+use redb::{ReadableTable, TableDefinition};
+
+use crate::DecodeError;
+
+const FILE_NAME: &str = "raft.redb";
+/// The latest database that was damaged or rolled back. Nothing reads it.
+const DISCARDED_FILE_NAME: &str = "raft.redb.discarded";
+/// The file is read only once, when it is opened.
+const CACHE_BYTES: usize = 4 << 20;
+
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const SINGLETONS: TableDefinition<&str, &[u8]> = TableDefinition::new("singletons");
+const METADATA_KEY: &str = "metadata";
+const SNAPSHOT_KEY: &str = "snapshot";
+
+#[derive(Debug)]
+pub(super) enum DatabaseError {
+    /// The content cannot be trusted, and the controller must rejoin without it.
+    Damaged(String),
+    Io(io::Error),
+}
+
+impl From<io::Error> for DatabaseError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged(error.to_string()),
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<redb::Error> for DatabaseError {
+    fn from(error: redb::Error) -> Self {
+        match error {
+            redb::Error::Corrupted(reason) => Self::Damaged(reason),
+            redb::Error::Io(error) => error.into(),
+            error => Self::Io(io::Error::other(error)),
+        }
+    }
+}
+
+impl From<DecodeError> for DatabaseError {
+    fn from(error: DecodeError) -> Self {
+        match error {
+            DecodeError::Damaged => Self::Damaged(error.to_string()),
+            // Another version of the program wrote the value, and may still need it.
+            DecodeError::UnsupportedVersion(_) | DecodeError::Malformed(_) => {
+                Self::Io(io::Error::other(error))
+            }
+        }
+    }
+}
+
+pub(super) enum Mutation {
+    InsertEntry(u64, Bytes),
+    RemoveEntries(RangeInclusive<u64>),
+    ReplaceSnapshot(Bytes),
+}
+
+/// Everything in the database except the metadata.
+#[derive(Default)]
+pub(super) struct Contents {
+    pub entries: BTreeMap<u64, Bytes>,
+    pub snapshot: Option<Bytes>,
+}
+
+impl Contents {
+    pub fn apply_mutation(&mut self, mutation: &Mutation) {
+        match mutation {
+            Mutation::InsertEntry(index, bytes) => drop(self.entries.insert(*index, bytes.clone())),
+            Mutation::RemoveEntries(indexes) => {
+                self.entries.retain(|index, _| !indexes.contains(index))
+            }
+            Mutation::ReplaceSnapshot(bytes) => self.snapshot = Some(bytes.clone()),
+        }
+    }
+}
+
+pub(super) struct Database(redb::Database);
+
+impl Database {
+    /// Opens or creates the database, and verifies the checksums of all its pages.
+    pub fn open(directory: &Path) -> Result<Self, DatabaseError> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).truncate(false).mode(0o600);
+        let backend = FileBackend::new(options.open(directory.join(FILE_NAME))?);
+        File::open(directory)?.sync_all()?;
+        let mut builder = redb::Database::builder();
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        Ok(Self(builder.create_with_backend(backend).map_err(redb::Error::from)?))
+    }
+
+    /// Returns the encoded metadata, which a new database lacks, and the other contents.
+    pub fn read_all(&self) -> Result<(Option<Bytes>, Contents), redb::Error> {
+        // Unlike a read transaction, this one also opens tables that do not exist yet.
+        let transaction = self.0.begin_write()?;
+        let singletons = transaction.open_table(SINGLETONS)?;
+        let read_singleton = |key| {
+            singletons
+                .get(key)
+                .map(|value| value.map(|value| Bytes::copy_from_slice(value.value())))
+        };
+        let mut contents =
+            Contents { snapshot: read_singleton(SNAPSHOT_KEY)?, ..Contents::default() };
+        for row in transaction.open_table(ENTRIES)?.iter()? {
+            let (index, entry) = row?;
+            contents.entries.insert(index.value(), Bytes::copy_from_slice(entry.value()));
+        }
+        Ok((read_singleton(METADATA_KEY)?, contents))
+    }
+
+    /// Writes one transaction, which is durable on return.
+    pub fn write_batch(
+        &self,
+        metadata: &[u8],
+        mutations: Vec<Mutation>,
+    ) -> Result<(), redb::Error> {
+        let transaction = self.0.begin_write()?;
+        {
+            let mut singletons = transaction.open_table(SINGLETONS)?;
+            let mut entries = transaction.open_table(ENTRIES)?;
+            singletons.insert(METADATA_KEY, metadata)?;
+            for mutation in mutations {
+                match mutation {
+                    Mutation::InsertEntry(index, bytes) => drop(entries.insert(index, &*bytes)?),
+                    Mutation::RemoveEntries(indexes) => entries.retain_in(indexes, |_, _| false)?,
+                    Mutation::ReplaceSnapshot(bytes) => {
+                        drop(singletons.insert(SNAPSHOT_KEY, &*bytes)?)
+                    }
+                }
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+}
+
+pub(super) fn discard_database(directory: &Path) -> io::Result<()> {
+    fs::rename(directory.join(FILE_NAME), directory.join(DISCARDED_FILE_NAME))
+}

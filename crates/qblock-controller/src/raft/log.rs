@@ -1,0 +1,104 @@
+//! The service's view of the Raft instance.
+
+use std::cell::Ref;
+use std::time::Duration;
+
+use futures::future::LocalBoxFuture;
+use openraft::rt::WatchReceiver;
+use openraft::type_config::alias::SerdeInstantOf;
+use openraft::{Instant, RaftMetrics, ReadPolicy};
+use postcard::ser_flavors::Size;
+use qblock_protocol::message::control::{ControlError, ControllerInfo, ControllerList};
+use qblock_protocol::message::session::{LeaderReply, NotLeader};
+use qblock_rpc::MAX_BODY_BYTES;
+
+use super::state_store::StateStore;
+use super::{Raft, TypeConfig};
+use crate::log::ReplicatedLog;
+use crate::machine::{Command, CommandResult, StateMachine};
+
+/// A controller that has not answered for this long is unreachable, and a leader that has not heard
+/// from a majority for this long stops serving.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An entry that fits no frame could never be replicated, and would block the log.
+const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - (1 << 20);
+
+pub(super) struct RaftLog {
+    pub raft: Raft,
+    pub state_store: StateStore,
+}
+
+impl RaftLog {
+    pub fn read_metrics<T>(&self, read: impl FnOnce(&RaftMetrics<TypeConfig>) -> T) -> T {
+        read(&self.raft.metrics().borrow_watched())
+    }
+
+    /// Returns the refusal that names the leader, if that is another controller.
+    pub fn create_redirect(&self) -> NotLeader {
+        self.read_metrics(|metrics| {
+            let leader_id = metrics.current_leader.filter(|&leader_id| leader_id != metrics.id);
+            let leader =
+                leader_id.and_then(|leader_id| metrics.membership_config.get_node(&leader_id));
+            NotLeader { leader_address: leader.map(|leader| leader.address.clone()) }
+        })
+    }
+}
+
+fn is_contact_recent(contact: Option<SerdeInstantOf<TypeConfig>>) -> bool {
+    contact.is_some_and(|instant| instant.elapsed() < CONTACT_TIMEOUT)
+}
+
+impl ReplicatedLog for RaftLog {
+    fn borrow_machine(&self) -> Ref<'_, StateMachine> {
+        self.state_store.borrow_machine()
+    }
+
+    fn get_leader_term(&self) -> LeaderReply<u64> {
+        let term = self.read_metrics(|metrics| {
+            let is_leader =
+                metrics.state.is_leader() && is_contact_recent(metrics.last_quorum_acked);
+            is_leader.then_some(metrics.current_term)
+        });
+        term.ok_or_else(|| self.create_redirect())
+    }
+
+    fn confirm_leadership(&self) -> LocalBoxFuture<'_, LeaderReply<()>> {
+        Box::pin(async {
+            let result = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await;
+            result.map(drop).map_err(|_| self.create_redirect())
+        })
+    }
+
+    fn commit(&self, command: Command) -> LocalBoxFuture<'_, LeaderReply<CommandResult>> {
+        Box::pin(async {
+            let command_bytes = postcard::serialize_with_flavor(&command, Size::default());
+            if command_bytes.is_ok_and(|command_bytes| command_bytes > MAX_COMMAND_BYTES) {
+                let message = format!("the command exceeds the limit of {MAX_COMMAND_BYTES} bytes");
+                return Ok(Err(ControlError::InvalidArgument(message)));
+            }
+            let result = self.raft.client_write(command).await;
+            result.map(|response| response.data).map_err(|_| self.create_redirect())
+        })
+    }
+
+    fn list_controllers(&self) -> ControllerList {
+        self.read_metrics(|metrics| {
+            let membership = &metrics.membership_config;
+            let controllers = membership.nodes().map(|(&raft_id, node)| ControllerInfo {
+                raft_id,
+                name: node.name.clone(),
+                address: node.address.clone(),
+                is_leader: metrics.current_leader == Some(raft_id),
+                is_voter: membership.voter_ids().any(|voter_id| voter_id == raft_id),
+                is_reachable: metrics.heartbeat.as_ref().map(|contacts| {
+                    raft_id == metrics.id
+                        || is_contact_recent(contacts.get(&raft_id).copied().flatten())
+                }),
+            });
+            let mut controllers: Vec<_> = controllers.collect();
+            controllers.sort_by(|first, second| first.name.cmp(&second.name));
+            ControllerList { controllers }
+        })
+    }
+}

@@ -1,0 +1,265 @@
+//! Forming the Raft group, joining it, and removing a controller from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::ChangeMembers;
+use qblock_protocol::define_methods;
+use qblock_protocol::message::control::{
+    ControlError, ControlReply, ControllerInfo, RemoveController,
+};
+use qblock_protocol::message::session::LeaderReply;
+use qblock_rpc::{Router, ServerConnection};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::log::RaftLog;
+use super::peers::{DiskReport, Peers};
+use super::{ControllerAddress, ControllerConfig, RaftId};
+use crate::log::ReplicatedLog;
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval starts here and doubles, so that a new group forms as soon as its members run.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const WARNING_INTERVAL: Duration = Duration::from_secs(15);
+
+define_methods! {
+    160: Probe => ProbeReply, [Controller];
+    161: Join => LeaderReply<()>, [Controller];
+}
+
+#[derive(Serialize, Deserialize)]
+struct Probe {
+    report: DiskReport,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProbeReply {
+    report: DiskReport,
+    node: ControllerAddress,
+    /// The sender's view of its Raft group; empty if it has none.
+    controllers: Vec<ControllerInfo>,
+}
+
+/// Asks the leader to make `raft_id` the only voter with the name in the sender's certificate.
+#[derive(Serialize, Deserialize)]
+struct Join {
+    raft_id: RaftId,
+    address: String,
+}
+
+pub(super) struct Membership {
+    config: ControllerConfig,
+    log: Rc<RaftLog>,
+    peers: Rc<Peers>,
+    /// Held during each change, so that the next one starts from its result.
+    change_lock: Mutex<()>,
+}
+
+impl Membership {
+    pub fn new(config: ControllerConfig, log: Rc<RaftLog>, peers: Rc<Peers>) -> Rc<Self> {
+        Rc::new(Self { config, log, peers, change_lock: Mutex::default() })
+    }
+
+    pub fn add_routes(
+        self: &Rc<Self>,
+        router: Router<ServerConnection>,
+    ) -> Router<ServerConnection> {
+        let (for_probe, for_join, for_removal) = (self.clone(), self.clone(), self.clone());
+        router
+            .route::<Probe>(async move |_, request| for_probe.handle_probe(&request))
+            .route::<Join>(async move |connection, Join { raft_id, address }| {
+                let node = ControllerAddress { name: connection.peer().name.clone(), address };
+                for_join.run_change(for_join.admit_controller(raft_id, node)).await
+            })
+            .route::<RemoveController>(async move |_, request| {
+                for_removal.run_change(for_removal.remove_controller(request.raft_id)).await
+            })
+    }
+
+    /// Exchanges witnesses with all controllers, and keeps this one in the group. Never returns.
+    pub async fn run_maintenance(&self) {
+        let mut interval = MIN_PROBE_INTERVAL;
+        let mut warning_deadline = Instant::now() + WARNING_INTERVAL;
+        loop {
+            let replies = self.probe_controllers().await;
+            self.peers.finish_comparison();
+            let result = self.maintain_membership(replies).await;
+            if result.is_ok() || Instant::now() >= warning_deadline {
+                warning_deadline = Instant::now() + WARNING_INTERVAL;
+                if let Err(reason) = result {
+                    tracing::warn!("this controller cannot vote: {reason}");
+                }
+            }
+            self.log.state_store.storage().flush_metadata();
+            sleep(interval).await;
+            interval = PROBE_INTERVAL.min(interval * 2);
+        }
+    }
+
+    fn handle_probe(&self, request: &Probe) -> ProbeReply {
+        self.peers.verify_report(&request.report);
+        let ControllerConfig { name, advertised_address, .. } = &self.config;
+        ProbeReply {
+            report: self.peers.create_report(),
+            node: ControllerAddress { name: name.clone(), address: advertised_address.clone() },
+            controllers: self.log.list_controllers().controllers,
+        }
+    }
+
+    /// Returns the replies of the other configured or known controllers that are reachable.
+    async fn probe_controllers(&self) -> Vec<ProbeReply> {
+        let known = self.log.list_controllers().controllers.into_iter();
+        let addresses: BTreeSet<String> = (known.map(|known| (known.name, known.address)))
+            .chain(self.config.initial_controllers.iter().cloned())
+            .filter_map(|(name, address)| (name != self.config.name).then_some(address))
+            .collect();
+        let request = Probe { report: self.peers.create_report() };
+        let probes = addresses.iter().map(async |address| {
+            let reply = self.peers.call_peer(address, &request, PROBE_TIMEOUT).await.ok()?;
+            self.peers.verify_report(&reply.report).then_some(reply)
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
+    /// Takes the next step towards being a voter. The error says what prevents it.
+    async fn maintain_membership(&self, replies: Vec<ProbeReply>) -> Result<(), String> {
+        let (raft_id, address) = (self.peers.raft_id(), self.config.advertised_address.clone());
+        let own_view = self.log.list_controllers().controllers;
+        let has_joined = {
+            let mut metadata = self.log.state_store.storage().borrow_metadata();
+            metadata.has_joined |=
+                own_view.iter().any(|own| own.raft_id == raft_id && own.is_voter);
+            metadata.has_joined
+        };
+        if own_view.is_empty() && replies.iter().all(|reply| reply.controllers.is_empty()) {
+            return self.form_group(replies).await;
+        }
+        // A change that its leader did not finish is retried on the next pass if it fails here.
+        let _ = self.run_change(self.finish_joint_change()).await;
+        let other_views = replies.iter().map(|reply| (reply.report.raft_id, &reply.controllers));
+        let (leader, leader_view) = (other_views.chain([(raft_id, &own_view)]))
+            .find_map(|(sender_id, view)| {
+                Some((
+                    view.iter().find(|sender| sender.raft_id == sender_id && sender.is_leader)?,
+                    view,
+                ))
+            })
+            .ok_or(
+                "the controllers have no leader; if a majority has lost its data, empty the data \
+                    directories of all controllers and run `qblock controller rebuild`",
+            )?;
+        match leader_view.iter().find(|own| own.raft_id == raft_id) {
+            Some(own) if own.is_voter && own.address == address => Ok(()),
+            None if has_joined => {
+                Err("it was removed; stop it, or empty its data directory to rejoin".into())
+            }
+            _ => match self
+                .peers
+                .call_peer(&leader.address, &Join { raft_id, address }, CHANGE_TIMEOUT * 2)
+                .await
+            {
+                Ok(reply) => reply.map_err(|_| "the leader could not change the membership".into()),
+                Err(error) => Err(error.to_string()),
+            },
+        }
+    }
+
+    /// Forms a new group if every initial controller has answered that it has none. An unreachable
+    /// one could hold the state of an existing group.
+    async fn form_group(&self, replies: Vec<ProbeReply>) -> Result<(), String> {
+        let ControllerConfig { name, advertised_address, initial_controllers, .. } = &self.config;
+        let own_node =
+            ControllerAddress { name: name.clone(), address: advertised_address.clone() };
+        let mut members = BTreeMap::from([(self.peers.raft_id(), own_node)]);
+        members.extend(replies.into_iter().map(|reply| (reply.report.raft_id, reply.node)));
+        let initial_names = || initial_controllers.iter().map(|(name, _)| name);
+        let missing_names: Vec<_> = initial_names()
+            .filter(|&name| members.values().all(|node| node.name != *name))
+            .collect();
+        if !missing_names.is_empty() {
+            return Err(format!("waiting for the initial controllers {missing_names:?}"));
+        }
+        if initial_names().min() != Some(name) {
+            return Err("waiting for the first initial controller to form the group".into());
+        }
+        tracing::info!(?members, "forming a new group of controllers");
+        self.log.raft.initialize(members).await.map_err(|error| error.to_string())
+    }
+
+    async fn run_change<T>(&self, change: impl Future<Output = LeaderReply<T>>) -> LeaderReply<T> {
+        self.log.get_leader_term()?;
+        let locked_change = async {
+            let _guard = self.change_lock.lock().await;
+            change.await
+        };
+        timeout(CHANGE_TIMEOUT, locked_change)
+            .await
+            .unwrap_or_else(|_| Err(self.log.create_redirect()))
+    }
+
+    /// Adds `raft_id` as a learner and, once it has caught up, exchanges it for the earlier
+    /// identities of the same controller.
+    async fn admit_controller(&self, raft_id: RaftId, node: ControllerAddress) -> LeaderReply<()> {
+        tracing::info!(raft_id, name = ?node.name, "admitting a controller");
+        self.change_members(ChangeMembers::SetNodes([(raft_id, node.clone())].into())).await?;
+        let learner = self.log.raft.add_learner(raft_id, node.clone(), true).await;
+        learner.map_err(|_| self.log.create_redirect())?;
+        let earlier_ids = (self.log.list_controllers().controllers.iter())
+            .filter(|other| other.name == node.name && other.raft_id != raft_id)
+            .map(|other| other.raft_id)
+            .collect();
+        let promotion = ChangeMembers::AddVoterIds([raft_id].into());
+        self.change_members(ChangeMembers::Batch(vec![promotion, create_removal(earlier_ids)]))
+            .await
+    }
+
+    async fn remove_controller(&self, raft_id: RaftId) -> ControlReply<()> {
+        let mut voters = self.log.list_controllers().controllers;
+        voters.retain(|other| other.is_voter && other.raft_id != raft_id);
+        let reachable_count =
+            voters.iter().filter(|voter| voter.is_reachable == Some(true)).count();
+        if reachable_count * 2 <= voters.len() {
+            return Ok(Err(ControlError::InvalidArgument(format!(
+                "only {reachable_count} of the {} remaining controllers are reachable, \
+                 which is not a majority; start a replacement first",
+                voters.len()
+            ))));
+        }
+        self.change_members(create_removal([raft_id].into())).await.map(Ok)
+    }
+
+    /// Completes a change whose leader failed between the joint and the final configuration.
+    async fn finish_joint_change(&self) -> LeaderReply<()> {
+        match self
+            .log
+            .read_metrics(|metrics| metrics.membership_config.get_joint_config().get(1).cloned())
+        {
+            Some(voter_ids) => {
+                self.change_members(ChangeMembers::ReplaceAllVoters(voter_ids)).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn change_members(&self, change: MembershipChange) -> LeaderReply<()> {
+        self.log.raft.change_membership(change, false).await.map(drop).map_err(|error| {
+            tracing::warn!(%error, "a change of the controllers' membership failed");
+            self.log.create_redirect()
+        })
+    }
+}
+
+type MembershipChange = ChangeMembers<RaftId, ControllerAddress>;
+
+fn create_removal(raft_ids: BTreeSet<RaftId>) -> MembershipChange {
+    ChangeMembers::Batch(vec![
+        ChangeMembers::RemoveVoters(raft_ids.clone()),
+        ChangeMembers::RemoveNodes(raft_ids),
+    ])
+}

@@ -1,0 +1,187 @@
+//! The production log: openraft over the cluster's RPC, stored in redb.
+//!
+//! A controller's Raft identifier is created with its database. A controller whose disk is empty,
+//! damaged or rolled back therefore returns as a new learner, and its old identity never votes.
+
+mod database;
+mod history;
+mod log;
+mod log_store;
+mod membership;
+mod network;
+mod peers;
+mod state_store;
+mod storage;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::UNIX_EPOCH;
+use std::{fmt, io};
+
+use openraft::errors::Fatal;
+use openraft::{Config, SnapshotPolicy};
+use qblock_rpc::{Link, Listener, Network, Router};
+use serde::{Deserialize, Serialize};
+use tokio::select;
+
+use self::database::{DatabaseError, discard_database};
+use self::log::RaftLog;
+use self::log_store::LogStore;
+use self::membership::Membership;
+use self::network::{NetworkFactory, add_raft_routes};
+use self::peers::Peers;
+use self::state_store::StateStore;
+use self::storage::Storage;
+use crate::machine::{Command, CommandResult};
+use crate::service::Service;
+use crate::{MAX_GROUP_COUNT, ServiceConfig};
+
+openraft::declare_raft_types!(
+    TypeConfig: D = Command, R = CommandResult, Node = ControllerAddress
+);
+
+type Raft = openraft::Raft<TypeConfig, StateStore>;
+type RaftId = u64;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct ControllerAddress {
+    name: String,
+    address: String,
+}
+
+impl fmt::Display for Command {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // A command can hold the whole map, which is too much for openraft's log lines.
+        write!(formatter, "{:?}", std::mem::discriminant(self))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ControllerConfig {
+    /// The name in the controller's certificate.
+    pub name: String,
+    pub advertised_address: String,
+    pub data_directory: PathBuf,
+    /// Names and addresses. If all these controllers are empty, they form a new group; otherwise
+    /// an empty controller joins their group, whether or not it is listed.
+    pub initial_controllers: Vec<(String, String)>,
+    pub expected_node_count: usize,
+    pub group_count: u32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ControllerError {
+    #[error("group_count={0} is not between 1 and {MAX_GROUP_COUNT}")]
+    InvalidGroupCount(u32),
+    #[error("cannot use the controller's database in {data_directory:?}")]
+    Storage { data_directory: PathBuf, source: io::Error },
+    #[error("the controller's Raft instance has stopped")]
+    Raft(#[source] Box<dyn std::error::Error + Send + Sync>),
+}
+
+/// Runs a controller until its storage fails. Must be called inside a tokio `LocalSet`.
+pub async fn run_controller(
+    network: Rc<dyn Network>,
+    listener: Box<dyn Listener>,
+    config: ControllerConfig,
+) -> Result<(), ControllerError> {
+    if !(1..=MAX_GROUP_COUNT).contains(&config.group_count) {
+        return Err(ControllerError::InvalidGroupCount(config.group_count));
+    }
+    let address = listener.local_address().to_owned();
+    let listener = SharedListener { address, listener: Rc::new(RefCell::new(listener)) };
+    let convert_error =
+        |source| ControllerError::Storage { data_directory: config.data_directory.clone(), source };
+    loop {
+        let reason = match Storage::open(&config.data_directory).and_then(StateStore::new) {
+            Ok(state_store) => {
+                run_until_rollback(&network, listener.clone(), &config, state_store).await?;
+                "another controller has seen a later state of this disk".to_owned()
+            }
+            Err(DatabaseError::Damaged(reason)) => reason,
+            Err(DatabaseError::Io(source)) => return Err(convert_error(source)),
+        };
+        tracing::warn!(reason, "discarding the database and rejoining as a new learner");
+        discard_database(&config.data_directory).map_err(convert_error)?;
+    }
+}
+
+async fn run_until_rollback(
+    network: &Rc<dyn Network>,
+    listener: SharedListener,
+    config: &ControllerConfig,
+    state_store: StateStore,
+) -> Result<(), ControllerError> {
+    let storage = state_store.storage().clone();
+    let peers = Rc::new(Peers::new(network.clone(), storage.clone()));
+    let raft = Raft::new(
+        storage.raft_id(),
+        Arc::new(create_raft_config()),
+        NetworkFactory(peers.clone()),
+        LogStore(storage.clone()),
+        state_store.clone(),
+    );
+    let raft = raft.await.map_err(|error| ControllerError::Raft(error.into()))?;
+    let log = Rc::new(RaftLog { raft: raft.clone(), state_store });
+    let membership = Membership::new(config.clone(), log.clone(), peers.clone());
+    let router =
+        membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));
+    let service_config = ServiceConfig {
+        read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+        ..ServiceConfig::new(config.expected_node_count, config.group_count)
+    };
+    let service = Service::new(service_config, log);
+    let wait = raft.wait(None);
+    select! {
+        biased;
+        () = peers.wait_for_rollback() => {}
+        _ = wait.metrics(|metrics| metrics.running_state.is_err(), "fatal error") => {}
+        () = service.serve_with_router(router, Box::new(listener)) => {}
+        () = membership.run_maintenance() => {}
+    }
+    // Only a rollback may return `Ok`, because the caller then discards the database.
+    if !peers.is_rolled_back() {
+        let error = raft.is_initialized().await.err().unwrap_or(Fatal::Stopped);
+        return Err(ControllerError::Raft(error.into()));
+    }
+    raft.try_shutdown().await.map_err(|error| ControllerError::Raft(error.into()))
+}
+
+fn create_raft_config() -> Config {
+    let config = Config {
+        heartbeat_interval: 150,
+        election_timeout_min: 600,
+        election_timeout_max: 1000,
+        // A controller that returns from a pause or a partition must not depose the leader.
+        enable_pre_vote: Some(true),
+        install_snapshot_timeout: 60_000,
+        // The log is also kept in memory, and an entry with the witnesses of 1,000 nodes has 15 kB.
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(2048),
+        max_in_snapshot_log_to_keep: 512,
+        backoff: Some("20ms ...300ms".into()),
+        ..Config::default()
+    };
+    config.validate().expect("the Raft configuration is constant")
+}
+
+/// Lets one listener serve the successive Raft instances of a process.
+#[derive(Clone)]
+struct SharedListener {
+    address: String,
+    listener: Rc<RefCell<Box<dyn Listener>>>,
+}
+
+impl Listener for SharedListener {
+    fn local_address(&self) -> &str {
+        &self.address
+    }
+
+    fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Rc<dyn Link>> {
+        self.listener.borrow_mut().poll_accept(context)
+    }
+}

@@ -1,0 +1,111 @@
+//! Connections to the other controllers, and the rollback check on every message between them.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::session::LogPosition;
+use qblock_protocol::{Method, Role};
+use qblock_rpc::{Connection, Network, RpcError};
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+use super::RaftId;
+use super::history::DiskHistory;
+use super::storage::Storage;
+
+/// What a controller knows about its own disk and about those of the others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct DiskReport {
+    pub raft_id: RaftId,
+    history: DiskHistory,
+    witnesses: BTreeMap<RaftId, LogPosition>,
+}
+
+pub(super) struct Peers {
+    network: Rc<dyn Network>,
+    storage: Rc<Storage>,
+    connections: RefCell<BTreeMap<String, Connection>>,
+    /// Set once this disk has been compared with every reachable controller's witness.
+    compared: SetOnce<()>,
+    rolled_back: SetOnce<()>,
+}
+
+impl Peers {
+    pub fn new(network: Rc<dyn Network>, storage: Rc<Storage>) -> Self {
+        let (compared, rolled_back) = Default::default();
+        Self { network, storage, connections: RefCell::default(), compared, rolled_back }
+    }
+
+    pub fn raft_id(&self) -> RaftId {
+        self.storage.raft_id()
+    }
+
+    pub fn create_report(&self) -> DiskReport {
+        let witnesses = self.storage.borrow_metadata().witnesses.clone();
+        DiskReport {
+            raft_id: self.raft_id(),
+            history: self.storage.get_durable_history(),
+            witnesses,
+        }
+    }
+
+    /// Returns whether neither this controller's disk nor the sender's is known to be rolled back,
+    /// and if so records the sender's position.
+    pub fn verify_report(&self, report: &DiskReport) -> bool {
+        let mut metadata = self.storage.borrow_metadata();
+        let own_witness = report.witnesses.get(&metadata.raft_id);
+        if own_witness.is_some_and(|&witness| !metadata.history.is_consistent_with(witness)) {
+            let _ = self.rolled_back.set(());
+        }
+        let position = report.history.position();
+        let witness = metadata.witnesses.entry(report.raft_id).or_insert(position);
+        // Within one boot, a lower position only means that two messages were reordered.
+        let is_same_boot =
+            (position.boot_count, position.boot_id) == (witness.boot_count, witness.boot_id);
+        if !is_same_boot && !report.history.is_consistent_with(*witness) {
+            return false;
+        }
+        *witness = position.max(*witness);
+        !self.is_rolled_back()
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.rolled_back.initialized()
+    }
+
+    pub fn finish_comparison(&self) {
+        let _ = self.compared.set(());
+    }
+
+    /// No Raft message is sent or handled before this returns.
+    pub async fn wait_for_comparison(&self) {
+        self.compared.wait().await;
+    }
+
+    pub async fn wait_for_rollback(&self) {
+        self.rolled_back.wait().await;
+    }
+
+    pub async fn call_peer<M: Method>(
+        &self,
+        address: &str,
+        request: &M,
+        call_timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let connection = self.connect_peer(address);
+        timeout(call_timeout, connection.call(request)).await.unwrap_or_else(|_| {
+            connection.close();
+            Err(RpcError::from_close_reason(format!("no reply within {call_timeout:?}")))
+        })
+    }
+
+    fn connect_peer(&self, address: &str) -> Connection {
+        let mut connections = self.connections.borrow_mut();
+        connections.retain(|_, connection| !connection.is_closed());
+        let connect = || Connection::connect(&self.network, address, Role::Controller);
+        connections.entry(address.to_owned()).or_insert_with(connect).clone()
+    }
+}

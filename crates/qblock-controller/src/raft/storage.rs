@@ -1,0 +1,155 @@
+//! A copy of the database in memory, and the task that makes its changes durable in batches.
+
+use std::cell::{Ref, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::{io, mem};
+
+use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
+use qblock_protocol::message::session::LogPosition;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::{spawn_blocking, spawn_local};
+
+use super::database::{Contents, Database, DatabaseError, Mutation};
+use super::history::DiskHistory;
+use super::{RaftId, TypeConfig};
+use crate::encoding::{decode_value, encode_value};
+
+/// Every transaction writes the current value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Metadata {
+    pub raft_id: RaftId,
+    pub history: DiskHistory,
+    /// Latest known position of each other controller's disk.
+    pub witnesses: BTreeMap<RaftId, LogPosition>,
+    /// Whether `raft_id` has ever been a voter. A removed controller must not join again.
+    pub has_joined: bool,
+    pub vote: Option<VoteOf<TypeConfig>>,
+    pub committed: Option<LogIdOf<TypeConfig>>,
+    pub purged: Option<LogIdOf<TypeConfig>>,
+}
+
+type Callback = Box<dyn FnOnce(io::Result<()>)>;
+
+pub(super) struct Storage {
+    database: Arc<Database>,
+    metadata: RefCell<Metadata>,
+    durable_metadata: RefCell<Metadata>,
+    contents: RefCell<Contents>,
+    queue: RefCell<WriteQueue>,
+}
+
+#[derive(Default)]
+struct WriteQueue {
+    mutations: Vec<Mutation>,
+    callbacks: Vec<Callback>,
+    is_writer_running: bool,
+    /// After a failed transaction the file has a gap, so no later write may succeed.
+    failure: Option<Arc<io::Error>>,
+}
+
+impl Storage {
+    /// Opens the database and durably starts a new boot.
+    pub fn open(directory: &Path) -> Result<Rc<Self>, DatabaseError> {
+        let database = Database::open(directory)?;
+        let (metadata, contents) = database.read_all()?;
+        let mut metadata = match metadata {
+            Some(bytes) => decode_value(&bytes)?,
+            // The identifier fits a JSON number exactly.
+            None => Metadata { raft_id: rand::random_range(0..1 << 53), ..Metadata::default() },
+        };
+        for bytes in contents.entries.values() {
+            decode_value::<EntryOf<TypeConfig>>(bytes)?;
+        }
+        metadata.history.start_boot(rand::random());
+        database.write_batch(&encode_value(&metadata), Vec::new())?;
+        Ok(Rc::new(Self {
+            database: Arc::new(database),
+            durable_metadata: RefCell::new(metadata.clone()),
+            metadata: RefCell::new(metadata),
+            contents: RefCell::new(contents),
+            queue: RefCell::default(),
+        }))
+    }
+
+    pub fn raft_id(&self) -> RaftId {
+        self.metadata.borrow().raft_id
+    }
+
+    /// A change becomes durable with the next write or flush.
+    pub fn borrow_metadata(&self) -> RefMut<'_, Metadata> {
+        self.metadata.borrow_mut()
+    }
+
+    pub fn borrow_contents(&self) -> Ref<'_, Contents> {
+        self.contents.borrow()
+    }
+
+    pub fn get_durable_history(&self) -> DiskHistory {
+        self.durable_metadata.borrow().history.clone()
+    }
+
+    /// Applies `mutations` in memory at once, and calls `callback` when they, all earlier ones and
+    /// the metadata are durable.
+    pub fn submit_write(self: &Rc<Self>, mutations: Vec<Mutation>, callback: Callback) {
+        self.borrow_metadata().history.record_write();
+        for mutation in &mutations {
+            self.contents.borrow_mut().apply_mutation(mutation);
+        }
+        self.enqueue_write(mutations, callback);
+    }
+
+    pub async fn write_durably(self: &Rc<Self>, mutations: Vec<Mutation>) -> io::Result<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_write(mutations, Box::new(|result| drop(sender.send(result))));
+        receiver.await.map_err(io::Error::other)?
+    }
+
+    /// Starts writing the metadata if it has changed. This does not advance the disk's position, or
+    /// two controllers would record each other's witnesses forever.
+    pub fn flush_metadata(self: &Rc<Self>) {
+        if self.metadata != self.durable_metadata {
+            // A failure is reported by the next write.
+            self.enqueue_write(Vec::new(), Box::new(drop));
+        }
+    }
+
+    fn enqueue_write(self: &Rc<Self>, mutations: Vec<Mutation>, callback: Callback) {
+        let mut queue = self.queue.borrow_mut();
+        queue.mutations.extend(mutations);
+        queue.callbacks.push(callback);
+        if !mem::replace(&mut queue.is_writer_running, true) {
+            spawn_local(self.clone().run_writer());
+        }
+    }
+
+    async fn run_writer(self: Rc<Self>) {
+        while !self.queue.borrow().callbacks.is_empty() {
+            let callbacks = mem::take(&mut self.queue.borrow_mut().callbacks);
+            if self.queue.borrow().failure.is_none()
+                && let Err(error) = self.write_queued_mutations().await
+            {
+                self.queue.borrow_mut().failure = Some(Arc::new(error));
+            }
+            let failure = self.queue.borrow().failure.clone();
+            for callback in callbacks {
+                callback(failure.clone().map_or(Ok(()), |error| Err(io::Error::other(error))));
+            }
+        }
+        self.queue.borrow_mut().is_writer_running = false;
+    }
+
+    async fn write_queued_mutations(&self) -> io::Result<()> {
+        let mutations = mem::take(&mut self.queue.borrow_mut().mutations);
+        let metadata = self.metadata.borrow().clone();
+        let (database, encoded_metadata) = (self.database.clone(), encode_value(&metadata));
+        let transaction =
+            spawn_blocking(move || database.write_batch(&encoded_metadata, mutations));
+        transaction.await?.map_err(io::Error::other)?;
+        self.durable_metadata.replace(metadata);
+        Ok(())
+    }
+}

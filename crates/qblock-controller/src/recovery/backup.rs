@@ -1,0 +1,39 @@
+//! A copy of the cluster map, the catalog and the settings, as a file's content.
+
+use qblock_protocol::message::control::FetchLatestState;
+use qblock_protocol::{ClusterId, ClusterState, Revision};
+use qblock_quorum::Cluster;
+use serde::{Deserialize, Serialize};
+
+use super::RecoveryError;
+use crate::encoding::{decode_value, encode_value};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Backup {
+    pub cluster_id: ClusterId,
+    pub state: ClusterState,
+}
+
+impl Backup {
+    /// Reads the state after every command that has completed.
+    pub async fn fetch_latest(
+        cluster: &Cluster,
+        cluster_id: ClusterId,
+    ) -> Result<Self, RecoveryError> {
+        let request = FetchLatestState { known_revision: Revision::ZERO };
+        Ok(Self { cluster_id, state: cluster.call_controller(&request).await??.into() })
+    }
+
+    /// Fails unless `bytes` is an intact backup of the cluster `expected`.
+    pub fn from_bytes(bytes: &[u8], expected: ClusterId) -> Result<Self, RecoveryError> {
+        let backup: Self = decode_value(bytes)?;
+        if backup.cluster_id != expected {
+            return Err(RecoveryError::OtherCluster { expected, actual: backup.cluster_id });
+        }
+        Ok(backup)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode_value(self)
+    }
+}

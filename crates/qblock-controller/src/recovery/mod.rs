@@ -1,0 +1,39 @@
+//! Backups, and the rebuild of lost controllers from the nodes' copies of the cluster state.
+//!
+//! `journal/controller-recovery.md` explains why a rebuild reuses no epoch, revision or identifier.
+
+mod backup;
+mod rebuild;
+mod survey;
+
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{ClusterId, GroupId};
+use qblock_quorum::ControllersUnavailable;
+
+pub use self::backup::Backup;
+pub use self::rebuild::{RebuildOptions, RebuildReport, rebuild_controllers};
+use crate::DecodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    ControllersUnavailable(#[from] ControllersUnavailable),
+    #[error(transparent)]
+    Refused(#[from] ControlError),
+    #[error(transparent)]
+    InvalidBackup(#[from] DecodeError),
+    #[error("the backup has cluster_id={actual}, and this cluster has cluster_id={expected}")]
+    OtherCluster { expected: ClusterId, actual: ClusterId },
+    #[error("no reachable node has a cluster map; start the nodes and repeat the command")]
+    NoClusterMap,
+    #[error(
+        "{group_count} group(s) have no reachable majority; start the nodes {node_names:?} and \
+         repeat the command"
+    )]
+    NoMajority { group_count: usize, node_names: Vec<String> },
+    #[error(
+        "the members of group_id={0} have not finished a replica set change or stored their new \
+         entry; repeat the command"
+    )]
+    GroupUnsettled(GroupId),
+}

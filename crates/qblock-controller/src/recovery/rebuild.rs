@@ -1,0 +1,172 @@
+//! The rebuild: fence the groups against the lost controllers, then issue a state above theirs.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qblock_protocol::message::control::{PrepareRebuild, RestoreState};
+use qblock_protocol::{
+    AttachEpoch, GroupEntry, GroupEpoch, GroupId, LayerId, QUORUM_SIZE, Revision, StateUpdate,
+    VolumeEntry,
+};
+use qblock_quorum::Cluster;
+use qblock_rpc::Network;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use super::survey::Survey;
+use super::{Backup, RecoveryError};
+use crate::machine::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
+
+/// The pauses between the rounds add up to over a minute, in which members can end a change.
+const MAX_ROUND_COUNT: u32 = 13;
+const ROUND_DELAY_STEP: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub struct RebuildOptions {
+    /// Supplies the entries that are newer in it than on every reachable node.
+    pub backup: Option<Backup>,
+    /// Accepts groups without a reachable majority, whose latest changes can then be lost.
+    pub is_forced: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RebuildReport {
+    pub revision: Revision,
+    pub reachable_node_count: usize,
+    pub volume_count: usize,
+    /// Zero unless the rebuild was forced.
+    pub unconfirmed_group_count: usize,
+}
+
+/// Gives running controllers that are empty or have lost state the state that the nodes hold.
+///
+/// Every volume is detached uncleanly, so writes in flight fail as indeterminate. The call is safe
+/// to repeat after any failure.
+pub async fn rebuild_controllers(
+    cluster: &Cluster,
+    network: &Rc<dyn Network>,
+    options: RebuildOptions,
+) -> Result<RebuildReport, RecoveryError> {
+    let mut addresses = cluster.call_controller(&PrepareRebuild).await??;
+    addresses.extend(cluster.config().node_addresses.iter().cloned());
+    let backup = options.backup.as_ref().map(|backup| &backup.state);
+    let read_nodes = || Survey::read_nodes(network, &addresses, backup);
+    let (mut survey, revision) = fence_groups(read_nodes, options.is_forced).await?;
+    let update = create_successor_state(&survey, revision.next());
+    // The nodes come first, so that a second loss of the controllers cannot reissue these epochs.
+    survey.push_update(update.clone()).await;
+    let report = RebuildReport {
+        revision: update.revision,
+        reachable_node_count: survey.connections.len(),
+        volume_count: update.volumes.len(),
+        unconfirmed_group_count: check_majorities(&survey, options.is_forced)?,
+    };
+    cluster.call_controller(&RestoreState { state: update.into() }).await??;
+    Ok(report)
+}
+
+/// Has a majority of each group store its latest entry under a revision above all earlier ones.
+///
+/// Those members then refuse any epoch that the lost controllers gave to an unreachable process,
+/// so no unknown change can be decided. Returns the last survey and the last revision used.
+async fn fence_groups(
+    read_nodes: impl AsyncFn() -> Survey,
+    is_forced: bool,
+) -> Result<(Survey, Revision), RecoveryError> {
+    let mut survey = read_nodes().await;
+    let revisions = survey.groups.iter().map(|group| group.entry.revision);
+    let highest_revision = revisions.fold(survey.state.revision(), Revision::max);
+    let rebuild_count = (highest_revision.get() >> REVISION_BITS_PER_REBUILD) + 1;
+    let mut revision = Revision::new(rebuild_count << REVISION_BITS_PER_REBUILD);
+    let mut round_count = 0;
+    loop {
+        check_majorities(&survey, is_forced)?;
+        let groups = iter_groups(&survey, revision).collect();
+        let group_count = survey.groups.len() as u32;
+        survey.push_update(StateUpdate { group_count, groups, ..StateUpdate::default() }).await;
+        sleep(ROUND_DELAY_STEP * round_count).await;
+        survey = read_nodes().await;
+        round_count += 1;
+        check_majorities(&survey, is_forced)?;
+        match find_unfenced_group(&survey, revision) {
+            None => return Ok((survey, revision)),
+            Some(group_id) if round_count == MAX_ROUND_COUNT => {
+                return Err(RecoveryError::GroupUnsettled(group_id));
+            }
+            Some(_) => revision = revision.next(),
+        }
+    }
+}
+
+/// A change in progress must end first, because only its members can decide its outcome.
+fn find_unfenced_group(survey: &Survey, revision: Revision) -> Option<GroupId> {
+    let index = survey.groups.iter().position(|group| {
+        let is_fenced = group.entry.revision == revision
+            && group.entry.change.is_none()
+            && group.holder_count >= QUORUM_SIZE;
+        !is_fenced && survey.count_reachable_members(&group.entry) >= QUORUM_SIZE
+    });
+    index.map(|index| GroupId::new(index as u32))
+}
+
+/// Returns the number of groups without a reachable majority, which is zero unless `is_forced`.
+fn check_majorities(survey: &Survey, is_forced: bool) -> Result<usize, RecoveryError> {
+    if survey.groups.is_empty() || survey.connections.is_empty() {
+        return Err(RecoveryError::NoClusterMap);
+    }
+    let groups: Vec<_> = (survey.groups.iter().map(|group| group.entry))
+        .filter(|group| survey.count_reachable_members(group) < QUORUM_SIZE)
+        .collect();
+    if groups.is_empty() || is_forced {
+        return Ok(groups.len());
+    }
+    let node_names: BTreeSet<_> = (groups.iter().flat_map(|group| group.members))
+        .filter(|member| !survey.connections.contains_key(member))
+        .filter_map(|member| Some(survey.state.get_node(member.node_id)?.name.clone()))
+        .collect();
+    Err(RecoveryError::NoMajority {
+        group_count: groups.len(),
+        node_names: Vec::from_iter(node_names),
+    })
+}
+
+fn iter_groups(survey: &Survey, revision: Revision) -> impl Iterator<Item = (GroupId, GroupEntry)> {
+    let entries = survey.groups.iter().map(move |group| GroupEntry { revision, ..group.entry });
+    (0..).map(GroupId::new).zip(entries)
+}
+
+/// Returns a whole state in which every entry supersedes all that the lost controllers issued.
+fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
+    let mut update = StateUpdate { revision, ..survey.state.create_update(Revision::ZERO) };
+    update.settings.iter_mut().for_each(|settings| settings.revision = revision);
+    update.deleted_volumes.iter_mut().for_each(|deleted| deleted.revision = revision);
+    update.nodes.iter_mut().for_each(|node| node.revision = revision);
+    update.groups = iter_groups(survey, revision).collect();
+    // Only a forced rebuild leaves a change in progress. Its decision defines the next epoch (R6).
+    for (_, group) in update.groups.iter_mut().filter(|(_, group)| group.change.is_none()) {
+        group.epoch = GroupEpoch::new(group.epoch.get() + u64::from(REBUILD_MARGIN));
+    }
+    let mut names = BTreeSet::new();
+    for volume in update.volumes.iter_mut().rev().map(Arc::make_mut) {
+        volume.revision = revision;
+        fence_volume(volume);
+        // The nodes can know a new volume without the deletion of its name's previous owner.
+        while !names.insert(volume.name.clone()) {
+            volume.name = format!("{}.{}", volume.name, volume.volume_id);
+        }
+    }
+    update
+}
+
+/// Ends every attachment that the lost controllers can have issued. The new head layer lies above
+/// any layer that they started, so writes that were acknowledged in such a layer stay visible.
+fn fence_volume(volume: &mut VolumeEntry) {
+    let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
+    volume.holder = None;
+    volume.unclean_epoch = Some(unclean_epoch);
+    volume.attach_epoch = unclean_epoch.next();
+    volume.head_layer_id =
+        LayerId::new(volume.head_layer_id.get().saturating_add(REBUILD_MARGIN)).next();
+}

@@ -1,0 +1,251 @@
+//! Attachments, hand-overs, seals and unclean marks.
+
+use std::time::Duration;
+
+use qblock_protocol::message::control::{
+    Attach, ControlError, DeclineRelease, Detach, HolderAction, RaiseEpochs, RenewAttachment,
+    ReportResolved, VolumeCommand,
+};
+use qblock_protocol::{AttachEpoch, GroupId, Revision, VolumeId};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::{TestCluster, TestSession, build_creation, run_test};
+
+/// Returns a cluster whose volume `disk` is held by `gateway-0` under attach epoch 1.
+async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, TestSession) {
+    let cluster = TestCluster::start(3, 2).await;
+    let volume_id =
+        cluster.run_command(build_creation("disk", is_multi_attach)).await.unwrap().unwrap();
+    let session = cluster.create_session("gateway-0", 1);
+    assert_eq!(session.attach_volume(volume_id).await, Ok(AttachEpoch::new(1)));
+    (cluster, volume_id, session)
+}
+
+async fn decline_during<T>(holder: &TestSession, operation: impl Future<Output = T>) -> T {
+    let answering = holder.answer_request(operation, async |request| {
+        assert_eq!(request.action, HolderAction::ReleaseIfClosed);
+        let decline =
+            DeclineRelease { holder: holder.holder.clone(), request_id: request.request_id };
+        holder.peer.call_leader(&decline).await.unwrap();
+    });
+    answering.await
+}
+
+async fn release_during<T>(holder: &TestSession, operation: impl Future<Output = T>) -> T {
+    let answering = holder.answer_request(operation, async |request| {
+        assert_eq!(request.action, HolderAction::Release);
+        holder.peer.call_leader(&holder.build_detach(request)).await.unwrap();
+    });
+    answering.await
+}
+
+/// Returns the attach epoch and the unclean epoch of the volume `disk`.
+async fn fetch_epochs(cluster: &TestCluster) -> (u32, Option<u32>) {
+    let volume = cluster.fetch_volume("disk").await;
+    (volume.attach_epoch.get(), volume.unclean_epoch.map(AttachEpoch::get))
+}
+
+/// Has the nodes report all groups as resolved, and advances the clock past the leader's tick.
+async fn report_resolved(cluster: &TestCluster, node_indexes: &[usize], revision: Revision) {
+    let state = cluster.fetch_state().await;
+    for node in node_indexes.iter().map(|&index| &cluster.nodes[index]) {
+        let groups = state.iter_groups().map(|(group_id, group)| (group_id, group.epoch)).collect();
+        node.peer
+            .call_leader(&ReportResolved { member: node.member, revision, groups })
+            .await
+            .unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_attach_and_deletion_while_holder_has_volume_open() {
+    run_test(async {
+        let (cluster, volume_id, holder) = start_with_holder(false).await;
+        let other = cluster.create_session("gateway-1", 1);
+        let expected =
+            ControlError::VolumeInUse { name: "disk".into(), holder_name: "gateway-0".into() };
+        let deletion = cluster.change_volume("disk", VolumeCommand::Delete { is_forced: false });
+
+        assert_eq!(
+            decline_during(&holder, other.attach_volume(volume_id)).await,
+            Err(expected.clone())
+        );
+        assert_eq!(decline_during(&holder, deletion).await, Err(expected));
+        assert_eq!(fetch_epochs(&cluster).await, (1, None));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn takes_over_uncleanly_only_after_new_leader_has_waited_for_holder() {
+    run_test(async {
+        let (cluster, volume_id, _holder) = start_with_holder(false).await;
+        sleep(Duration::from_secs(60)).await;
+        cluster.log.rotate_leader();
+        let start = Instant::now();
+
+        cluster.create_session("gateway-1", 1).attach_volume(volume_id).await.unwrap();
+
+        assert!(start.elapsed() >= Duration::from_secs(4), "elapsed={:?}", start.elapsed());
+        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reattaches_restarted_gateway_without_timer_and_ignores_its_old_request() {
+    run_test(async {
+        let (cluster, volume_id, TestSession { peer, holder }) = start_with_holder(false).await;
+        drop(peer);
+        let restarted = cluster.create_session("gateway-0", 2);
+        let start = Instant::now();
+
+        restarted.attach_volume(volume_id).await.unwrap();
+        let duplicate = Attach { volume_id, holder, expected_epoch: AttachEpoch::ZERO };
+
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        assert_eq!(restarted.peer.call_leader(&duplicate).await.unwrap().attach_epoch, None);
+        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_second_running_gateway_with_same_name() {
+    run_test(async {
+        let (cluster, volume_id, holder) = start_with_holder(false).await;
+        let second = cluster.create_session("gateway-0", 2);
+
+        let result = decline_during(&holder, second.attach_volume(volume_id)).await;
+
+        assert!(matches!(result, Err(ControlError::VolumeInUse { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn hands_over_multi_attach_volume_cleanly_without_timer() {
+    run_test(async {
+        let (cluster, volume_id, first) = start_with_holder(true).await;
+        let second = cluster.create_session("gateway-1", 1);
+        let start = Instant::now();
+
+        release_during(&first, second.attach_volume(volume_id)).await.unwrap();
+        release_during(&second, first.attach_volume(volume_id)).await.unwrap();
+
+        assert_eq!(start.elapsed(), Duration::ZERO);
+        assert_eq!(fetch_epochs(&cluster).await, (3, None));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn permits_one_hand_over_after_transfer_to_known_gateway() {
+    run_test(async {
+        let (cluster, volume_id, source) = start_with_holder(false).await;
+        let target = cluster.create_session("gateway-1", 1);
+        let transfer = VolumeCommand::Transfer { gateway_name: "gateway-1".into() };
+        let result = cluster.change_volume("disk", transfer.clone()).await;
+        assert!(matches!(result, Err(ControlError::GatewayNotFound { .. })), "result={result:?}");
+        decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
+
+        cluster.change_volume("disk", transfer).await.unwrap();
+        release_during(&source, target.attach_volume(volume_id)).await.unwrap();
+
+        decline_during(&target, source.attach_volume(volume_id)).await.unwrap_err();
+        assert_eq!(cluster.fetch_status().await.unwrap().transfers, []);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn seals_cleanly_and_keeps_holder_when_it_drains() {
+    run_test(async {
+        let (cluster, _, session) = start_with_holder(false).await;
+
+        let sealing =
+            session.answer_request(cluster.create_snapshot("disk", "one"), async |request| {
+                assert_eq!(request.action, HolderAction::Seal);
+                assert_eq!(cluster.fetch_volume("disk").await.snapshots, []);
+                let renewal = RenewAttachment { detach: session.build_detach(request) };
+                for _ in 0..2 {
+                    let reply = session.peer.call_leader(&renewal).await.unwrap();
+                    assert_eq!(reply.attach_epoch, Some(AttachEpoch::new(3)));
+                }
+            });
+        sealing.await;
+
+        let volume = cluster.fetch_volume("disk").await;
+        assert_eq!((volume.snapshots.len(), volume.head_layer_id.get()), (1, 1));
+        assert_eq!((&volume.holder, volume.unclean_epoch), (&Some(session.holder), None));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn seals_uncleanly_when_holder_is_silent_and_ignores_its_late_detach() {
+    run_test(async {
+        let (cluster, volume_id, TestSession { peer, holder }) = start_with_holder(false).await;
+
+        cluster.create_snapshot("disk", "one").await;
+        let attach_epoch = AttachEpoch::new(1);
+        peer.call_leader(&Detach { volume_id, holder, attach_epoch, is_clean: true })
+            .await
+            .unwrap();
+
+        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+        assert_eq!(cluster.fetch_volume("disk").await.holder, None);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_attach_under_name_of_another_gateway() {
+    run_test(async {
+        let (cluster, volume_id, session) = start_with_holder(false).await;
+        let other =
+            TestSession { holder: session.holder, ..cluster.create_session("gateway-1", 1) };
+
+        let result = other.attach_volume(volume_id).await;
+
+        assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn clears_unclean_mark_only_after_three_reports_under_one_group_epoch() {
+    run_test(async {
+        let (cluster, _, _holder) = start_with_holder(false).await;
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        let revision = cluster.fetch_state().await.revision();
+
+        report_resolved(&cluster, &[0, 1], revision).await;
+        let groups = vec![(GroupId::ZERO, cluster.get_group(GroupId::ZERO).epoch)];
+        cluster.0.call_leader(&RaiseEpochs { groups }).await.unwrap();
+        report_resolved(&cluster, &[2], revision).await;
+        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+
+        report_resolved(&cluster, &[0, 1], revision).await;
+        assert_eq!(fetch_epochs(&cluster).await, (2, None));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_unclean_mark_that_was_raised_after_reported_revision() {
+    run_test(async {
+        let (cluster, volume_id, session) = start_with_holder(false).await;
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        let revision = cluster.fetch_state().await.revision();
+        session.attach_volume(volume_id).await.unwrap();
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        report_resolved(&cluster, &[0, 1, 2], revision).await;
+        report_resolved(&cluster, &[0, 1, 2], Revision::MAX).await;
+
+        assert_eq!(fetch_epochs(&cluster).await, (4, Some(3)));
+    })
+    .await;
+}

@@ -1,0 +1,10 @@
+//! Tests of the controllers through their messages.
+
+mod attachment;
+mod catalog;
+mod group;
+mod harness;
+mod node;
+mod placement;
+mod raft;
+mod recovery;

@@ -1,0 +1,276 @@
+//! Controllers on Raft and real files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use futures::future::join_all;
+use qblock_controller::{ControllerConfig, RebuildOptions, rebuild_controllers, run_controller};
+use qblock_protocol::message::control::{
+    ControlError, ControllerInfo, ListControllers, RemoveController,
+};
+use qblock_protocol::message::session::FetchState;
+use qblock_protocol::{Method, Revision, Role};
+use qblock_rpc::{Connection, MemoryNetwork};
+use tempfile::TempDir;
+use tokio::task::{JoinSet, LocalSet};
+
+use crate::harness::{CONTROLLER_NAMES, TestAdmin, TestNode, describe_node, run_test, wait_until};
+
+struct RaftCluster {
+    network: MemoryNetwork,
+    admin: TestAdmin,
+    nodes: Vec<TestNode>,
+    processes: BTreeMap<String, JoinSet<()>>,
+    directory: TempDir,
+}
+
+impl RaftCluster {
+    /// Starts three controllers and three nodes, and creates the volume `first`.
+    async fn start() -> Self {
+        let network = MemoryNetwork::default();
+        let mut cluster = Self {
+            admin: TestAdmin::new(&network),
+            network,
+            nodes: Vec::new(),
+            processes: BTreeMap::new(),
+            directory: TempDir::new().unwrap(),
+        };
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+        for index in 0..3 {
+            let mut node = TestNode::register(&cluster.network, describe_node(index)).await;
+            node.start_tasks();
+            cluster.nodes.push(node);
+        }
+        wait_until("the groups are placed", async || {
+            cluster.admin.fetch_state().await.group_count() > 0
+        })
+        .await;
+        cluster.admin.create_volume("first").await;
+        cluster
+    }
+
+    fn start_controller(&mut self, name: &str) {
+        let config = ControllerConfig {
+            name: name.into(),
+            advertised_address: name.into(),
+            data_directory: self.directory.path().join(name),
+            initial_controllers: CONTROLLER_NAMES.map(|name| (name.into(), name.into())).into(),
+            expected_node_count: 3,
+            group_count: 16,
+        };
+        fs::create_dir_all(&config.data_directory).unwrap();
+        let network = self.network.create_endpoint(Role::Controller, name);
+        let listener = network.listen(name).unwrap();
+        // Dropping the inner set ends all the controller's tasks at once, like a crash.
+        let process = async {
+            LocalSet::new().run_until(run_controller(network, listener, config)).await.unwrap()
+        };
+        self.processes.entry(name.into()).or_default().spawn_local(process);
+    }
+
+    async fn stop_controller(&mut self, name: &str) {
+        self.processes.remove(name).unwrap().shutdown().await;
+        // A transaction in progress keeps the file locked.
+        let path = self.get_database_path(name);
+        wait_until("the database is closed", async || redb::Database::open(&path).is_ok()).await;
+    }
+
+    fn get_database_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name).join("raft.redb")
+    }
+
+    async fn list_controllers(&self) -> Vec<ControllerInfo> {
+        self.admin.fetch_status().await.unwrap().controllers.controllers
+    }
+
+    async fn find_controller(&self, predicate: impl Fn(&ControllerInfo) -> bool) -> ControllerInfo {
+        self.list_controllers().await.into_iter().find(predicate).unwrap()
+    }
+
+    async fn call_controller<M: Method>(&self, name: &str, request: &M) -> Option<M::Reply> {
+        Connection::connect(&self.admin.0.network, name, Role::Controller).call(request).await.ok()
+    }
+
+    async fn wait_for_volumes(&self, name: &str, expected_count: usize) {
+        wait_until(&format!("{name} has {expected_count} volumes"), async || {
+            let update =
+                self.call_controller(name, &FetchState { known_revision: Revision::ZERO }).await;
+            update.is_some_and(|update| update.volumes.len() == expected_count)
+        })
+        .await;
+    }
+
+    /// Waits until `old` has a new identity, and checks that this identity completes a majority.
+    async fn verify_rejoin(&mut self, old: &ControllerInfo, volume_count: usize) {
+        wait_until("the new identity is a voter", async || {
+            let controllers = self.list_controllers().await;
+            controllers.len() == 3
+                && controllers.iter().all(|new| new.is_voter && new.raft_id != old.raft_id)
+        })
+        .await;
+        let other = self.find_controller(|other| other.name != old.name).await;
+        self.stop_controller(&other.name).await;
+        self.admin.create_volume("last").await;
+        self.wait_for_volumes(&old.name, volume_count + 1).await;
+    }
+}
+
+#[tokio::test]
+async fn keeps_committed_commands_after_leader_failure_and_restart_of_all() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let leader = cluster.find_controller(|controller| controller.is_leader).await;
+
+        cluster.stop_controller(&leader.name).await;
+        cluster.admin.create_volume("second").await;
+        for name in CONTROLLER_NAMES.into_iter().filter(|&name| name != leader.name) {
+            cluster.stop_controller(name).await;
+        }
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+
+        assert_eq!(cluster.admin.create_volume("third").await.get(), 3);
+        cluster.wait_for_volumes(&leader.name, 3).await;
+        assert_eq!(
+            cluster.find_controller(|same| same.name == leader.name).await.raft_id,
+            leader.raft_id
+        );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rejoins_from_snapshot_after_leader_loses_its_disk_and_others_restart() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let names: Vec<_> = (0..3000).map(|index| format!("disk-{index}")).collect();
+        join_all(names.iter().map(|name| cluster.admin.create_volume(name))).await;
+        let leader = cluster.find_controller(|controller| controller.is_leader).await;
+        for name in CONTROLLER_NAMES {
+            cluster.wait_for_volumes(name, 3001).await;
+        }
+
+        for name in CONTROLLER_NAMES {
+            cluster.stop_controller(name).await;
+        }
+        fs::remove_file(cluster.get_database_path(&leader.name)).unwrap();
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+
+        cluster.verify_rejoin(&leader, 3001).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rejoins_as_new_learner_with_damaged_database() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let follower = cluster.find_controller(|controller| !controller.is_leader).await;
+        cluster.stop_controller(&follower.name).await;
+        let path = cluster.get_database_path(&follower.name);
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.iter_mut().skip(4096 + 20).step_by(4096).for_each(|byte| *byte ^= 1);
+        fs::write(&path, bytes).unwrap();
+
+        cluster.start_controller(&follower.name);
+
+        cluster.verify_rejoin(&follower, 1).await;
+    })
+    .await;
+}
+
+/// Plain Raft would lose `second`: the rolled-back follower and the lagging one form a majority.
+#[tokio::test]
+async fn keeps_command_that_only_leader_and_rolled_back_follower_had() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let mut controllers = cluster.list_controllers().await;
+        controllers.sort_by_key(|controller| controller.is_leader);
+        let [lagging, rolled_back, leader] = &controllers[..] else { panic!("{controllers:?}") };
+        let path = cluster.get_database_path(&rolled_back.name);
+        cluster.stop_controller(&rolled_back.name).await;
+        let old_database = fs::read(&path).unwrap();
+        cluster.start_controller(&rolled_back.name);
+        cluster.stop_controller(&lagging.name).await;
+        cluster.admin.create_volume("second").await;
+        // The leader stores its witness of the follower with its next write.
+        cluster.admin.create_volume("third").await;
+        cluster.wait_for_volumes(&leader.name, 3).await;
+        cluster.stop_controller(&leader.name).await;
+        cluster.stop_controller(&rolled_back.name).await;
+        fs::write(&path, old_database).unwrap();
+
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+
+        cluster.verify_rejoin(rolled_back, 3).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn replaces_leader_with_new_controller_and_refuses_removal_that_loses_majority() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        cluster.admin.0.cluster.add_controller_address("controller-3");
+        cluster.start_controller("controller-3");
+        wait_until("the new controller is a voter", async || {
+            let list = cluster.call_controller("controller-3", &ListControllers).await.unwrap();
+            list.controllers.iter().filter(|controller| controller.is_voter).count() == 4
+        })
+        .await;
+        let leader = cluster.find_controller(|controller| controller.is_leader).await;
+
+        cluster.admin.0.call_leader(&RemoveController { raft_id: leader.raft_id }).await.unwrap();
+
+        let remaining = cluster.list_controllers().await;
+        assert_eq!(remaining.len(), 3, "remaining={remaining:?}");
+        cluster.stop_controller(&remaining[0].name).await;
+        cluster.admin.create_volume("second").await;
+        wait_until("the leader reports the stopped controller", async || {
+            cluster.list_controllers().await[0].is_reachable == Some(false)
+        })
+        .await;
+        let result =
+            cluster.admin.0.call_leader(&RemoveController { raft_id: remaining[1].raft_id }).await;
+        assert!(matches!(result, Err(ControlError::InvalidArgument(_))), "result={result:?}");
+        assert_eq!(cluster.list_controllers().await.len(), 3, "the removed controller still runs");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn serves_nothing_until_rebuild_after_all_controllers_are_rolled_back() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        for name in CONTROLLER_NAMES {
+            cluster.stop_controller(name).await;
+        }
+        let old_databases =
+            CONTROLLER_NAMES.map(|name| fs::read(cluster.get_database_path(name)).unwrap());
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+        let second_id = cluster.admin.create_volume("second").await;
+        wait_until("the nodes know the volume", async || {
+            cluster
+                .nodes
+                .iter()
+                .all(|node| node.peer.cluster.state().get_volume(second_id).is_some())
+        })
+        .await;
+        for (name, old_database) in CONTROLLER_NAMES.into_iter().zip(old_databases) {
+            cluster.stop_controller(name).await;
+            fs::write(cluster.get_database_path(name), old_database).unwrap();
+        }
+
+        CONTROLLER_NAMES.iter().for_each(|name| cluster.start_controller(name));
+        wait_until("the controllers report the loss", async || {
+            matches!(cluster.admin.fetch_status().await, Err(ControlError::StateLost { .. }))
+        })
+        .await;
+        let peer = &cluster.admin.0;
+        rebuild_controllers(&peer.cluster, &peer.network, RebuildOptions::default()).await.unwrap();
+
+        assert_eq!(cluster.admin.fetch_volume("second").await.volume_id, second_id);
+        assert!(cluster.admin.create_volume("third").await > second_id);
+    })
+    .await;
+}

@@ -1,0 +1,214 @@
+//! Loss of all controllers, backups and rebuilds.
+
+use std::time::Duration;
+
+use qblock_controller::{
+    Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
+};
+use qblock_protocol::message::control::{ControlError, VolumeCommand};
+use qblock_protocol::{
+    ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
+};
+use tokio::time::sleep;
+
+use crate::harness::{TestCluster, TestNode, build_creation, describe_node, run_test, wait_until};
+
+const CLUSTER_ID: ClusterId = ClusterId::new(1);
+
+async fn run_rebuild(
+    cluster: &TestCluster,
+    options: RebuildOptions,
+) -> Result<RebuildReport, RecoveryError> {
+    rebuild_controllers(&cluster.0.cluster, &cluster.0.network, options).await
+}
+
+/// Returns the entry with which the controllers would start a change of group 0.
+fn create_change_entry(cluster: &TestCluster) -> GroupEntry {
+    let group = cluster.get_group(GroupId::ZERO);
+    let leaving = group.members[0];
+    let change =
+        ReplicaSetChange { leaving, joining: Member { node_id: NodeId::new(9), ..leaving } };
+    GroupEntry {
+        revision: group.revision.next(),
+        epoch: group.epoch.next(),
+        change: Some(change),
+        ..group
+    }
+}
+
+fn get_group(node: &TestNode) -> GroupEntry {
+    *node.peer.cluster.state().get_group(GroupId::ZERO).unwrap()
+}
+
+fn merge_group(node: &TestNode, group: GroupEntry) -> bool {
+    node.peer
+        .cluster
+        .merge_state(StateUpdate { groups: vec![(GroupId::ZERO, group)], ..StateUpdate::default() })
+}
+
+/// Waits until the rebuild has given `node` the change in `lost_entry`, and then decides it.
+async fn activate_change(node: &TestNode, lost_entry: GroupEntry) -> GroupEntry {
+    wait_until("the member knows the change", async || get_group(node).change.is_some()).await;
+    let later_lost_entry = GroupEntry { epoch: lost_entry.epoch.next().next(), ..lost_entry };
+    assert!(!merge_group(node, later_lost_entry));
+    let activated = get_group(node).apply_outcome(ChangeOutcome::Activate).unwrap();
+    assert!(merge_group(node, activated));
+    activated
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_all_commands_when_empty_controllers_meet_nodes_with_state() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let state = cluster.fetch_state().await;
+
+        cluster.replace_with_empty_controllers().await;
+
+        let result = cluster.run_command(build_creation("disk", false)).await;
+        assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.log.borrow_state().group_count(), 0);
+        assert_eq!(*cluster.nodes[0].peer.cluster.state(), state);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_rebuild_of_intact_controllers() {
+    run_test(async {
+        let cluster = TestCluster::start(3, 4).await;
+        let state = cluster.fetch_state().await;
+
+        let result = run_rebuild(&cluster, RebuildOptions::default()).await;
+
+        assert!(matches!(result, Err(RecoveryError::Refused(_))), "result={result:?}");
+        assert_eq!(*cluster.nodes[0].peer.cluster.state(), state);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reuses_nothing_that_no_node_has_seen_in_successive_rebuilds() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let volume_id = cluster.create_volume("disk").await;
+        let mut issued_ids = Vec::new();
+        for round in 0..3 {
+            cluster.wait_for_distribution().await;
+            for node in &mut cluster.nodes {
+                node.stop_tasks().await;
+            }
+            cluster.create_snapshot("disk", "unseen").await;
+            cluster.create_session("gateway-0", round).attach_volume(volume_id).await.unwrap();
+            let member = TestNode::register(&cluster.network, describe_node(3)).await.member;
+            issued_ids.push([
+                cluster.create_volume("unseen").await.get(),
+                member.node_id.get(),
+                member.incarnation.get(),
+            ]);
+            let (lost, lost_group) =
+                (cluster.fetch_volume("disk").await, create_change_entry(&cluster));
+            cluster.replace_with_empty_controllers().await;
+            cluster.nodes.iter_mut().for_each(TestNode::start_tasks);
+
+            run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
+
+            let volume = cluster.fetch_volume("disk").await;
+            assert!(
+                volume.revision > lost.revision && volume.unclean_epoch >= Some(lost.attach_epoch)
+            );
+            assert!(volume.head_layer_id > lost.head_layer_id && volume.holder.is_none());
+            assert!(volume.is_in_chain(lost.head_layer_id, volume.head_layer_id));
+            assert!(cluster.get_group(GroupId::ZERO).epoch > lost_group.epoch.next());
+        }
+        assert!(
+            issued_ids.is_sorted_by(|old, new| (0..3).all(|index| old[index] < new[index])),
+            "{issued_ids:?}"
+        );
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_rebuild_without_majority_of_group_unless_forced() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        cluster.nodes[0].stop_tasks().await;
+        cluster.nodes[1].stop_tasks().await;
+        cluster.replace_with_empty_controllers().await;
+
+        let error = run_rebuild(&cluster, RebuildOptions::default()).await.unwrap_err();
+        assert!(error.to_string().contains(r#"["node-0", "node-1"]"#), "error={error}");
+
+        let report = run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await;
+        assert_eq!(report.unwrap().unconfirmed_group_count, 4);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_decision_of_change_and_refuses_lost_epoch_during_rebuild() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let changing = create_change_entry(&cluster);
+        cluster.replace_with_empty_controllers().await;
+        merge_group(&cluster.nodes[0], changing);
+        let decision = activate_change(&cluster.nodes[1], changing);
+
+        let (report, activated) =
+            tokio::join!(run_rebuild(&cluster, RebuildOptions::default()), decision);
+
+        report.unwrap();
+        let group = cluster.get_group(GroupId::ZERO);
+        assert_eq!((group.members, group.change), (activated.members, None));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_newest_entries_from_backup_and_nodes_with_one_node_down() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        cluster.create_volume("deleted-after-backup").await;
+        cluster.create_volume("kept").await;
+        let bytes = Backup::fetch_latest(&cluster.0.cluster, CLUSTER_ID).await.unwrap().to_bytes();
+        cluster.nodes[0].stop_tasks().await;
+        cluster
+            .change_volume("deleted-after-backup", VolumeCommand::Delete { is_forced: false })
+            .await
+            .unwrap();
+        cluster.create_volume("created-after-backup").await;
+        cluster.wait_for_distribution().await;
+        cluster.replace_with_empty_controllers().await;
+
+        let backup = Some(Backup::from_bytes(&bytes, CLUSTER_ID).unwrap());
+        run_rebuild(&cluster, RebuildOptions { backup, is_forced: false }).await.unwrap();
+
+        cluster.nodes[0].start_tasks();
+        cluster.wait_for_distribution().await;
+        let state = cluster.nodes[0].peer.cluster.state();
+        let names: Vec<_> = state.iter_volumes().map(|volume| &volume.name).collect();
+        assert_eq!(names, ["kept", "created-after-backup"]);
+        assert_eq!(*state, *cluster.log.borrow_state());
+    })
+    .await;
+}
+
+#[test]
+fn refuses_backup_that_is_damaged_or_of_another_cluster() {
+    let bytes = Backup { cluster_id: CLUSTER_ID, state: Default::default() }.to_bytes();
+
+    let result = Backup::from_bytes(&bytes, ClusterId::new(2));
+    assert!(matches!(result, Err(RecoveryError::OtherCluster { .. })), "result={result:?}");
+    for index in 0..bytes.len() {
+        let mut flipped = bytes.clone();
+        flipped[index] ^= 1;
+        for result in [&flipped, &bytes[..index]].map(|bytes| Backup::from_bytes(bytes, CLUSTER_ID))
+        {
+            assert!(
+                matches!(result, Err(RecoveryError::InvalidBackup(DecodeError::Damaged))),
+                "result={result:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! `qblock controller`: running, replacing and recovering the controllers.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use qblock_controller::{
+    Backup, ControllerConfig, RebuildOptions, rebuild_controllers, run_controller,
+};
+use qblock_protocol::message::control::{ControllerInfo, GetStatus, RemoveController};
+use qblock_protocol::{Revision, Role};
+use qblock_quorum::Cluster;
+use qblock_rpc::write_private_file;
+
+use super::GlobalOptions;
+use crate::config_file::ConfigFileOption;
+use crate::data_directory::DataDirectoryLock;
+use crate::output::{format_table, start_spinner};
+use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run a controller. With an empty data directory it joins the existing controllers
+    Run(RunOptions),
+    /// List the controllers and their leader
+    List,
+    /// Remove a controller, after its replacement has joined
+    Remove { name: String },
+    /// Save the cluster map, the volume catalog and the settings. It contains no volume data
+    Backup { file: PathBuf },
+    /// Like `rebuild`, and also take from a backup whatever is newer in it than on the nodes
+    Restore {
+        file: PathBuf,
+        #[command(flatten)]
+        flags: RebuildFlags,
+    },
+    /// Give running controllers that have lost their data the state that the nodes hold
+    Rebuild(RebuildFlags),
+}
+
+#[derive(Args)]
+pub struct RunOptions {
+    /// Directory for the controller's database
+    #[arg(long, value_name = "DIRECTORY")]
+    data: PathBuf,
+    /// Address to listen on [default: the advertised address]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// Address at which others reach this controller [default: its entry in cluster.toml]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    #[command(flatten)]
+    _config: ConfigFileOption,
+}
+
+#[derive(Args)]
+pub struct RebuildFlags {
+    /// Confirm that all volumes are detached, which fails the writes that are in flight
+    #[arg(long)]
+    yes: bool,
+    /// Accept groups whose majority is lost for good. Their latest changes can be lost
+    #[arg(long)]
+    force: bool,
+}
+
+impl Command {
+    pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
+        match self {
+            Self::Run(run_options) => run_until_terminated(run_options, options).await,
+            Self::List => print_controllers(options).await,
+            Self::Remove { name } => remove_controller(&name, options).await,
+            Self::Backup { file } => save_backup(&file, options).await,
+            Self::Restore { file, flags } => rebuild_state(Some(&file), flags, options).await,
+            Self::Rebuild(flags) => rebuild_state(None, flags, options).await,
+        }
+    }
+}
+
+async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
+    let RunOptions { data, listen, advertise, .. } = run_options;
+    let termination = listen_for_termination()?;
+    let directory = open_service_directory(&options.get_cluster_path()?, Role::Controller)?;
+    let (name, description) = (directory.name(), directory.description());
+    let advertised_address = (advertise.or_else(|| description.controllers.get(name).cloned()))
+        .or_else(|| listen.clone())
+        .filter(|address| !is_wildcard_address(address))
+        .with_context(|| {
+            format!(
+                "no address is known at which others reach {name:?}; pass --advertise HOST:PORT"
+            )
+        })?;
+    let _lock = DataDirectoryLock::acquire(&data, directory.certificate())?;
+    let network = directory.open_network()?;
+    let listener = network.listen(listen.as_ref().unwrap_or(&advertised_address))?;
+    tracing::info!(?name, address = listener.local_address(), "the controller is listening");
+    let config = ControllerConfig {
+        name: name.into(),
+        advertised_address,
+        data_directory: data,
+        initial_controllers: description.controllers.clone().into_iter().collect(),
+        expected_node_count: description.initial_node_count as usize,
+        group_count: description.group_count,
+    };
+    tokio::select! {
+        biased;
+        () = termination => Ok(()),
+        result = run_controller(network, listener, config) => Ok(result?),
+    }
+}
+
+async fn fetch_controllers(cluster: &Cluster) -> Result<Vec<ControllerInfo>> {
+    let status = cluster.call_controller(&GetStatus { known_revision: Revision::MAX }).await??;
+    Ok(status.controllers.controllers)
+}
+
+async fn print_controllers(options: &GlobalOptions) -> Result<()> {
+    let controllers = fetch_controllers(options.connect_admin()?.cluster()).await?;
+    options.output.print_report(&controllers, |controllers| {
+        let rows = controllers.iter().map(|controller| {
+            let role = match controller {
+                ControllerInfo { is_leader: true, .. } => "leader",
+                ControllerInfo { is_voter: true, .. } => "follower",
+                _ => "learner",
+            };
+            let state = if controller.is_reachable == Some(true) { "up" } else { "down" };
+            [&controller.name, &controller.address, role, state].map(String::from)
+        });
+        format_table(["NAME", "ADDRESS", "ROLE", "STATE"], rows)
+    })
+}
+
+async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
+    let cluster = options.open_directory()?.connect(None)?;
+    let mut controllers = fetch_controllers(&cluster).await?;
+    controllers.retain(|controller| controller.name == name);
+    ensure!(
+        !controllers.is_empty(),
+        "no controller is named {name:?}; see `qblock controller list`"
+    );
+    for ControllerInfo { raft_id, .. } in controllers {
+        cluster.call_controller(&RemoveController { raft_id }).await??;
+    }
+    options.output.print_confirmation(format!(
+        "Removed controller {name:?}. Stop its process, and update the controllers in each cluster.toml."
+    ))
+}
+
+async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {
+    let directory = options.open_directory()?;
+    let cluster = directory.connect(None)?;
+    let backup = Backup::fetch_latest(&cluster, directory.certificate().cluster_id).await?;
+    write_private_file(&std::path::absolute(path)?, &backup.to_bytes())
+        .with_context(|| format!("cannot write {path:?}"))?;
+    options
+        .output
+        .print_confirmation(format!("Saved revision {} to {path:?}.", backup.state.revision()))
+}
+
+async fn rebuild_state(
+    backup_path: Option<&Path>,
+    flags: RebuildFlags,
+    options: &GlobalOptions,
+) -> Result<()> {
+    let directory = options.open_directory()?;
+    let read_backup = |path| {
+        anyhow::Ok(Backup::from_bytes(&fs::read(path)?, directory.certificate().cluster_id)?)
+    };
+    let backup = backup_path
+        .map(|path| read_backup(path).with_context(|| format!("cannot read the backup {path:?}")));
+    let rebuild_options = RebuildOptions { backup: backup.transpose()?, is_forced: flags.force };
+    ensure!(
+        flags.yes,
+        "a rebuild detaches every volume, and writes that are in flight at that moment fail; \
+         pause the guests, then repeat the command with --yes"
+    );
+    let (cluster, network) = (directory.connect(None)?, directory.open_network()?);
+    let spinner = start_spinner("Rebuilding the controllers' state from the nodes");
+    let report = rebuild_controllers(&cluster, &network, rebuild_options).await?;
+    drop(spinner);
+    options.output.print_report(&report, |report| {
+        format!(
+            "Rebuilt {} volume(s) from {} node(s) as revision {}. Groups without a majority: {}.",
+            report.volume_count,
+            report.reachable_node_count,
+            report.revision,
+            report.unconfirmed_group_count
+        )
+    })
+}
