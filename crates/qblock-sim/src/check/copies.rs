@@ -1,0 +1,281 @@
+//! Comparison of the nodes' stores with what they have accepted and what is committed.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::rc::Rc;
+
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, ClusterState, GroupEpoch, LayerId, Member, PayloadStatus,
+    QUORUM_SIZE, Record, RecordKind,
+};
+use qblock_store::{DropCounts, LogSequence};
+
+use super::groups::{Activation, GroupLog};
+use super::votes::Acceptance;
+use crate::{Cluster, RunningNode};
+
+#[derive(Default)]
+pub(crate) struct CopyMonitor {
+    nodes: BTreeMap<Rc<str>, NodeView>,
+    keys: BTreeMap<BlockKey, KeyHistory>,
+}
+
+/// What a node held when it was last seen running.
+#[derive(Default)]
+struct NodeView {
+    entries: BTreeMap<BlockKey, BlockState>,
+    obligations: BTreeMap<(BlockKey, Ballot), Obligation>,
+    sequence: Option<LogSequence>,
+    drops: Option<DropCounts>,
+}
+
+struct Obligation {
+    acceptance: Acceptance,
+    member: Member,
+    /// Whether the node has reported the record. Otherwise a crash may lose it.
+    is_durable: bool,
+}
+
+#[derive(Default)]
+struct KeyHistory {
+    /// The highest ballot that each node was ever seen to hold.
+    ballots: BTreeMap<Rc<str>, Ballot>,
+    /// The newest record that a node has treated as committed, and the group's epoch at that time.
+    committed: Option<(Record, GroupEpoch)>,
+}
+
+impl KeyHistory {
+    fn record_ballot(&mut self, name: &Rc<str>, ballot: Ballot) {
+        let highest = self.ballots.entry(name.clone()).or_default();
+        *highest = ballot.max(*highest);
+    }
+
+    fn count_holders(&self, is_counted: impl Fn(Ballot) -> bool) -> usize {
+        self.ballots.values().filter(|ballot| is_counted(**ballot)).count()
+    }
+}
+
+impl CopyMonitor {
+    pub(crate) fn record_vote(&mut self, node: &RunningNode, acceptance: Acceptance) {
+        self.keys.entry(acceptance.key).or_default().record_ballot(&node.name, acceptance.ballot);
+        if let Some(member) = node.get_member() {
+            let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
+            obligations.insert(
+                (acceptance.key, acceptance.ballot),
+                Obligation { acceptance, member, is_durable: true },
+            );
+        }
+    }
+
+    pub(crate) fn remove_obligations(&mut self, name: &Rc<str>) {
+        self.nodes.entry(name.clone()).or_default().obligations.clear();
+    }
+
+    /// Takes the last view of a node that is about to stop.
+    pub(crate) fn record_stop(&mut self, cluster: &Cluster, node: &RunningNode) {
+        let view = self.scan_node(&cluster.groups.borrow(), node);
+        view.obligations.retain(|_, obligation| obligation.is_durable);
+        (view.sequence, view.drops) = (None, None);
+    }
+
+    /// Checks `node` if it has just recovered or dropped a copy, and checks new activations.
+    pub(crate) fn check_step(&mut self, cluster: &Cluster, node: &RunningNode) {
+        let drops = node.store().get_counters().drops;
+        let previous_drops = self.nodes.entry(node.name.clone()).or_default().drops.replace(drops);
+        if previous_drops != Some(drops) {
+            let has_purged = drops.purged > previous_drops.unwrap_or_default().purged;
+            self.check_obligations(cluster, node, has_purged);
+        }
+        let activations = mem::take(&mut cluster.groups.borrow_mut().unchecked_activations);
+        if !activations.is_empty() {
+            self.scan_nodes(cluster);
+            activations.iter().for_each(|activation| self.check_activation(cluster, activation));
+            self.check_copy_counts(cluster);
+        }
+    }
+
+    /// Checks everything, unless no store has changed since the last call.
+    pub(crate) fn check_cluster(&mut self, cluster: &Cluster) {
+        let mut is_changed = false;
+        for node in cluster.list_running_nodes() {
+            let sequence = node.store().get_latest_sequence();
+            if self.nodes.entry(node.name.clone()).or_default().sequence.replace(sequence)
+                != Some(sequence)
+            {
+                self.check_obligations(cluster, &node, false);
+                is_changed = true;
+            }
+        }
+        if is_changed {
+            self.scan_nodes(cluster);
+            self.check_copy_counts(cluster);
+        }
+    }
+
+    fn scan_nodes(&mut self, cluster: &Cluster) {
+        for node in cluster.list_running_nodes() {
+            self.scan_node(&cluster.groups.borrow(), &node);
+        }
+    }
+
+    fn scan_node(&mut self, groups: &GroupLog, node: &RunningNode) -> &mut NodeView {
+        let view = self.nodes.entry(node.name.clone()).or_default();
+        view.entries.clear();
+        for group_id in node.store().list_group_ids() {
+            let group = groups.get_latest_entry(group_id);
+            let member = node.get_member().filter(|member| group.members.contains(member));
+            for (key, state) in node.list_entries(group_id) {
+                let BlockState { ballot, record, payload_status, .. } = state;
+                view.entries.insert(key, state);
+                let history = self.keys.entry(key).or_default();
+                history.record_ballot(&node.name, ballot);
+                if state.is_committed
+                    && history.committed.is_none_or(|(old, _)| old.version < record.version)
+                {
+                    history.committed = Some((record, group.epoch));
+                }
+                if let Some(member) = member {
+                    let has_payload = record.kind == RecordKind::Payload
+                        && payload_status == PayloadStatus::Present;
+                    let acceptance =
+                        Acceptance { key, ballot, record, has_payload, group_epoch: group.epoch };
+                    view.obligations.entry((key, ballot)).or_insert(Obligation {
+                        acceptance,
+                        member,
+                        is_durable: false,
+                    });
+                }
+            }
+        }
+        view
+    }
+
+    /// Checks that there is evidence for each record or payload that `node` no longer holds.
+    pub(crate) fn check_obligations(
+        &mut self,
+        cluster: &Cluster,
+        node: &RunningNode,
+        has_purged: bool,
+    ) {
+        let (store, is_damaged) = (node.store(), cluster.is_damaged(&node.name));
+        let is_dropped = |_: &_, obligation: &mut Obligation| {
+            let Acceptance { key, ballot, record, has_payload, .. } = obligation.acceptance;
+            let lacks_record = store.get_state(key).is_none_or(|state| state.ballot < ballot);
+            if is_damaged {
+                // Injected damage may destroy anything, but the node must then abstain (R9).
+                return lacks_record
+                    && (has_purged || node.is_voting(cluster.compute_group_id(key)));
+            }
+            lacks_record || (has_payload && !store.has_payload(key, record.version))
+        };
+        let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
+        let dropped = Vec::from_iter(obligations.extract_if(.., is_dropped));
+        for (_, obligation) in dropped {
+            if self.has_drop_evidence(cluster, &obligation, has_purged) {
+                continue;
+            }
+            self.scan_nodes(cluster);
+            let (acceptance, key) = (obligation.acceptance, obligation.acceptance.key);
+            assert!(
+                self.has_drop_evidence(cluster, &obligation, has_purged)
+                    || (is_damaged && !node.is_voting(cluster.compute_group_id(key))),
+                "promise 1 or 5: {} lost {acceptance:?} without evidence; {}",
+                node.name,
+                self.describe_key(key)
+            );
+        }
+    }
+
+    fn has_drop_evidence(
+        &self,
+        cluster: &Cluster,
+        obligation: &Obligation,
+        has_purged: bool,
+    ) -> bool {
+        let Acceptance { key, ballot, record, group_epoch, .. } = obligation.acceptance;
+        self.keys[&key].count_holders(|held| held > ballot) >= QUORUM_SIZE
+            || (has_purged && record.kind != RecordKind::Payload)
+            || !self.is_reachable(&cluster.borrow_state(), key)
+            || cluster.groups.borrow().is_excluded_since(
+                cluster.compute_group_id(key),
+                group_epoch,
+                obligation.member,
+            )
+    }
+
+    fn is_reachable(&self, catalog: &ClusterState, key: BlockKey) -> bool {
+        let layers = self.keys.range(key..=BlockKey { layer_id: LayerId::MAX, ..key });
+        let hiding_layers = layers.filter(|(_, history)| {
+            history.committed.is_some_and(|(record, _)| record.kind != RecordKind::Absent)
+        });
+        let hiding_layer_ids = Vec::from_iter(hiding_layers.map(|(key, _)| key.layer_id));
+        catalog
+            .get_volume(key.volume_id)
+            .is_some_and(|volume| volume.is_reachable(key.layer_id, &hiding_layer_ids))
+    }
+
+    /// Iterates over the committed payload records that a read can reach.
+    fn iter_required_records<'a>(
+        &'a self,
+        catalog: &'a ClusterState,
+    ) -> impl Iterator<Item = (BlockKey, Record, GroupEpoch)> + 'a {
+        self.keys.iter().filter_map(|(&key, history)| {
+            let (record, group_epoch) = history.committed?;
+            (record.kind == RecordKind::Payload && self.is_reachable(catalog, key)).then_some((
+                key,
+                record,
+                group_epoch,
+            ))
+        })
+    }
+
+    /// Returns whether the node has the payload of `record`, or a complete successor.
+    fn has_copy(&self, name: &str, key: BlockKey, record: Record) -> bool {
+        let state = self.nodes.get(name).and_then(|view| view.entries.get(&key));
+        state.is_some_and(|state| {
+            state.record.version >= record.version && state.payload_status == PayloadStatus::Present
+        })
+    }
+
+    /// Checks that every majority of each current replica set has a copy of each required record.
+    fn check_copy_counts(&self, cluster: &Cluster) {
+        let (catalog, groups) = (cluster.borrow_state(), cluster.groups.borrow());
+        for (key, record, _) in self.iter_required_records(&catalog) {
+            let group = groups.get_latest_entry(cluster.compute_group_id(key));
+            let nodes = group.members.iter().filter_map(|member| catalog.get_node(member.node_id));
+            let copy_count =
+                nodes.clone().filter(|node| self.has_copy(&node.name, key, record)).count();
+            assert!(
+                copy_count + cluster.count_damaged_nodes() >= QUORUM_SIZE,
+                "promise 3: members={:?} have copy_count={copy_count} of committed {record:?}; {}",
+                Vec::from_iter(nodes.map(|node| &node.name)),
+                self.describe_key(key)
+            );
+        }
+    }
+
+    /// Checks that the new member has every payload that was committed before the change (R8).
+    fn check_activation(&self, cluster: &Cluster, activation: &Activation) {
+        let catalog = cluster.borrow_state();
+        let name =
+            &catalog.get_node(activation.joining.node_id).expect("a member is registered").name;
+        for (key, record, group_epoch) in self.iter_required_records(&catalog) {
+            assert!(
+                cluster.compute_group_id(key) != activation.group_id
+                    || group_epoch >= activation.change_epoch
+                    || self.has_copy(name, key, record)
+                    || cluster.is_member_damaged(name, activation.joining),
+                "R8: {name} was activated without committed {record:?}; {}",
+                self.describe_key(key)
+            );
+        }
+    }
+
+    fn describe_key(&self, key: BlockKey) -> String {
+        let states = self
+            .nodes
+            .iter()
+            .filter_map(|(name, view)| Some(format!("\n  {name}: {:?}", view.entries.get(&key)?)));
+        format!("states of {key}:{}", String::from_iter(states))
+    }
+}

@@ -1,0 +1,119 @@
+//! The proposals and votes that cross the network.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+
+use qblock_protocol::message::block::{Accept, Admission, Proposal, Stage};
+use qblock_protocol::{
+    AttachEpoch, Ballot, BlockIndex, BlockKey, Content, GroupEpoch, PAGES_PER_BLOCK, QUORUM_SIZE,
+    Record, RecordKind, Version, VolumeId,
+};
+use rustc_hash::FxHashMap;
+
+use crate::Message;
+
+/// A record that a node has accepted, and must keep until there is evidence for a drop (R11).
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Acceptance {
+    pub(crate) key: BlockKey,
+    pub(crate) ballot: Ballot,
+    pub(crate) record: Record,
+    pub(crate) has_payload: bool,
+    pub(crate) group_epoch: GroupEpoch,
+}
+
+#[derive(Default)]
+pub(crate) struct VoteLog {
+    /// The proposals of each `Accept`, by connection and call.
+    calls: FxHashMap<(u64, u64), Vec<Acceptance>>,
+    /// The first version that was proposed with each written value in each block.
+    first_versions: BTreeMap<(u64, BlockIndex), Version>,
+    /// The highest version for which each node has voted in each block, in any layer.
+    voted_versions: FxHashMap<(VolumeId, BlockIndex), BTreeMap<Rc<str>, Version>>,
+    /// The highest attach epoch in which each process has sent an accept of its own write.
+    writer_epochs: FxHashMap<(Rc<str>, VolumeId), AttachEpoch>,
+}
+
+impl VoteLog {
+    /// Returns the records that `message` reports as accepted by its sender.
+    pub(crate) fn observe_message(&mut self, message: &Message) -> Vec<Acceptance> {
+        let call_id = message.get_call_id().unwrap_or_default();
+        if let Some(Stage { proposals, .. }) = message.decode_request() {
+            self.record_values(&proposals);
+        } else if let Some(Accept { header, admission, proposals, .. }) = message.decode_request() {
+            self.record_values(&proposals);
+            if !matches!(admission, Admission::WriteBack { .. }) {
+                let epoch = self
+                    .writer_epochs
+                    .entry((message.sender.clone(), header.volume_id))
+                    .or_default();
+                *epoch = header.attach_epoch.max(*epoch);
+            }
+            let needs_payload = admission != Admission::WriteBack { is_version_committed: true };
+            let acceptances = proposals.iter().map(|&Proposal { key, ballot, record, .. }| {
+                let has_payload = needs_payload && record.kind == RecordKind::Payload;
+                Acceptance { key, ballot, record, has_payload, group_epoch: header.group_epoch }
+            });
+            self.calls.insert(call_id, acceptances.collect());
+        } else if let Some(Ok(vote)) = message.decode_reply::<Accept>() {
+            let results = self.calls[&call_id].iter().zip(vote.value.results);
+            let acceptances = Vec::from_iter(
+                results.filter_map(|(acceptance, result)| result.ok().and(Some(*acceptance))),
+            );
+            for Acceptance { key, record, .. } in &acceptances {
+                let versions =
+                    self.voted_versions.entry((key.volume_id, key.block_index)).or_default();
+                let version = versions.entry(message.sender.clone()).or_default();
+                *version = record.version.max(*version);
+            }
+            return acceptances;
+        }
+        Vec::new()
+    }
+
+    fn record_values(&mut self, proposals: &[Proposal]) {
+        for Proposal { key, record, content, .. } in proposals {
+            let (Content::Block(pages) | Content::Patch { pages, .. }) = content else { continue };
+            for first_word in pages.iter().filter_map(|page| page.data.first_chunk()) {
+                self.first_versions
+                    .entry((u64::from_le_bytes(*first_word), key.block_index))
+                    .or_insert(record.version);
+            }
+        }
+    }
+
+    /// Returns the lowest attach epoch in which `value` was proposed.
+    pub(crate) fn find_first_epoch(&self, value: u64) -> Option<AttachEpoch> {
+        let versions =
+            self.first_versions.range((value, BlockIndex::ZERO)..=(value, BlockIndex::MAX));
+        versions.map(|(_, version)| version.attach_epoch).min()
+    }
+
+    pub(crate) fn get_writer_epoch(&self, name: &Rc<str>, volume_id: VolumeId) -> AttachEpoch {
+        self.writer_epochs.get(&(name.clone(), volume_id)).copied().unwrap_or_default()
+    }
+
+    /// Checks that a quorum has voted for each block of the acknowledged write of `value`.
+    pub(crate) fn check_acknowledgement(
+        &self,
+        volume_id: VolumeId,
+        pages: &Range<u64>,
+        value: u64,
+    ) {
+        for block_index in
+            pages.start / PAGES_PER_BLOCK as u64..pages.end.div_ceil(PAGES_PER_BLOCK as u64)
+        {
+            let block_index = BlockIndex::new(block_index as u32);
+            // A write that a concurrent one overwrote in the gateway is never sent.
+            let Some(version) = self.first_versions.get(&(value, block_index)) else { continue };
+            let votes = self.voted_versions.get(&(volume_id, block_index));
+            assert!(
+                votes.into_iter().flatten().filter(|(_, voted)| *voted >= version).count()
+                    >= QUORUM_SIZE,
+                "promise 1: value={value} (version={version}) of volume_id={volume_id} \
+                 block_index={block_index} was acknowledged with votes={votes:?}"
+            );
+        }
+    }
+}

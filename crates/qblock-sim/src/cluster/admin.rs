@@ -1,0 +1,64 @@
+//! Operator commands. They are repeated until the controllers answer.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_client::admin::{Admin, AdminError};
+use qblock_protocol::message::control::{AdminCommand, NodeCommand, VolumeCommand};
+
+use super::{ADMIN_NAME, Cluster};
+use crate::wait_until;
+
+const VOLUME_BYTES: u64 = 1 << 30;
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
+
+impl Cluster {
+    /// Runs `command`. It continues if the future is dropped.
+    pub async fn administer(&self, command: AdminCommand) -> Result<(), AdminError> {
+        let token = self.command_token.clone();
+        let task = self.spawn_in_gateway(ADMIN_NAME, async move |gateway| {
+            tracing::info!(?command, "command starts");
+            let result = Admin::new(gateway.view.clone()).run_command(command.clone()).await;
+            tracing::info!(?command, ?result, "command ends");
+            drop(token);
+            Ok(result.map(drop))
+        });
+        task.await.expect("the operator's process does not fail")
+    }
+
+    pub async fn administer_volume(
+        &self,
+        name: &str,
+        command: VolumeCommand,
+    ) -> Result<(), AdminError> {
+        self.administer(AdminCommand::Volume { name: name.into(), command }).await
+    }
+
+    pub async fn administer_node(
+        &self,
+        name: &str,
+        command: NodeCommand,
+    ) -> Result<(), AdminError> {
+        self.administer(AdminCommand::Node { name: name.into(), command }).await
+    }
+
+    /// Creates a volume of 1 GiB.
+    pub async fn create_volume(&self, name: &str, is_multi_attach: bool) -> Result<(), AdminError> {
+        let (name, size_bytes) = (name.into(), VOLUME_BYTES);
+        self.administer(AdminCommand::CreateVolume {
+            name,
+            size_bytes,
+            is_multi_attach,
+            is_incomplete: false,
+        })
+        .await
+    }
+
+    pub(crate) async fn wait_for_commands(&self) {
+        let check = || match Rc::strong_count(&self.command_token) - 1 {
+            0 => Ok(()),
+            command_count => Err(format!("command_count={command_count} commands are unfinished")),
+        };
+        wait_until(COMMAND_TIMEOUT, check).await;
+    }
+}

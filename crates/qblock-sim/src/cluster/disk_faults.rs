@@ -1,0 +1,128 @@
+//! Faults of a node's disk, and what the checks must know about them.
+
+use std::time::Duration;
+
+use qblock_disk::{DiskSnapshot, MemoryDisk};
+use qblock_protocol::{Member, PAGE_BYTES};
+use qblock_store::LogSequence;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::Cluster;
+
+/// The injected data loss from which a node has not yet recovered.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DiskDamage {
+    /// The latest incarnation whose disk was wiped or rolled back.
+    pub(super) lost_member: Option<Member>,
+    /// A flipped bit can stay unnoticed until any later restart.
+    pub(super) has_bit_flips: bool,
+    /// The node's incarnation and durable log position when it last stopped.
+    pub(super) last_position: Option<(Member, LogSequence)>,
+    /// An incarnation that recovered less than it had made durable, without seeing any damage.
+    pub(super) rollback: Option<(Member, LogSequence)>,
+}
+
+impl Cluster {
+    /// Returns the disk, for its latency, capacity and snapshots. Inject data loss and I/O errors
+    /// through the cluster, so that the checks expect them.
+    pub fn get_disk(&self, name: &str) -> MemoryDisk {
+        self.get_host(name).disk.clone()
+    }
+
+    pub(crate) fn reset_disk_latency(&self, name: &str) {
+        let max_milliseconds = self.rng.borrow_mut().random_range(1..=2);
+        self.get_disk(name).set_latency(Duration::ZERO..=Duration::from_millis(max_milliseconds));
+    }
+
+    /// Lets another program take all but `free_bytes` of the filesystem of a running node.
+    pub fn fill_filesystem(&self, name: &str, free_bytes: u64) {
+        if self.get_node(name).is_some() {
+            tracing::info!(free_bytes, "filling the filesystem of {name}");
+            let disk = self.get_disk(name);
+            disk.set_capacity(disk.get_allocated_bytes() + free_bytes);
+        }
+    }
+
+    /// Makes the node's next sync fail, after which its process exits.
+    pub fn fail_next_sync(&self, name: &str) {
+        self.arm_fault(name, MemoryDisk::fail_next_sync);
+    }
+
+    /// Cuts the power of the node's disk after `operation_count` more writes and syncs.
+    pub fn cut_power_after_operations(&self, name: &str, operation_count: u64) {
+        self.arm_fault(name, |disk| disk.crash_after_operations(operation_count));
+    }
+
+    fn arm_fault(&self, name: &str, arm: impl FnOnce(&MemoryDisk)) {
+        tracing::info!("arming a disk fault of {name}");
+        let host = self.get_host(name);
+        if host.is_running() {
+            host.may_exit.set(true);
+            arm(&host.disk);
+        }
+    }
+
+    /// Kills the node and replaces its disk with an empty one.
+    pub fn wipe_disk(&self, name: &str) {
+        self.roll_back_disk(name, &DiskSnapshot::default());
+    }
+
+    /// Kills the node and restores `snapshot` on a filesystem with free space.
+    pub fn roll_back_disk(&self, name: &str, snapshot: &DiskSnapshot) {
+        tracing::info!("replacing the disk of {name}");
+        self.kill_process(name);
+        let (host, lost_member) =
+            (self.get_host(name), self.borrow_state().find_node(name).map(|node| node.to_member()));
+        host.disk.roll_back(snapshot);
+        host.disk.set_capacity(u64::MAX);
+        host.damage.update(|damage| DiskDamage { lost_member, ..damage });
+    }
+
+    pub fn flip_bit(&self, name: &str, file_name: &str, offset_bytes: u64, bit_index: u8) {
+        tracing::info!(file_name, offset_bytes, bit_index, "flipping a bit of {name}");
+        let host = self.get_host(name);
+        host.disk.flip_bit(file_name, offset_bytes, bit_index);
+        host.damage.update(|damage| DiskDamage { has_bit_flips: true, ..damage });
+    }
+
+    /// Flips a bit in a page that is in use, more often near its start, where headers are.
+    pub fn flip_random_bit(&self, name: &str) {
+        let rng = &mut *self.rng.borrow_mut();
+        let files = self.get_disk(name).list_nonzero_pages();
+        if let Some((file_name, page_offsets)) = files.iter().choose(rng)
+            && let Some(page_offset) = page_offsets.choose(rng)
+        {
+            let range_bytes = PAGE_BYTES as u64 >> rng.random_range(0..=6);
+            self.flip_bit(
+                name,
+                file_name,
+                page_offset + rng.random_range(0..range_bytes),
+                rng.random_range(0..8),
+            );
+        }
+    }
+
+    pub(crate) fn has_bit_flips(&self, name: &str) -> bool {
+        self.get_host(name).damage.get().has_bit_flips
+    }
+
+    pub(crate) fn is_damaged(&self, name: &str) -> bool {
+        self.has_bit_flips(name) || self.get_host(name).damage.get().lost_member.is_some()
+    }
+
+    pub(crate) fn is_member_damaged(&self, name: &str, member: Member) -> bool {
+        self.has_bit_flips(name) || self.get_host(name).damage.get().lost_member >= Some(member)
+    }
+
+    pub(crate) fn count_damaged_nodes(&self) -> usize {
+        self.hosts.borrow().iter().filter(|host| self.is_damaged(&host.name)).count()
+    }
+
+    /// Records that every wiped or rolled-back node has its copies again.
+    pub(crate) fn clear_data_loss(&self) {
+        for host in self.hosts.borrow().iter() {
+            host.damage.update(|damage| DiskDamage { lost_member: None, ..damage });
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Starting, pausing and stopping processes. A fault has no effect on a stopped process.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use qblock_disk::MemoryDisk;
+use qblock_protocol::Role;
+use qblock_quorum::ClusterConfig;
+use qblock_rpc::Network;
+use tokio::task::JoinHandle;
+
+use super::disk_faults::DiskDamage;
+use super::gateway::Gateway;
+use super::{Cluster, RunningNode};
+use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, draw_duration};
+use crate::process::Process;
+
+/// A machine that runs one process. Its disk outlives the process.
+pub(super) struct Host {
+    pub(super) name: Rc<str>,
+    role: Role,
+    pub(super) rack: String,
+    pub(super) slot_count: u32,
+    pub(super) disk: MemoryDisk,
+    pub(super) damage: Cell<DiskDamage>,
+    /// Whether an injected disk fault may end the running process.
+    pub(super) may_exit: Cell<bool>,
+    pub(super) has_exited: Cell<bool>,
+    process: RefCell<Option<(Process, Endpoint)>>,
+    /// The process's own tasks hold the strong references, so that a crash drops everything.
+    pub(super) node: RefCell<Weak<RunningNode>>,
+    pub(super) gateway: RefCell<Weak<Gateway>>,
+}
+
+impl Host {
+    pub(super) fn is_running(&self) -> bool {
+        self.process.borrow().is_some()
+    }
+
+    /// Returns `None` if the process is stopped.
+    pub(super) fn spawn<T: 'static>(
+        &self,
+        future: impl Future<Output = T> + 'static,
+    ) -> Option<JoinHandle<T>> {
+        Some(self.process.borrow().as_ref()?.0.spawn(future))
+    }
+
+    /// Cuts the process off first, so that its destructors have no effect.
+    pub(super) fn drop_process(&self, close_delay: Duration) {
+        if let Some((process, endpoint)) = self.process.take() {
+            endpoint.disconnect(close_delay);
+            self.disk.close_files();
+            self.may_exit.set(false);
+            drop(process);
+        }
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        self.process.borrow().iter().for_each(|(process, _)| process.set_paused(is_paused));
+    }
+}
+
+pub(super) fn format_address(name: &str) -> String {
+    format!("{name}:1")
+}
+
+impl Cluster {
+    pub(super) fn get_host(&self, name: &str) -> Rc<Host> {
+        let host = self.hosts.borrow().iter().find(|host| *host.name == *name).cloned();
+        host.unwrap_or_else(|| panic!("no process has name={name:?}"))
+    }
+
+    fn list_names(&self, has_role: impl Fn(Role) -> bool) -> Vec<String> {
+        self.hosts
+            .borrow()
+            .iter()
+            .filter(|host| has_role(host.role))
+            .map(|host| host.name.to_string())
+            .collect()
+    }
+
+    /// Returns the names of all controllers, nodes and gateways, running or not.
+    pub fn list_process_names(&self) -> Vec<String> {
+        self.list_names(|role| role != Role::Admin)
+    }
+
+    pub fn list_node_names(&self) -> Vec<String> {
+        self.list_names(|role| role == Role::Node)
+    }
+
+    pub fn list_controller_names(&self) -> Vec<String> {
+        self.list_names(|role| role == Role::Controller)
+    }
+
+    /// Starts a new node with an empty disk, and returns its name.
+    pub fn add_node(self: &Rc<Self>, slot_count: u32) -> String {
+        self.add_host(Role::Node, slot_count)
+    }
+
+    /// Starts a new gateway, and returns its name.
+    pub fn add_gateway(self: &Rc<Self>) -> String {
+        self.add_host(Role::Gateway, 0)
+    }
+
+    pub(super) fn add_host(self: &Rc<Self>, role: Role, slot_count: u32) -> String {
+        let index = self.list_names(|other| other == role).len();
+        let name = format!("{role:?}-{index}").to_lowercase();
+        self.hosts.borrow_mut().push(Rc::new(Host {
+            name: name.as_str().into(),
+            role,
+            rack: format!("rack-{}", index % self.options.rack_count),
+            slot_count,
+            disk: MemoryDisk::new(self.generate_seed()),
+            damage: Cell::default(),
+            may_exit: Cell::new(false),
+            has_exited: Cell::new(false),
+            process: RefCell::default(),
+            node: RefCell::default(),
+            gateway: RefCell::default(),
+        }));
+        self.reset_disk_latency(&name);
+        self.start_process(&name);
+        name
+    }
+
+    /// Starts the process with whatever its disk holds, unless it is running.
+    pub fn start_process(self: &Rc<Self>, name: &str) {
+        let (cluster, host) = (self.clone(), self.get_host(name));
+        if host.is_running() {
+            return;
+        }
+        tracing::info!("starting {name}");
+        let endpoint = Endpoint::new(&self.network, host.role, name);
+        let network: Rc<dyn Network> = Rc::new(endpoint.clone());
+        let listen = || network.listen(&format_address(name)).expect("a simulated address is free");
+        let process = Process::start(host.name.clone(), {
+            let (cluster, host) = (cluster.clone(), host.clone());
+            move || cluster.check_node_step(&host)
+        });
+        match host.role {
+            Role::Controller => process.spawn(self.controller_log.clone().serve(listen())),
+            Role::Node => process.spawn(cluster.run_node(host.clone(), listen(), network)),
+            Role::Gateway | Role::Admin => {
+                process.spawn(cluster.run_gateway(host.clone(), network))
+            }
+        };
+        host.process.replace(Some((process, endpoint)));
+    }
+
+    /// Ends the process like `SIGKILL`: its connections close at once, and its disk keeps its cache.
+    pub fn kill_process(&self, name: &str) {
+        self.stop_process(name, Duration::ZERO);
+    }
+
+    /// Ends the process and loses unsynced writes. Its peers notice after a random delay.
+    pub fn cut_power(&self, name: &str) {
+        self.get_disk(name).crash();
+        let close_delay = draw_duration(&mut self.rng.borrow_mut(), DEAD_PEER_TIMEOUT);
+        self.stop_process(name, close_delay);
+    }
+
+    fn stop_process(&self, name: &str, close_delay: Duration) {
+        let host = self.get_host(name);
+        tracing::info!(?close_delay, "stopping {name}");
+        if let Some(node) = self.get_node(name) {
+            self.record_node_stop(&host, &node);
+        }
+        if let Some(gateway) = host.gateway.take().upgrade() {
+            self.add_counter_tree("client", &gateway.get_counters());
+        }
+        host.drop_process(close_delay);
+    }
+
+    /// Stops scheduling the process like `SIGSTOP`.
+    pub fn pause_process(&self, name: &str) {
+        tracing::info!("pausing {name}");
+        self.get_host(name).set_paused(true);
+    }
+
+    pub fn resume_process(&self, name: &str) {
+        tracing::info!("resuming {name}");
+        self.get_host(name).set_paused(false);
+    }
+
+    /// Leaves the process running, without a pause, a slow disk or an armed disk fault.
+    pub fn restore_process(self: &Rc<Self>, name: &str) {
+        let host = self.get_host(name);
+        if host.may_exit.get() {
+            self.kill_process(name);
+        }
+        self.reset_disk_latency(name);
+        host.set_paused(false);
+        self.start_process(name);
+    }
+
+    pub(super) fn create_cluster_config(&self, host: &Host) -> ClusterConfig {
+        ClusterConfig {
+            controller_addresses: self.options.list_controller_addresses(),
+            node_addresses: self
+                .list_node_names()
+                .iter()
+                .map(|name| format_address(name))
+                .collect(),
+            rack: Some(host.rack.clone()),
+            ..ClusterConfig::default()
+        }
+    }
+}

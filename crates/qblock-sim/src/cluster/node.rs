@@ -1,0 +1,201 @@
+//! A node's process, and the checks that follow each of its steps.
+
+use std::future::pending;
+use std::ops::Deref;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_disk::MemoryDisk;
+use qblock_node::{Node, NodeConfig, NodeError};
+use qblock_protocol::message::control::NodeDescription;
+use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member};
+use qblock_rpc::{Listener, Network};
+use qblock_store::{LogSequence, RecoveryOutcome, Scope, Store, StoreConfig};
+use tokio::task::spawn_local;
+
+use super::Cluster;
+use super::disk_faults::DiskDamage;
+use super::host::{Host, format_address};
+
+/// Shorter than in production, so that healing takes fewer heartbeats to simulate.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node that has recovered from its disk. Drop it before the next `await` or fault.
+pub struct RunningNode {
+    pub name: Rc<str>,
+    node: Node,
+}
+
+impl Deref for RunningNode {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.node
+    }
+}
+
+impl RunningNode {
+    pub fn list_entries(&self, group_id: GroupId) -> Vec<(BlockKey, BlockState)> {
+        self.store().list_entries(&Scope::Group(group_id), None, usize::MAX)
+    }
+
+    pub fn get_group_epoch(&self, group_id: GroupId) -> Option<GroupEpoch> {
+        Some(self.cluster().state().get_group(group_id)?.epoch)
+    }
+}
+
+impl Cluster {
+    /// Returns `None` while the node is stopped or recovering.
+    pub fn get_node(&self, name: &str) -> Option<Rc<RunningNode>> {
+        self.get_host(name).node.borrow().upgrade()
+    }
+
+    pub fn list_running_nodes(&self) -> Vec<Rc<RunningNode>> {
+        self.hosts.borrow().iter().filter_map(|host| host.node.borrow().upgrade()).collect()
+    }
+
+    /// Returns the quota that gives a node `slot_count` slots.
+    pub fn compute_quota_bytes(&self, slot_count: u32) -> u64 {
+        self.create_store_config(slot_count).quota_bytes
+    }
+
+    pub(super) fn create_store_config(&self, slot_count: u32) -> StoreConfig {
+        StoreConfig::with_slot_count(
+            ClusterId::new(1),
+            self.options.group_count,
+            slot_count,
+            self.generate_seed(),
+        )
+    }
+
+    fn create_node_config(&self, host: &Host) -> NodeConfig {
+        let store = self.create_store_config(host.slot_count);
+        let description = NodeDescription {
+            address: format_address(&host.name),
+            host: host.name.to_string(),
+            rack: host.rack.clone(),
+            quota_bytes: store.quota_bytes,
+        };
+        let mut config = NodeConfig::new(description, store, self.create_cluster_config(host));
+        config.maintenance_interval = MAINTENANCE_INTERVAL;
+        (self.options.configure_node)(&mut config, &mut self.rng.borrow_mut());
+        config
+    }
+
+    pub(super) async fn run_node(
+        self: Rc<Self>,
+        host: Rc<Host>,
+        listener: Box<dyn Listener>,
+        network: Rc<dyn Network>,
+    ) {
+        let config = self.create_node_config(&host);
+        if self.is_damaged(&host.name) {
+            self.detect_rollback(&host, config.store.clone()).await;
+        }
+        let running_node;
+        let error =
+            match Node::open(config, network, Rc::new(host.disk.clone()), self.generate_seed())
+                .await
+            {
+                Ok(node) => {
+                    let groups = self.groups.clone();
+                    node.cluster().add_state_observer(move |update| {
+                        groups.borrow_mut().observe_update(update)
+                    });
+                    running_node = Rc::new(RunningNode { name: host.name.clone(), node });
+                    host.node.replace(Rc::downgrade(&running_node));
+                    running_node.run(listener).await
+                }
+                Err(error) => error,
+            };
+        assert!(
+            host.may_exit.get() || matches!(error, NodeError::Removed),
+            "the node exited: {error:?}"
+        );
+        tracing::info!(%error, "the node exits");
+        self.increment_counter("node.exit_count");
+        host.has_exited.set(true);
+        pending().await
+    }
+
+    /// Recovers a copy of the disk, to learn whether the node has lost durable log entries.
+    async fn detect_rollback(&self, host: &Host, config: StoreConfig) {
+        let disk = MemoryDisk::new(self.generate_seed());
+        disk.set_latency(Duration::ZERO..=Duration::ZERO);
+        disk.roll_back(&host.disk.take_snapshot());
+        let (_, recovery) =
+            Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
+        let damage = host.damage.get();
+        if let Some((member, sequence)) = damage.last_position
+            && recovery.outcome == RecoveryOutcome::Intact
+            && recovery.sequence < sequence
+        {
+            tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
+            self.increment_counter("node.rollback_count");
+            host.damage.set(DiskDamage { rollback: Some((member, recovery.sequence)), ..damage });
+        }
+    }
+
+    pub(super) fn check_node_step(self: &Rc<Self>, host: &Rc<Host>) {
+        if let Some(node) = host.node.borrow().upgrade() {
+            self.check_rollback(host, &node);
+            if !self.has_reached_rollback_limit.get() {
+                self.copies.borrow_mut().check_step(self, &node);
+            }
+        }
+        if host.has_exited.take() {
+            let (cluster, name) = (self.clone(), host.name.clone());
+            spawn_local(async move { cluster.kill_process(&name) });
+        }
+    }
+
+    /// Checks that an incarnation does not vote after a rollback that has a witness (R9).
+    fn check_rollback(&self, host: &Host, node: &RunningNode) {
+        let damage = host.damage.get();
+        let Some((member, sequence)) = damage.rollback else { return };
+        let is_replaced = node.get_member() > Some(member);
+        if !is_replaced
+            && !(0..self.options.group_count).any(|index| node.is_voting(GroupId::new(index)))
+        {
+            return;
+        }
+        host.damage.set(DiskDamage { rollback: None, ..damage });
+        if is_replaced {
+            return;
+        }
+        if self.options.are_witnesses_reachable {
+            let witness_name = self.find_witness(member, sequence);
+            assert!(
+                witness_name.is_none(),
+                "R9: {} votes after a rollback that {witness_name:?} witnessed",
+                host.name
+            );
+            self.copies.borrow_mut().remove_obligations(&host.name);
+        } else {
+            self.has_reached_rollback_limit.set(true);
+            self.rollback_limit_reached.notify_one();
+        }
+    }
+
+    fn find_witness(&self, member: Member, sequence: LogSequence) -> Option<Rc<str>> {
+        self.hosts.borrow().iter().find_map(|host| {
+            let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
+            let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
+            let witness = view.get_witness(member.node_id)?;
+            (witness.member == member && witness.position.sequence > sequence.get())
+                .then(|| host.name.clone())
+        })
+    }
+
+    pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {
+        self.copies.borrow_mut().record_stop(self, node);
+        if let Some(member) = node.get_member() {
+            let last_position = Some((member, node.store().get_durable_sequence()));
+            host.damage.update(|damage| DiskDamage { last_position, ..damage });
+        }
+        for (name, count) in node.get_report().counters.into_iter().filter(|(_, count)| *count > 0)
+        {
+            self.add_to_counter(&format!("node.{name}"), count);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Parameters of a simulated cluster.
+
+use std::time::Duration;
+
+use qblock_client::ClientConfig;
+use qblock_node::NodeConfig;
+use rand::rngs::SmallRng;
+
+use super::host::format_address;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    /// Determines every latency, torn write and random choice of the run.
+    pub seed: u64,
+    /// Capacity of each initial node. New blocks can take all but 12 of its slots.
+    pub node_slot_counts: Vec<u32>,
+    pub rack_count: usize,
+    pub group_count: u32,
+    pub gateway_count: usize,
+    pub controller_count: usize,
+    /// Time after which the controllers count a node as down, or let a gateway be replaced.
+    pub silence_timeout: Duration,
+    /// Time for which a gateway retries a request.
+    pub request_timeout: Duration,
+    pub client_config: ClientConfig,
+    /// Adjusts a node's configuration at each start.
+    pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
+    /// Whether a node that starts with a rolled-back disk can reach every process. If so, it must
+    /// detect each rollback that a process has witnessed. If not, an undetected one ends the run.
+    pub are_witnesses_reachable: bool,
+}
+
+impl Default for ClusterOptions {
+    /// Returns four nodes with ample space and one group.
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            node_slot_counts: vec![200; 4],
+            rack_count: 4,
+            group_count: 1,
+            gateway_count: 2,
+            controller_count: 3,
+            silence_timeout: Duration::from_secs(3),
+            request_timeout: Duration::from_secs(60),
+            client_config: ClientConfig::default(),
+            configure_node: |_, _| {},
+            are_witnesses_reachable: true,
+        }
+    }
+}
+
+impl ClusterOptions {
+    pub(super) fn list_controller_addresses(&self) -> Vec<String> {
+        (0..self.controller_count)
+            .map(|index| format_address(&format!("controller-{index}")))
+            .collect()
+    }
+}

@@ -1,0 +1,74 @@
+//! Catalog commands that race with requests and faults. Any of them may be refused.
+
+use std::sync::Arc;
+
+use qblock_protocol::VolumeEntry;
+use qblock_protocol::message::control::VolumeCommand;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::{Driver, FaultKind};
+
+impl Driver {
+    pub(super) fn pick_volume(&self) -> Option<Arc<VolumeEntry>> {
+        self.cluster.borrow_state().iter_volumes().choose(&mut *self.rng.borrow_mut()).cloned()
+    }
+
+    pub(super) fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
+        Some(volume.snapshots.choose(&mut *self.rng.borrow_mut())?.name.clone())
+    }
+
+    pub(super) fn list_volumes(&self) -> Vec<Arc<VolumeEntry>> {
+        self.cluster.borrow_state().iter_volumes().cloned().collect()
+    }
+
+    fn generate_name(&self, prefix: &str) -> String {
+        self.name_count.update(|count| count + 1);
+        format!("{prefix}-{}", self.name_count.get())
+    }
+
+    /// Runs the command of `kind` on a random volume, after a snapshot if it needs one.
+    pub(super) async fn change_catalog(&self, kind: FaultKind) -> Option<()> {
+        let volume = self.pick_volume()?;
+        let run_command =
+            async |command| self.cluster.administer_volume(&volume.name, command).await.ok();
+        let is_forced = self.draw_bool(0.8);
+        if kind == FaultKind::VolumeDeletion {
+            run_command(VolumeCommand::Delete { is_forced }).await?;
+            return self.cluster.create_volume(&volume.name, volume.is_multi_attach).await.ok();
+        }
+        let snapshot_name = match self
+            .pick_snapshot(&volume)
+            .filter(|_| kind != FaultKind::Snapshot && self.draw_bool(0.7))
+        {
+            Some(snapshot_name) => snapshot_name,
+            None => {
+                let snapshot_name = self.generate_name("snapshot");
+                run_command(VolumeCommand::CreateSnapshot { snapshot_name: snapshot_name.clone() })
+                    .await?;
+                self.run_burst().await;
+                snapshot_name
+            }
+        };
+        run_command(match kind {
+            FaultKind::Revert => VolumeCommand::Revert { snapshot_name, is_forced },
+            FaultKind::SnapshotDeletion => VolumeCommand::DeleteSnapshot { snapshot_name },
+            FaultKind::Clone => VolumeCommand::Clone {
+                snapshot_name,
+                clone_name: self.generate_name("clone"),
+                is_multi_attach: volume.is_multi_attach,
+            },
+            _ => return Some(()),
+        })
+        .await
+    }
+
+    /// Deletes every volume, clones first.
+    pub(super) async fn delete_volumes(&self) {
+        for volume in self.list_volumes().iter().rev() {
+            let deletion = self
+                .cluster
+                .administer_volume(&volume.name, VolumeCommand::Delete { is_forced: true });
+            deletion.await.expect("a healed cluster deletes a volume without clones");
+        }
+    }
+}

@@ -1,0 +1,385 @@
+//! The faults of a schedule. Each starts during a burst of requests, often at a chosen message.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use futures::future::join;
+use qblock_protocol::Method;
+use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::{block, change, control, repair, session};
+use tokio::time::{sleep, timeout};
+
+use super::{AMPLE_SLOT_COUNT, Driver, RESERVE_SLOT_COUNT};
+use crate::{Message, NetworkConditions, RuleAction};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    MessageLoss,
+    /// Delay, reordering and duplication.
+    MessageDelay,
+    /// One process is cut off from some others, in one or both directions.
+    Partition,
+    /// The requests or replies of one method are dropped or held.
+    MethodOutage,
+    NodePause,
+    NodeKill,
+    NodePowerLoss,
+    /// Long enough for the node to be replaced, if the grace period is short.
+    NodeOutage,
+    ClusterPowerLoss,
+    SlowDisk,
+    FailedSync,
+    FullFilesystem,
+    BitFlip,
+    Wipe,
+    Rollback,
+    QuotaChange,
+    Drain,
+    NodeAddition,
+    GatewayCrash,
+    GatewayPause,
+    /// Another gateway takes a volume while its holder keeps writing.
+    Takeover,
+    ControllerOutage,
+    LeaderChange,
+    Snapshot,
+    SnapshotDeletion,
+    Revert,
+    Clone,
+    /// The volume's name is then used again.
+    VolumeDeletion,
+}
+
+impl FaultKind {
+    /// Returns whether requests must keep succeeding, provided that only one node has faults.
+    pub(super) fn is_tolerated(self) -> bool {
+        matches!(
+            self,
+            Self::NodePause
+                | Self::NodeKill
+                | Self::NodePowerLoss
+                | Self::NodeOutage
+                | Self::SlowDisk
+                | Self::FailedSync
+                | Self::BitFlip
+                | Self::Wipe
+                | Self::Rollback
+                | Self::Drain
+                | Self::NodeAddition
+                | Self::LeaderChange
+                | Self::Snapshot
+                | Self::SnapshotDeletion
+                | Self::Clone
+        )
+    }
+}
+
+const MAX_NODE_COUNT: usize = 7;
+const LONG_OUTAGE: Duration = Duration::from_secs(6);
+const MAX_DISK_LATENCY: Duration = Duration::from_millis(400);
+
+/// The methods at whose messages faults start, and which `MethodOutage` blocks.
+const METHOD_IDS: &[u16] = &[
+    block::Read::ID,
+    block::Prepare::ID,
+    block::Stage::ID,
+    block::Accept::ID,
+    block::Accept::ID,
+    block::Accept::ID,
+    block::Commit::ID,
+    block::RaiseFloor::ID,
+    block::ReadCopy::ID,
+    session::PushState::ID,
+    control::Heartbeat::ID,
+    control::PollSession::ID,
+    control::Attach::ID,
+    control::Detach::ID,
+    control::RenewAttachment::ID,
+    control::RegisterNode::ID,
+    control::BeginChanges::ID,
+    control::BeginChanges::ID,
+    control::RecordOutcomes::ID,
+    control::RaiseEpochs::ID,
+    control::ReportResolved::ID,
+    repair::ListEntries::ID,
+    change::CompareWitnesses::ID,
+    change::OfferGroups::ID,
+    change::FetchCurrentBlock::ID,
+    change::VoteOnChanges::ID,
+    change::VoteOnChanges::ID,
+    change::ConfirmPurge::ID,
+    change::PurgeRecords::ID,
+];
+
+impl Driver {
+    pub(super) async fn run_fault(&self, kind: FaultKind) {
+        let fault = async {
+            let name = self.wait_for_trigger().await;
+            tracing::info!(?kind, "fault starts");
+            self.cluster.increment_counter(&format!("faults.{kind:?}"));
+            self.inject_fault(kind, name).await;
+            tracing::info!(?kind, "fault ends");
+            self.run_burst().await;
+        };
+        join(fault, self.run_burst()).await;
+    }
+
+    /// Returns the name of a process that is in the middle of a protocol step, or a random one.
+    async fn wait_for_trigger(&self) -> String {
+        let kinds = [(); 3].map(|()| (self.pick_item(METHOD_IDS), self.draw_bool(0.5)));
+        let is_trigger =
+            move |message: &Message| message.get_kind().is_some_and(|kind| kinds.contains(&kind));
+        let max_wait = match self.draw_bool(0.6) {
+            true => self.schedule.window / 2,
+            false => self.draw_duration(Duration::from_millis(30)),
+        };
+        match timeout(max_wait, self.cluster.network().wait_for_message(is_trigger)).await {
+            Ok(message) => self.pick_item(&[message.sender, message.receiver]).to_string(),
+            Err(_) => self.pick_item(&self.cluster.list_process_names()),
+        }
+    }
+
+    /// Waits for a random part of the window, with a burst of requests at one point of it.
+    async fn hold_fault(&self) {
+        let duration = match self.draw_bool(0.5) {
+            true => self.draw_duration(self.schedule.window),
+            false => self.draw_range(Duration::ZERO..self.schedule.window),
+        };
+        let burst = async {
+            sleep(self.draw_duration(duration)).await;
+            self.run_burst().await;
+        };
+        join(sleep(duration), burst).await;
+    }
+
+    async fn inject_fault(&self, kind: FaultKind, name: String) {
+        let cluster = &self.cluster;
+        match kind {
+            FaultKind::MessageLoss | FaultKind::MessageDelay => self.degrade_network(kind).await,
+            FaultKind::Partition | FaultKind::MethodOutage => self.block_messages(kind, name).await,
+            FaultKind::ClusterPowerLoss => {
+                let names = if self.draw_bool(0.5) {
+                    cluster.list_process_names()
+                } else {
+                    cluster.list_node_names()
+                };
+                self.stop_processes(&names, true).await;
+            }
+            FaultKind::GatewayCrash => {
+                let name = if name.starts_with("gateway") { name } else { self.pick_gateway() };
+                if self.draw_bool(0.5) {
+                    self.change_writer();
+                }
+                self.stop_processes(&[name], self.draw_bool(0.3)).await;
+            }
+            FaultKind::GatewayPause => self.pause_process(&self.pick_gateway()).await,
+            FaultKind::Takeover => self.take_over_volume().await,
+            FaultKind::ControllerOutage => {
+                let mut names = cluster.list_controller_names();
+                names.retain(|_| self.draw_bool(0.8));
+                self.stop_processes(&names, self.draw_bool(0.3)).await;
+            }
+            FaultKind::LeaderChange => {
+                cluster
+                    .controller_log()
+                    .set_commit_delay(self.draw_duration(Duration::from_millis(50)));
+                cluster.controller_log().rotate_leader();
+            }
+            FaultKind::NodeAddition => {
+                if cluster.list_node_names().len() < MAX_NODE_COUNT {
+                    cluster.add_node(self.pick_item(&self.schedule.options.node_slot_counts));
+                }
+            }
+            FaultKind::Snapshot
+            | FaultKind::SnapshotDeletion
+            | FaultKind::Revert
+            | FaultKind::Clone
+            | FaultKind::VolumeDeletion => {
+                self.change_catalog(kind).await;
+            }
+            _ => self.inject_node_fault(kind, &self.select_node(kind, name)).await,
+        }
+    }
+
+    fn select_node(&self, kind: FaultKind, preferred_name: String) -> String {
+        let names = self.cluster.list_node_names();
+        let loses_data = matches!(kind, FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback);
+        if loses_data || (self.schedule.is_always_available && kind != FaultKind::Drain) {
+            self.victim.borrow().clone()
+        } else if names.contains(&preferred_name) && self.draw_bool(0.7) {
+            preferred_name
+        } else {
+            self.pick_item(&names)
+        }
+    }
+
+    async fn inject_node_fault(&self, kind: FaultKind, name: &str) {
+        let (cluster, disk) = (&self.cluster, self.cluster.get_disk(name));
+        match kind {
+            FaultKind::NodePause => self.pause_process(name).await,
+            FaultKind::NodeKill => self.stop_processes(&[name.into()], false).await,
+            FaultKind::NodePowerLoss if self.draw_bool(0.5) => {
+                self.stop_processes(&[name.into()], true).await
+            }
+            FaultKind::NodePowerLoss | FaultKind::FailedSync => {
+                // After a restart, the fault interrupts the recovery.
+                if self.draw_bool(0.3) {
+                    self.stop_processes(&[name.into()], self.draw_bool(0.5)).await;
+                }
+                match kind {
+                    FaultKind::FailedSync => cluster.fail_next_sync(name),
+                    _ => cluster.cut_power_after_operations(name, self.draw_range(0..12)),
+                }
+                self.hold_fault().await;
+                cluster.start_process(name);
+            }
+            FaultKind::NodeOutage => {
+                cluster.kill_process(name);
+                join(sleep(LONG_OUTAGE), self.hold_fault()).await;
+                cluster.start_process(name);
+            }
+            FaultKind::SlowDisk => {
+                disk.set_latency(Duration::ZERO..=self.draw_duration(MAX_DISK_LATENCY));
+                self.hold_fault().await;
+                cluster.reset_disk_latency(name);
+            }
+            FaultKind::FullFilesystem => {
+                cluster.fill_filesystem(name, self.pick_item(&[0, 0, 4096, 100 << 10]));
+                self.hold_fault().await;
+                if self.draw_bool(0.5) {
+                    disk.set_capacity(u64::MAX);
+                }
+            }
+            FaultKind::BitFlip => {
+                (0..self.pick_item(&[1, 1, 3, 20])).for_each(|_| cluster.flip_random_bit(name));
+                if self.draw_bool(0.5) {
+                    self.stop_processes(&[name.into()], false).await;
+                }
+            }
+            FaultKind::Wipe => {
+                cluster.wipe_disk(name);
+                self.stop_processes(&[name.into()], false).await;
+            }
+            FaultKind::Rollback => {
+                let snapshot = disk.take_snapshot();
+                self.hold_fault().await;
+                cluster.roll_back_disk(name, &snapshot);
+                self.stop_processes(&[name.into()], false).await;
+            }
+            FaultKind::QuotaChange => {
+                let used_count = cluster
+                    .get_node(name)
+                    .map_or(0, |node| node.store().get_usage().required_slots);
+                let slot_count = RESERVE_SLOT_COUNT + self.draw_range(1..=used_count + 4);
+                let quota_bytes = cluster.compute_quota_bytes(if self.draw_bool(0.8) {
+                    slot_count
+                } else {
+                    AMPLE_SLOT_COUNT
+                });
+                let _ = cluster.administer_node(name, NodeCommand::SetQuota { quota_bytes }).await;
+                self.hold_fault().await;
+            }
+            FaultKind::Drain => {
+                let _ = cluster.administer_node(name, NodeCommand::Drain).await;
+                self.run_burst_during_change().await;
+                if self.draw_bool(0.7) {
+                    let _ = cluster.administer_node(name, NodeCommand::CancelDrain).await;
+                }
+            }
+            _ => unreachable!("kind={kind:?} does not concern one node"),
+        }
+    }
+
+    async fn run_burst_during_change(&self) {
+        let offer =
+            self.cluster.network().wait_for_message(Message::is_request::<change::OfferGroups>);
+        if timeout(self.schedule.window, offer).await.is_ok() {
+            self.run_burst().await;
+        }
+    }
+
+    async fn stop_processes(&self, names: &[String], loses_power: bool) {
+        for name in names {
+            match loses_power {
+                true => self.cluster.cut_power(name),
+                false => self.cluster.kill_process(name),
+            }
+        }
+        self.hold_fault().await;
+        names.iter().for_each(|name| self.cluster.start_process(name));
+    }
+
+    async fn pause_process(&self, name: &str) {
+        self.cluster.pause_process(name);
+        self.hold_fault().await;
+        self.cluster.resume_process(name);
+    }
+
+    pub(super) fn draw_reliable_conditions(&self) -> NetworkConditions {
+        NetworkConditions {
+            latency_milliseconds: self.pick_item(&[0..=1, 1..=1, 0..=3, 1..=10]),
+            ..NetworkConditions::default()
+        }
+    }
+
+    async fn degrade_network(&self, kind: FaultKind) {
+        let draw_probability = || self.pick_item(&[0.01, 0.05, 0.3]);
+        self.cluster.network().set_conditions(NetworkConditions {
+            loss_probability: if kind == FaultKind::MessageLoss { draw_probability() } else { 0.0 },
+            duplication_probability: draw_probability(),
+            delay_probability: draw_probability(),
+            max_delay: self.pick_item(&[Duration::from_millis(30), self.schedule.window]),
+            ..self.draw_reliable_conditions()
+        });
+        self.hold_fault().await;
+        if self.draw_bool(0.5) {
+            self.cluster.network().set_conditions(self.draw_reliable_conditions());
+        }
+    }
+
+    async fn block_messages(&self, kind: FaultKind, name: String) {
+        let mut peers = self.cluster.list_process_names();
+        let peer_probability = self.pick_item(&[0.3, 0.7, 1.0]);
+        peers.retain(|_| self.draw_bool(peer_probability));
+        let (blocks_sent, blocks_received) =
+            self.pick_item(&[(true, true), (true, true), (true, false), (false, true)]);
+        let message_kind = (kind == FaultKind::MethodOutage)
+            .then(|| (self.pick_item(METHOD_IDS), self.draw_bool(0.4)));
+        let action = self.pick_item(&[RuleAction::Drop, RuleAction::Hold]);
+        let rule_id = self.cluster.network().add_rule(action, move |message| {
+            let is_to_peer = || peers.iter().any(|peer| message.is_to(peer));
+            let is_from_peer = || peers.iter().any(|peer| message.is_from(peer));
+            match message_kind {
+                Some(_) => message.get_kind() == message_kind && is_to_peer(),
+                None => {
+                    (blocks_sent && message.is_from(&name) && is_to_peer())
+                        || (blocks_received && message.is_to(&name) && is_from_peer())
+                }
+            }
+        });
+        self.hold_fault().await;
+        self.cluster.network().remove_rule(rule_id);
+    }
+
+    /// Hides the takeover from the holder, and delays its last writes to some nodes.
+    async fn take_over_volume(&self) {
+        let Some(volume) = self.pick_volume() else { return };
+        let (cluster, holder) = (&self.cluster, self.get_writer(&volume.name));
+        let mut peers = cluster.list_node_names();
+        peers.retain(|_| self.draw_bool(0.6));
+        let name = holder.clone();
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, move |message| {
+            (message.is_from(&name) && peers.iter().any(|peer| message.is_to(peer)))
+                || (message.is_to(&name) && message.sender.starts_with("controller"))
+        });
+        drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
+        self.change_writer();
+        if self.draw_bool(0.8) {
+            let _ = cluster.administer_volume(&volume.name, VolumeCommand::ForceDetach).await;
+        }
+        drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
+        self.run_burst().await;
+        self.hold_fault().await;
+        cluster.network().remove_rule(rule_id);
+    }
+}

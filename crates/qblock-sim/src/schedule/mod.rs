@@ -1,0 +1,227 @@
+//! Random schedules: a cluster, a workload and faults, all drawn from one seed.
+
+mod availability;
+mod catalog;
+mod fault;
+mod workload;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use qblock_client::{ClientConfig, WritePath};
+use qblock_node::NodeConfig;
+use qblock_protocol::message::control::{AdminCommand, Setting};
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub use self::fault::FaultKind;
+use self::workload::Workload;
+use crate::network::draw_duration;
+use crate::{Cluster, ClusterOptions, Failure, Report};
+
+/// Slots of a node that is never full.
+const AMPLE_SLOT_COUNT: u32 = 600;
+/// Slots of a small store that new blocks cannot take.
+const RESERVE_SLOT_COUNT: u32 = 12;
+
+#[derive(Clone, Debug)]
+pub struct Schedule {
+    options: ClusterOptions,
+    workload: Workload,
+    /// The cluster must heal after each round.
+    rounds: Vec<Vec<FaultKind>>,
+    /// The faults of a round start within this time, and each lasts at most as long.
+    window: Duration,
+    grace_period: Duration,
+    /// Space is ample and only one node has faults, so no request may fail.
+    is_always_available: bool,
+}
+
+impl Schedule {
+    /// Draws the schedule of `seed`, without the faults that `excluded_kinds` lists.
+    pub fn generate(seed: u64, excluded_kinds: &[FaultKind]) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(!seed);
+        let workload = Workload::generate(rng);
+        let is_always_available = rng.random_bool(0.15);
+        let node_count = pick_item(rng, &[3, 4, 4, 4, 5, 5, 6]);
+        let is_space_ample = is_always_available || rng.random_bool(0.4);
+        let fair_share = workload.count_blocks() * 3 / node_count;
+        let node_slot_counts = Vec::from_iter((0..node_count).map(|_| match is_space_ample {
+            true => AMPLE_SLOT_COUNT,
+            false => RESERVE_SLOT_COUNT + rng.random_range(fair_share * 2 / 3..=fair_share * 2) + 1,
+        }));
+        let options = ClusterOptions {
+            seed,
+            node_slot_counts,
+            rack_count: pick_item(rng, &[1, 3, node_count, node_count]) as usize,
+            group_count: pick_item(rng, &[1, 2, 4, 4, 8]),
+            gateway_count: pick_item(rng, &[2, 2, 3]),
+            request_timeout: Duration::from_millis(match is_always_available {
+                true => 60_000,
+                false => pick_item(rng, &[200, 2_000, 8_000]),
+            }),
+            client_config: generate_client_config(rng),
+            configure_node,
+            are_witnesses_reachable: is_always_available,
+            ..ClusterOptions::default()
+        };
+        // A few kinds at a time reach deeper states than a mix of all of them.
+        let kinds = FaultKind::value_variants()
+            .iter()
+            .filter(|kind| !is_always_available || kind.is_tolerated());
+        let kind_count = pick_item(rng, &[1, 2, 3, 4, 6, 10, 30]);
+        let kinds = Vec::from_iter(
+            Vec::from_iter(kinds.copied()).choose_multiple(rng, kind_count).copied(),
+        );
+        let round_count = pick_item(rng, &[1, 1, 1, 2]);
+        let generate_round = |_| {
+            let faults = (0..rng.random_range(2..=12)).map(|_| pick_item(rng, &kinds));
+            Vec::from_iter(faults.filter(|kind| !excluded_kinds.contains(kind)))
+        };
+        Self {
+            options,
+            workload,
+            rounds: (0..round_count).map(generate_round).collect(),
+            window: Duration::from_millis(pick_item(rng, &[100, 500, 2_000, 8_000])),
+            grace_period: Duration::from_secs(pick_item(rng, &[1, 1, 300])),
+            is_always_available,
+        }
+    }
+
+    pub fn run(&self) -> Result<Report, Failure> {
+        Cluster::try_run(self.options.clone(), async |cluster| {
+            tracing::info!(schedule = ?self);
+            let driver = Rc::new(Driver {
+                rng: RefCell::new(SmallRng::seed_from_u64(cluster.generate_seed())),
+                cluster,
+                schedule: self.clone(),
+                writer_index: Cell::new(0),
+                victim: RefCell::default(),
+                name_count: Cell::new(0),
+            });
+            driver.run_schedule().await;
+        })
+    }
+}
+
+fn generate_client_config(rng: &mut SmallRng) -> ClientConfig {
+    ClientConfig {
+        write_path: if rng.random_bool(0.1) { WritePath::Staged } else { WritePath::OneRoundTrip },
+        max_patch_pages: pick_item(rng, &[0, 2, 15, 15]),
+        space_timeout: Duration::from_millis(pick_item(rng, &[50, 500, 3_000])),
+        credit_return_interval: Duration::from_millis(pick_item(rng, &[200, 1_000])),
+        detach_delay: Duration::from_secs(pick_item(rng, &[0, 30])),
+        version_cache_stripes: pick_item(rng, &[1, 100, 100]),
+        hot_read_count: 2,
+        block_cache_bytes: pick_item(rng, &[0, 1 << 20]),
+        max_backlog_bytes: pick_item(rng, &[100 << 10, 64 << 20]),
+        ..ClientConfig::default()
+    }
+}
+
+/// Short timeouts make background work race with requests that are still in progress.
+fn configure_node(config: &mut NodeConfig, rng: &mut SmallRng) {
+    config.pending_timeout = Duration::from_millis(pick_item(rng, &[200, 1_000]));
+    config.stage_timeout = Duration::from_millis(pick_item(rng, &[100, 2_000]));
+    config.membership.purge_interval = Duration::from_millis(pick_item(rng, &[500, 3_600_000]));
+    config.membership.rebalance_delay = Duration::from_secs(pick_item(rng, &[0, 10]));
+    config.store.max_pending_versions = pick_item(rng, &[2, 16]);
+    config.store.payload_cache_bytes = pick_item(rng, &[0, 256 << 10]);
+}
+
+fn pick_item<T: Clone>(rng: &mut SmallRng, items: &[T]) -> T {
+    items.choose(rng).expect("items is not empty").clone()
+}
+
+/// The state of a running schedule.
+struct Driver {
+    cluster: Rc<Cluster>,
+    schedule: Schedule,
+    rng: RefCell<SmallRng>,
+    /// Selects the gateway that writes to each volume.
+    writer_index: Cell<usize>,
+    /// The only node that may lose data in this round.
+    victim: RefCell<String>,
+    /// Number of snapshot and clone names so far.
+    name_count: Cell<u32>,
+}
+
+impl Driver {
+    async fn run_schedule(self: &Rc<Self>) {
+        let Schedule { rounds, grace_period, .. } = &self.schedule;
+        self.change_setting(Setting::ReplacementGracePeriod(*grace_period)).await;
+        self.create_volumes().await;
+        for faults in rounds {
+            if self.cluster.count_damaged_nodes() == 0 {
+                self.victim.replace(self.pick_item(&self.cluster.list_node_names()));
+            }
+            self.run_round(faults).await;
+            if !self.schedule.is_always_available && self.draw_bool(0.3) {
+                self.check_availability().await;
+            }
+            self.restore_cluster().await;
+            self.cluster.wait_until_healed().await;
+        }
+        self.check_final_requests().await;
+        if self.draw_bool(0.3) {
+            self.delete_volumes().await;
+            self.cluster.wait_until_healed().await;
+        }
+    }
+
+    async fn run_round(self: &Rc<Self>, faults: &[FaultKind]) {
+        self.cluster.network().set_conditions(self.draw_reliable_conditions());
+        let mut tasks = JoinSet::new();
+        for fault in faults.iter().copied().map(Some).chain([None; 3]) {
+            let (driver, delay) =
+                (self.clone(), self.draw_range(Duration::ZERO..self.schedule.window));
+            tasks.spawn_local(async move {
+                sleep(delay).await;
+                match fault {
+                    Some(kind) => driver.run_fault(kind).await,
+                    None => driver.run_burst().await,
+                }
+            });
+        }
+        // The faults that are still active then are ended by the caller.
+        let duration = self.draw_range(self.schedule.window..self.schedule.window * 2);
+        let _ = timeout(duration, async { while tasks.join_next().await.is_some() {} }).await;
+        tasks.shutdown().await;
+    }
+
+    async fn change_setting(&self, setting: Setting) {
+        self.cluster
+            .administer(AdminCommand::ChangeSetting(setting))
+            .await
+            .expect("the setting is valid");
+    }
+
+    fn pick_item<T: Clone>(&self, items: &[T]) -> T {
+        pick_item(&mut self.rng.borrow_mut(), items)
+    }
+
+    fn draw_bool(&self, probability: f64) -> bool {
+        self.rng.borrow_mut().random_bool(probability)
+    }
+
+    fn draw_range<T: SampleUniform>(&self, range: impl SampleRange<T>) -> T {
+        self.rng.borrow_mut().random_range(range)
+    }
+
+    fn draw_duration(&self, max_duration: Duration) -> Duration {
+        draw_duration(&mut self.rng.borrow_mut(), max_duration)
+    }
+}
+
+/// Returns the shell command that runs one schedule again.
+pub fn format_command(seed: u64, excluded_kinds: &[FaultKind]) -> String {
+    let names = excluded_kinds.iter().filter_map(FaultKind::to_possible_value);
+    let options = String::from_iter(names.map(|name| format!(" --exclude {}", name.get_name())));
+    format!("RUST_LOG=info cargo run --profile simulation -p qblock-sim -- --seed {seed}{options}")
+}
