@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Subcommand;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use qblock_protocol::Role;
@@ -46,12 +46,6 @@ impl Command {
             Self::Show => options.open_directory()?,
             Self::Issue { role, name, output, lifetime } => {
                 let provisioner = Provisioner::open(&options.get_cluster_path()?)?;
-                let controllers = &provisioner.directory().description().controllers;
-                ensure!(
-                    role != Role::Controller || controllers.contains_key(&name),
-                    "cluster.toml has no controller named {name:?}; it lists {:?}",
-                    controllers.keys()
-                );
                 provisioner.issue_directory(role, &name, lifetime, &output)?
             }
         };

@@ -60,7 +60,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
     tokio::select! {
         error = node.run(listener) => Err(error.into()),
-        () = listen_for_termination()? => Ok(node.store().flush().await?),
+        () = listen_for_termination()? => Ok(node.flush().await?),
     }
 }
 
