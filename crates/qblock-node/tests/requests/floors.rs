@@ -1,0 +1,79 @@
+use qblock_protocol::message::block::{Admission, BlockError, RaiseFloor, VoteError, VoteResult};
+use qblock_protocol::{AttachEpoch, Ballot, GroupId, LayerId};
+
+use crate::harness::{ALL_NODES, TestCluster, VOLUME_ID, create_key, run_test};
+
+const NEXT_EPOCH: AttachEpoch = AttachEpoch::new(5);
+
+async fn detach_uncleanly(cluster: &TestCluster) {
+    cluster
+        .change_volume(&ALL_NODES, |volume| {
+            (volume.unclean_epoch, volume.attach_epoch) = (Some(volume.attach_epoch), NEXT_EPOCH);
+        })
+        .await;
+}
+
+async fn raise_floor(cluster: &TestCluster) -> VoteResult<()> {
+    cluster.connection(0).call(&RaiseFloor { header: cluster.create_header() }).await.unwrap()
+}
+
+#[test]
+fn excludes_missed_write_from_floor_and_keeps_floor_across_power_loss() {
+    run_test(32, async |cluster| {
+        let proposal = cluster.create_proposal(0, 1);
+        for index in [1, 2] {
+            cluster.send_accept(index, Admission::Unreserved, &proposal).await.unwrap();
+        }
+        detach_uncleanly(cluster).await;
+        cluster.stop_node(2);
+
+        raise_floor(cluster).await.unwrap();
+
+        let missed = cluster.send_prepare(0, proposal.key).await.unwrap();
+        let unwritten = cluster.send_prepare(0, create_key(1, 0)).await.unwrap();
+        assert!(missed.ballot <= proposal.ballot, "missed={missed:?}");
+        assert_eq!(unwritten.ballot, Ballot::from_fence(NEXT_EPOCH));
+        assert_eq!(cluster.recover_node(0).await.get_floor(VOLUME_ID, GroupId::ZERO), NEXT_EPOCH);
+    });
+}
+
+#[test]
+fn does_not_vote_absent_for_layer_that_partner_dropped() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&[1, 2], 0..1, 1).await;
+        cluster.change_volume(&ALL_NODES, |volume| volume.head_layer_id = LayerId::new(1)).await;
+        cluster.write_blocks(&[1, 2], 0..1, 2).await;
+        assert_eq!(cluster.node(1).store().get_state(create_key(0, 0)), None);
+        detach_uncleanly(cluster).await;
+
+        raise_floor(cluster).await.unwrap();
+
+        assert_eq!(cluster.send_prepare(0, create_key(0, 0)).await, Err(BlockError::Unreachable));
+    });
+}
+
+#[test]
+fn refuses_floor_without_reachable_partner() {
+    run_test(32, async |cluster| {
+        detach_uncleanly(cluster).await;
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+
+        let reply = raise_floor(cluster).await;
+
+        assert!(matches!(reply, Err(VoteError::Abstained)), "{reply:?}");
+        assert_eq!(cluster.node(0).get_floor(VOLUME_ID, GroupId::ZERO), AttachEpoch::ZERO);
+    });
+}
+
+#[test]
+fn drops_floor_once_unclean_mark_is_cleared() {
+    run_test(32, async |cluster| {
+        detach_uncleanly(cluster).await;
+        raise_floor(cluster).await.unwrap();
+
+        cluster.change_volume(&[0], |volume| volume.unclean_epoch = None).await;
+
+        assert_eq!(cluster.node(0).get_floor(VOLUME_ID, GroupId::ZERO), AttachEpoch::ZERO);
+        assert!(matches!(raise_floor(cluster).await, Err(VoteError::SenderBehind(_))));
+    });
+}

@@ -1,0 +1,8 @@
+//! Sends single protocol messages to real nodes, including ones that no client would send.
+
+mod credits;
+mod floors;
+mod harness;
+mod reclamation;
+mod staging;
+mod voting;

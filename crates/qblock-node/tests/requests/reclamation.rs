@@ -1,0 +1,87 @@
+use std::time::Duration;
+
+use qblock_protocol::message::block::{Admission, BlockError, CacheCopy, ReadCopy};
+use qblock_protocol::{AttachEpoch, LayerId, PageMask, Version};
+use tokio::time::sleep;
+
+use crate::harness::{ALL_NODES, TestCluster, create_key, create_pages, run_test, wait_until};
+
+const VERSION: Version = Version { attach_epoch: AttachEpoch::new(1), sequence: 1 };
+
+async fn cache_block(cluster: &TestCluster, block_index: u32) {
+    let key = create_key(block_index, 0);
+    let request = CacheCopy { key, version: VERSION, pages: create_pages(key) };
+    for _ in 0..100 {
+        if cluster.connection(0).call(&request).await.unwrap() {
+            return;
+        }
+        // The node does not wait for its file to grow.
+        sleep(Duration::from_millis(10)).await;
+    }
+    panic!("the node refuses a cached copy of {key}");
+}
+
+async fn is_readable(cluster: &TestCluster, block_index: u32) -> bool {
+    let request =
+        ReadCopy { key: create_key(block_index, 0), version: VERSION, pages: PageMask::ALL };
+    cluster.connection(0).call(&request).await.unwrap().is_some()
+}
+
+#[test]
+fn demotes_least_recently_read_copies_from_high_water_to_low_water() {
+    run_test(200, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..150, 1).await;
+        for block_index in 150..192 {
+            cache_block(cluster, block_index).await;
+        }
+        assert!(is_readable(cluster, 150).await);
+        assert_eq!(cluster.get_usage(0).count_copies(), 192);
+
+        cache_block(cluster, 192).await;
+
+        wait_until(|| cluster.get_usage(0).count_copies() == 190).await;
+        for block_index in 0..193 {
+            let is_kept = !(151..154).contains(&block_index);
+            assert_eq!(
+                is_readable(cluster, block_index).await,
+                is_kept,
+                "block_index={block_index}"
+            );
+        }
+    });
+}
+
+#[test]
+fn refuses_vote_on_dropped_layer_while_hiding_layer_has_pending_write() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        cluster.change_volume(&ALL_NODES, |volume| volume.head_layer_id = LayerId::new(1)).await;
+        cluster.write_blocks(&ALL_NODES, 0..1, 2).await;
+        cluster
+            .send_accept(0, Admission::Unreserved, &cluster.create_proposal(0, 3))
+            .await
+            .unwrap();
+
+        let result = cluster.send_prepare(0, create_key(0, 0)).await;
+
+        assert_eq!(result, Err(BlockError::Unreachable));
+    });
+}
+
+#[test]
+fn keeps_lower_layer_until_hiding_record_is_committed() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        cluster.change_volume(&ALL_NODES, |volume| volume.head_layer_id = LayerId::new(1)).await;
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        cluster
+            .send_accept(0, Admission::Unreserved, &cluster.create_proposal(0, 2))
+            .await
+            .unwrap();
+
+        cluster.change_volume(&[0], |volume| volume.head_layer_id = LayerId::new(2)).await;
+
+        sleep(Duration::from_secs(30)).await;
+        assert!(is_readable(cluster, 0).await);
+    });
+}

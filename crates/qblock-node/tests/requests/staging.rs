@@ -1,0 +1,58 @@
+use qblock_protocol::Content;
+use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release};
+
+use crate::harness::{ALL_NODES, RESERVE_SLOTS, run_test, wait_until};
+
+fn omit_content(proposal: &Proposal) -> Proposal {
+    Proposal { content: Content::Omitted, ..proposal.clone() }
+}
+
+#[test]
+fn accepts_staged_content_after_node_has_filled() {
+    run_test(32, async |cluster| {
+        let proposal = cluster.create_proposal(100, 1);
+        cluster.send_stage(0, &proposal).await.unwrap();
+        cluster.send_stage(0, &proposal).await.unwrap();
+        assert_eq!(cluster.node(0).store().get_state(proposal.key), None);
+        cluster.write_blocks(&ALL_NODES, 0..32 - RESERVE_SLOTS - 1, 1).await;
+
+        let result = cluster.send_accept(0, Admission::Unreserved, &omit_content(&proposal)).await;
+
+        assert_eq!(result, Ok(()));
+        assert!(cluster.node(0).store().has_payload(proposal.key, proposal.record.version));
+        assert_eq!(cluster.get_usage(0).reserved_slots, 0);
+    });
+}
+
+#[test]
+fn refuses_late_accept_after_release_or_timeout() {
+    run_test(32, async |cluster| {
+        let proposals = [0, 1].map(|block_index| cluster.create_proposal(block_index, 1));
+        for proposal in &proposals {
+            cluster.send_stage(0, proposal).await.unwrap();
+        }
+
+        let versions = vec![(proposals[0].key, proposals[0].record.version)];
+        cluster.connection(0).call(&Release { versions }).await.unwrap();
+        assert_eq!(cluster.get_usage(0).reserved_slots, 1);
+        wait_until(|| cluster.get_usage(0).reserved_slots == 0).await;
+
+        for proposal in &proposals {
+            let result = cluster.send_accept(0, Admission::Reserved, &omit_content(proposal)).await;
+            assert_eq!(result, Err(BlockError::BlockRequired));
+        }
+    });
+}
+
+#[test]
+fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
+    run_test(32, async |cluster| {
+        for block_index in 0..32 - RESERVE_SLOTS {
+            cluster.send_stage(0, &cluster.create_proposal(block_index, 1)).await.unwrap();
+        }
+
+        let result = cluster.send_stage(0, &cluster.create_proposal(100, 1)).await;
+
+        assert_eq!(result, Err(BlockError::OutOfSpace { is_relief_expected: false }));
+    });
+}
