@@ -4,7 +4,7 @@
 //! journal. Every store mutation follows [`NodeContext::wait_for_log_space`], which logs the queue
 //! first, so no crash keeps a mutation without the state that permitted it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
@@ -39,6 +39,8 @@ pub(crate) struct NodeContext {
     pub reclamation: Reclamation,
     pub repair: Repair,
     pub resolution_needed: Notify,
+    /// Clear only if no volume has an unclean mark, so an idle node need not search the catalog.
+    pub may_have_unclean_volume: Cell<bool>,
     pub counters: RefCell<NodeCounters>,
     pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
 }
@@ -62,6 +64,7 @@ impl NodeContext {
             reclamation: Reclamation::default(),
             repair: Repair::default(),
             resolution_needed: Notify::new(),
+            may_have_unclean_volume: Cell::new(true),
             counters: RefCell::default(),
             volume_activity: RefCell::default(),
         });
@@ -90,6 +93,7 @@ impl NodeContext {
             self.reclamation.collection_needed.notify_one();
         }
         if update.volumes.iter().any(|volume| volume.unclean_epoch.is_some()) {
+            self.may_have_unclean_volume.set(true);
             self.resolution_needed.notify_one();
         }
     }
@@ -160,6 +164,11 @@ impl NodeContext {
     /// Waits until the present entries, cluster state and metadata are durable.
     pub async fn wait_until_all_durable(&self) {
         self.wait_until_durable(self.store.get_latest_sequence()).await;
+    }
+
+    /// Waits until the commit marks are durable too, which no other wait covers.
+    pub async fn wait_until_marks_durable(&self) {
+        suspend_on_error(self.store.flush().await).await;
     }
 
     /// Makes changes durable that no request waits for. Returns the error that stops the node.

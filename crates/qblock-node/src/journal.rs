@@ -210,3 +210,81 @@ fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
     };
     *record = result.expect("journal items are encodable");
 }
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::message::session::LogPosition;
+    use qblock_store::RecoveryOutcome;
+
+    use super::{
+        AttachEpoch, Bytes, Change, ClusterState, GroupId, Journal, LogSequence, MetadataChange,
+        NodeError, Recovery, Revision, StateUpdate, VolumeId,
+    };
+
+    const VOLUME_ID: VolumeId = VolumeId::new(7);
+    const GROUP_ID: GroupId = GroupId::new(8);
+    const FLOOR: AttachEpoch = AttachEpoch::new(9);
+    #[rustfmt::skip]
+    const GOLDEN_RECORD: &[u8] = &[
+        1,                         // format version
+        0, 0, 5, 0, 0, 0, 0, 0, 0, // state update to revision 5
+        2, 1, 7, 8, 9,             // floor
+        2, 2, 7, 3,                // swept layers
+        2, 0, 1, 4, 5, 6,          // boot
+    ];
+    #[rustfmt::skip]
+    const GOLDEN_SNAPSHOT: &[u8] = &[
+        1,                         // format version
+        0, 0, 0, 1, 0,             // whole state, with settings at revision 0
+    ];
+    #[rustfmt::skip]
+    const GOLDEN_CONTENTS: &[u8] = &[
+        1, 1, 7, 1, 8, 9,          // floors
+        1, 7, 3,                   // swept layers
+        0, 1, 4, 5, 6, 0, 0,       // membership
+    ];
+
+    fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
+        let recovery = Recovery {
+            outcome: RecoveryOutcome::Intact,
+            sequence: LogSequence::default(),
+            journal_snapshot: None,
+            journal_records: vec![Bytes::copy_from_slice(record)],
+        };
+        Journal::recover(&recovery, drop)
+    }
+
+    #[test]
+    fn encodes_changes_as_golden_record() {
+        let journal = Journal::default();
+
+        journal.append_state(&StateUpdate { revision: Revision::new(5), ..Default::default() });
+        journal.append(Change::Floor { volume_id: VOLUME_ID, group_id: GROUP_ID, floor: FLOOR });
+        journal.append(Change::SweptLayers { volume_id: VOLUME_ID, merged_layer_count: 3 });
+        let boot = LogPosition { boot_count: 4, sequence: 5, boot_id: 6 };
+        journal.append(Change::Membership(MetadataChange::AddBoot(boot)));
+
+        assert_eq!(*journal.queue.borrow(), GOLDEN_RECORD);
+    }
+
+    #[test]
+    fn encodes_golden_snapshot_after_recovering_golden_record() {
+        let journal = recover_journal(GOLDEN_RECORD).unwrap();
+
+        let snapshot = journal.encode_snapshot(&ClusterState::default());
+
+        assert!(snapshot.starts_with(GOLDEN_SNAPSHOT), "snapshot={:?}", &snapshot[..]);
+        assert!(snapshot.ends_with(GOLDEN_CONTENTS), "snapshot={:?}", &snapshot[..]);
+        assert_eq!(recover_journal(&snapshot).unwrap().get_floor(VOLUME_ID, GROUP_ID), FLOOR);
+    }
+
+    #[test]
+    fn refuses_journal_of_another_format_version() {
+        let result = recover_journal(&[2]);
+
+        assert!(matches!(
+            result,
+            Err(NodeError::UnsupportedJournalVersion { stored_version: 2, .. })
+        ));
+    }
+}

@@ -82,3 +82,40 @@ impl NodeContext {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::ClusterId;
+    use qblock_protocol::message::control::NodeDescription;
+    use qblock_store::StoreConfig;
+
+    use super::{Duration, Instant, NodeConfig, Pacer};
+
+    const MIB: usize = 1 << 20;
+
+    /// Returns the MiB that start in the second after `time`, and advances it.
+    fn transfer_for_one_second(pacer: &Pacer, time: &mut Instant, latency: Duration) -> usize {
+        let end_time = *time + Duration::from_secs(1);
+        let transfers = (0..).take_while(|_| {
+            pacer.record_foreground_latency(latency);
+            *time = pacer.schedule_transfer(MIB, *time).max(*time);
+            *time < end_time
+        });
+        transfers.count()
+    }
+
+    #[test]
+    fn reaches_maximum_rate_with_fast_foreground_and_minimum_with_slow() {
+        let [address, host, rack] = Default::default();
+        let description = NodeDescription { address, host, rack, quota_bytes: 0 };
+        let store = StoreConfig::new(ClusterId::ZERO, 1, 0, 0);
+        let pacer = Pacer::new(&NodeConfig::new(description, store, Default::default()));
+        let mut time = Instant::now();
+
+        let rates = [1, 1, 1, 10, 10].map(|latency| {
+            transfer_for_one_second(&pacer, &mut time, Duration::from_millis(latency))
+        });
+
+        assert!(rates[2].abs_diff(1024) <= 1 && rates[4].abs_diff(16) <= 1, "rates={rates:?}");
+    }
+}

@@ -48,9 +48,7 @@ pub(crate) async fn run_resolution(node: Rc<NodeContext>) {
 /// Returns whether an unclean mark exists or an entry is unsettled, so that another round is due.
 async fn resolve_due_entries(node: &NodeContext, sightings: &mut FirstSightings) -> bool {
     // The fences of this state refuse the dead writers before the entries are listed.
-    let unclean_epochs: BTreeMap<VolumeId, AttachEpoch> = (node.cluster.state().iter_volumes())
-        .filter_map(|volume| Some((volume.volume_id, volume.unclean_epoch?)))
-        .collect();
+    let unclean_epochs = list_unclean_epochs(node);
     let report = if unclean_epochs.is_empty() { None } else { create_report(node) };
 
     let now = Instant::now();
@@ -89,16 +87,25 @@ async fn resolve_due_entries(node: &NodeContext, sightings: &mut FirstSightings)
     !unclean_epochs.is_empty() || !sightings.is_empty()
 }
 
+fn list_unclean_epochs(node: &NodeContext) -> BTreeMap<VolumeId, AttachEpoch> {
+    if !node.may_have_unclean_volume.get() {
+        return BTreeMap::new();
+    }
+    let unclean_epochs: BTreeMap<_, _> = (node.cluster.state().iter_volumes())
+        .filter_map(|volume| Some((volume.volume_id, volume.unclean_epoch?)))
+        .collect();
+    node.may_have_unclean_volume.set(!unclean_epochs.is_empty());
+    unclean_epochs
+}
+
 /// Returns a report that names every group in which this node votes and no change is in progress.
 fn create_report(node: &NodeContext) -> Option<ReportResolved> {
     let member = node.membership.get_member()?;
-    let state = node.cluster.state();
-    let groups = (state.iter_groups())
-        .filter(|(_, group)| group.members.contains(&member) && group.change.is_none())
-        .filter(|(_, group)| node.membership.may_vote(group))
+    let groups = (node.membership.list_local_groups().into_iter())
+        .filter(|(_, group)| group.change.is_none() && node.membership.may_vote(group))
         .map(|(group_id, group)| (group_id, group.epoch))
         .collect();
-    Some(ReportResolved { member, revision: state.revision(), groups })
+    Some(ReportResolved { member, revision: node.cluster.state().revision(), groups })
 }
 
 /// Settles each key at or above its given ballot, and returns the keys for which that failed.

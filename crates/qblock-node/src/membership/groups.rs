@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use qblock_protocol::{GroupEntry, GroupId, Member, NodeEntry, REPLICA_COUNT, StateUpdate};
 
+use super::Membership;
 use super::identity::check_incarnation;
 use crate::context::NodeContext;
 
@@ -46,6 +47,12 @@ impl LocalGroups {
             self.replica_sets.remove(&replica_set);
         }
         Some(group)
+    }
+}
+
+impl Membership {
+    pub fn list_local_groups(&self) -> Vec<(GroupId, GroupEntry)> {
+        self.groups.borrow().iter().collect()
     }
 }
 

@@ -26,6 +26,9 @@ const MAX_INTERVALS_PER_ROUND: usize = 4;
 /// The epoch and digest at which a partner was last equal; `None` if it was different.
 pub(super) type Comparisons = BTreeMap<(GroupId, NodeId), Option<(GroupEpoch, u64)>>;
 
+/// A set of digest buckets in each of some groups.
+type BucketMasks = Vec<(GroupHeader, u64)>;
+
 pub(crate) struct BucketDifferences {
     /// For each group the buckets that differ, or `None` if the partner refused the group.
     pub bucket_masks: Vec<Option<u64>>,
@@ -92,12 +95,16 @@ pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
         let due_groups = select_due_groups(&node);
         let interval_count =
             due_groups.len().div_ceil(PARTNERS_PER_INTERVAL).clamp(1, MAX_INTERVALS_PER_ROUND);
-        join_all(due_groups.iter().map(async |(&partner_id, headers)| {
-            if let Err(error) = repair_from_partner(&node, partner_id, headers).await {
-                tracing::debug!(%partner_id, %error, "digest comparison failed");
+        let comparisons = due_groups.into_iter().map(async |(partner_id, headers)| {
+            let buckets = headers.into_iter().map(|header| (header, u64::MAX)).collect();
+            (partner_id, retain_different_buckets(&node, partner_id, buckets).await)
+        });
+        // One partner at a time, because the first one's records usually end both differences.
+        for (partner_id, buckets) in join_all(comparisons).await {
+            if let Err(error) = repair_buckets(&node, partner_id, buckets).await {
+                tracing::debug!(%partner_id, %error, "cannot list a partner's entries");
             }
-        }))
-        .await;
+        }
         sleep(node.add_jitter(node.config.maintenance_interval * interval_count as u32)).await;
     }
 }
@@ -124,29 +131,33 @@ fn select_due_groups(node: &NodeContext) -> BTreeMap<NodeId, Vec<GroupHeader>> {
     due_groups
 }
 
-/// Lists only the buckets that differ in two comparisons. A write in flight makes its bucket
-/// differ in one.
-async fn repair_from_partner(
+/// Returns the part of `buckets` that differs from the partner now; nothing if it cannot tell.
+async fn retain_different_buckets(
     node: &NodeContext,
     partner_id: NodeId,
-    headers: &[GroupHeader],
-) -> Result<(), RepairError> {
-    let mut differences: Vec<_> = headers.iter().map(|&header| (header, u64::MAX)).collect();
-    for _ in 0..2 {
-        let headers: Vec<_> = differences.iter().map(|&(header, _)| header).collect();
-        let comparison = find_different_buckets(node, partner_id, &headers).await?;
-        differences = (differences.into_iter().zip(comparison.bucket_masks))
+    buckets: BucketMasks,
+) -> BucketMasks {
+    let headers: Vec<_> = buckets.iter().map(|&(header, _)| header).collect();
+    if !headers.is_empty()
+        && let Ok(differences) = find_different_buckets(node, partner_id, &headers).await
+        // While one side drops a deleted volume, every bucket differs.
+        && !(differences.is_partner_reclaiming || node.reclamation.is_collecting.get())
+    {
+        return (buckets.into_iter().zip(differences.bucket_masks))
             .filter_map(|((header, previous_mask), mask)| Some((header, previous_mask & mask?)))
             .filter(|&(_, bucket_mask)| bucket_mask != 0)
             .collect();
-        // While one side drops a deleted volume, every bucket differs.
-        let is_reclaiming =
-            comparison.is_partner_reclaiming || node.reclamation.is_collecting.get();
-        if differences.is_empty() || is_reclaiming {
-            return Ok(());
-        }
     }
-    for (header, bucket_mask) in differences {
+    BucketMasks::new()
+}
+
+/// Lists those of `buckets` that differ a second time. A write in flight makes one differ once.
+async fn repair_buckets(
+    node: &NodeContext,
+    partner_id: NodeId,
+    buckets: BucketMasks,
+) -> Result<(), RepairError> {
+    for (header, bucket_mask) in retain_different_buckets(node, partner_id, buckets).await {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
         let apply = |node: &NodeContext, entry: &_| node.apply_partner_entry(entry).or(Ok(()));

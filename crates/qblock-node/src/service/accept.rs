@@ -100,7 +100,7 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
 
 pub(super) async fn handle_sync_commit(session: Rc<Session>, SyncCommit(commit): SyncCommit) {
     handle_commit(session.clone(), commit).await;
-    session.node.wait_until_all_durable().await;
+    session.node.wait_until_marks_durable().await;
 }
 
 impl NodeContext {

@@ -13,8 +13,8 @@ mod validation;
 
 use std::rc::Rc;
 
-use qblock_protocol::StateUpdate;
 use qblock_protocol::message::session::{FetchState, PushState};
+use qblock_protocol::{Revision, Role, StateUpdate};
 use qblock_rpc::Router;
 
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
@@ -53,6 +53,11 @@ async fn handle_push_state(session: Rc<Session>, mut request: PushState) {
     let node = &session.node;
     // A node without a map takes the first complete one, which must have this cluster's size.
     request.update.group_count = node.config.store.group_count;
+    // No request depends on a deletion or a setting, so only their authors may push them.
+    if !matches!(session.connection.peer().role, Role::Controller | Role::Admin) {
+        let update = &mut request.update;
+        (update.deleted_volumes, update.settings, update.revision) = (None, None, Revision::ZERO);
+    }
     node.cluster.merge_state(request.update);
     node.wait_until_metadata_durable().await;
 }

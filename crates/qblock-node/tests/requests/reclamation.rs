@@ -1,10 +1,15 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::{Admission, BlockError, CacheCopy, ReadCopy};
-use qblock_protocol::{AttachEpoch, LayerId, PageMask, Version};
+use qblock_protocol::message::session::PushState;
+use qblock_protocol::{
+    AttachEpoch, DeletedVolumes, LayerId, PageMask, Revised, Revision, StateUpdate, Version,
+};
 use tokio::time::sleep;
 
-use crate::harness::{ALL_NODES, TestCluster, create_key, create_pages, run_test, wait_until};
+use crate::harness::{
+    ALL_NODES, TestCluster, VOLUME_ID, create_key, create_pages, run_test, wait_until,
+};
 
 const VERSION: Version = Version { attach_epoch: AttachEpoch::new(1), sequence: 1 };
 
@@ -83,5 +88,19 @@ fn keeps_lower_layer_until_hiding_record_is_committed() {
 
         sleep(Duration::from_secs(30)).await;
         assert!(is_readable(cluster, 0).await);
+    });
+}
+
+#[test]
+fn ignores_volume_deletion_pushed_by_gateway() {
+    run_test(32, async |cluster| {
+        let mut value = DeletedVolumes::default();
+        value.insert(VOLUME_ID);
+        let deleted_volumes = Some(Revised { revision: Revision::MAX, value });
+        let update = StateUpdate { deleted_volumes, ..Default::default() };
+
+        cluster.connection(0).call(&PushState { update }).await.unwrap();
+
+        assert!(!cluster.node(0).cluster().state().is_volume_deleted(VOLUME_ID));
     });
 }

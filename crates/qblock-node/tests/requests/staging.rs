@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use qblock_protocol::Content;
 use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release};
+use tokio::time::sleep;
 
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, run_test, wait_until};
 
@@ -51,7 +54,12 @@ fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
             cluster.send_stage(0, &cluster.create_proposal(block_index, 1)).await.unwrap();
         }
 
-        let result = cluster.send_stage(0, &cluster.create_proposal(100, 1)).await;
+        let proposal = cluster.create_proposal(100, 1);
+        // The first refusal makes the node look for a relocation, of which three nodes have none.
+        cluster.send_stage(0, &proposal).await.unwrap_err();
+        sleep(Duration::from_millis(500)).await;
+
+        let result = cluster.send_stage(0, &proposal).await;
 
         assert_eq!(result, Err(BlockError::OutOfSpace { is_relief_expected: false }));
     });

@@ -1,0 +1,195 @@
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::control::NodeCommand;
+use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
+use qblock_sim::{Cluster, RuleAction};
+use tokio::time::sleep;
+
+use crate::{
+    NODES, READER, VOLUME, WRITER, convert_to_pages, count_required_slots, create_options,
+    get_counters, sum_counter, wait_until_equal, write_blocks,
+};
+
+/// Returns one block of each of the first `stripe_count` stripes.
+fn list_stripe_starts(stripe_count: u64) -> impl Iterator<Item = u64> {
+    (0..stripe_count).map(|stripe_index| stripe_index * 16)
+}
+
+#[test]
+fn repairs_exactly_missed_blocks_from_hints_without_digests() {
+    Cluster::run(create_options(200, 4), async |cluster| {
+        cluster
+            .network()
+            .add_rule(RuleAction::Drop, |message| message.is_request::<CompareDigests>());
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, 0..100).await;
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-2");
+        write_blocks(&cluster, (95..105).chain(95..105)).await;
+
+        cluster.start_process("node-2");
+
+        wait_until_equal(|| count_required_slots(&cluster, "node-2"), Some(105)).await;
+        cluster.wait_until_healed().await;
+        assert_eq!(get_counters(&cluster, "node-2").repaired_block_count, 10);
+    });
+}
+
+#[test]
+fn lists_only_differing_buckets_when_hints_are_lost() {
+    Cluster::run(create_options(600, 2), async |cluster| {
+        cluster
+            .network()
+            .add_rule(RuleAction::Drop, |message| message.is_request::<ReportMissed>());
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, list_stripe_starts(512)).await;
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-2");
+        write_blocks(&cluster, [0, 161, 3200]).await;
+
+        cluster.start_process("node-2");
+
+        let get_repaired_count =
+            || Some(cluster.get_node("node-2")?.get_counters().repaired_block_count);
+        wait_until_equal(get_repaired_count, Some(3)).await;
+        let listed_count = get_counters(&cluster, "node-2").listed_entry_count;
+        println!("listed_count={listed_count}");
+        assert!((3..=32).contains(&listed_count), "listed_count={listed_count}");
+    });
+}
+
+#[test]
+fn lists_few_entries_under_continuous_writes() {
+    Cluster::run(create_options(600, 2), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, list_stripe_starts(512)).await;
+
+        let create_writer =
+            |index| list_stripe_starts(512).skip(index).step_by(8).collect::<Vec<_>>().repeat(20);
+        join_all((0..8).map(|index| write_blocks(&cluster, create_writer(index)))).await;
+
+        let compared_count = sum_counter(&cluster, |counters| counters.compared_digest_count);
+        let listed_count = sum_counter(&cluster, |counters| counters.listed_entry_count);
+        println!("compared_count={compared_count} listed_count={listed_count}");
+        assert!(compared_count > 50, "compared_count={compared_count}");
+        assert!(listed_count < compared_count * 2, "listed_count={listed_count}");
+    });
+}
+
+#[test]
+fn exchanges_no_digests_when_idle() {
+    Cluster::run(create_options(200, 8), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, list_stripe_starts(32)).await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(sum_counter(&cluster, |counters| counters.compared_digest_count) > 0);
+        let request_count = Rc::new(Cell::new(0));
+        cluster.network().add_observer({
+            let request_count = request_count.clone();
+            move |message| {
+                request_count
+                    .update(|count| count + u32::from(message.is_request::<CompareDigests>()))
+            }
+        });
+
+        sleep(Duration::from_secs(60)).await;
+
+        assert_eq!(request_count.get(), 0);
+    });
+}
+
+#[test]
+fn repairs_one_block_per_missed_write_when_node_flaps() {
+    let report = Cluster::run(create_options(200, 4), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, 0..150).await;
+
+        for block_index in 0..100 {
+            cluster.kill_process("node-2");
+            write_blocks(&cluster, [block_index]).await;
+            cluster.start_process("node-2");
+            sleep(Duration::from_millis(block_index * 20)).await;
+        }
+
+        sleep(Duration::from_secs(10)).await;
+        cluster.wait_until_healed().await;
+    });
+    let repaired_count = report.counters["node.repaired_block_count"];
+    assert!((90..=110).contains(&repaired_count), "repaired_count={repaired_count}");
+}
+
+#[test]
+fn stops_repair_at_its_limit_and_exceeds_it_only_for_last_copies() {
+    Cluster::run(create_options(100, 1), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let set_quota = async |slot_count| {
+            let quota_bytes = cluster.compute_quota_bytes(slot_count);
+            cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
+        };
+        set_quota(40).await;
+        wait_until_equal(
+            || cluster.get_node("node-2").unwrap().store().get_usage().capacity_slots,
+            40,
+        )
+        .await;
+        cluster.kill_process("node-2");
+        write_blocks(&cluster, 0..60).await;
+
+        cluster.start_process("node-2");
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_required_slots(&cluster, "node-2"), Some(30));
+        assert_eq!(cluster.get_node("node-2").unwrap().get_report().repair_backlog_count, 30);
+
+        cluster.kill_process("node-1");
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_required_slots(&cluster, "node-2"), Some(32));
+        assert_eq!(get_counters(&cluster, "node-2").repaired_last_copy_count, 2);
+        cluster.read(READER, VOLUME, convert_to_pages(0..60)).await.unwrap();
+
+        cluster.start_process("node-1");
+        set_quota(100).await;
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn keeps_discarded_blocks_empty_after_absent_node_returns() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, 0..40).await;
+        cluster.wait_until_healed().await;
+        let rule_id = (cluster.network()).add_rule(RuleAction::Drop, |message| {
+            message.is_to("node-2") && message.is_request::<Accept>()
+        });
+        cluster.discard(WRITER, VOLUME, convert_to_pages(0..30)).await.unwrap();
+
+        cluster.network().remove_rule(rule_id);
+
+        wait_until_equal(|| NODES.map(|name| count_required_slots(&cluster, name)), [Some(10); 3])
+            .await;
+        cluster.kill_process("node-0");
+        let values = cluster.read(READER, VOLUME, convert_to_pages(0..30)).await.unwrap();
+        assert!(values.iter().all(|&value| value == 0));
+    });
+}
+
+#[test]
+fn repairs_damaged_payload_that_only_scrub_reads() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, 0..40).await;
+        cluster.wait_until_healed().await;
+        // The slots follow the log, so the last page in use belongs to a payload.
+        let files = cluster.get_disk("node-1").list_nonzero_pages();
+        let (file_name, offsets) = files.iter().max_by_key(|(_, offsets)| offsets.last()).unwrap();
+
+        cluster.flip_bit("node-1", file_name, *offsets.last().unwrap(), 0);
+
+        cluster.wait_until_healed().await;
+        assert_eq!(get_counters(&cluster, "node-1").repaired_block_count, 1);
+    });
+}
