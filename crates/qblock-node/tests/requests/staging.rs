@@ -57,7 +57,7 @@ fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
         let proposal = cluster.create_proposal(100, 1);
         // The first refusal makes the node look for a relocation, of which three nodes have none.
         cluster.send_stage(0, &proposal).await.unwrap_err();
-        sleep(Duration::from_millis(500)).await;
+        sleep(Duration::from_millis(20)).await;
 
         let result = cluster.send_stage(0, &proposal).await;
 

@@ -57,7 +57,6 @@ fn lists_only_differing_buckets_when_hints_are_lost() {
             || Some(cluster.get_node("node-2")?.get_counters().repaired_block_count);
         wait_until_equal(get_repaired_count, Some(3)).await;
         let listed_count = get_counters(&cluster, "node-2").listed_entry_count;
-        println!("listed_count={listed_count}");
         assert!((3..=32).contains(&listed_count), "listed_count={listed_count}");
     });
 }
@@ -74,7 +73,6 @@ fn lists_few_entries_under_continuous_writes() {
 
         let compared_count = sum_counter(&cluster, |counters| counters.compared_digest_count);
         let listed_count = sum_counter(&cluster, |counters| counters.listed_entry_count);
-        println!("compared_count={compared_count} listed_count={listed_count}");
         assert!(compared_count > 50, "compared_count={compared_count}");
         assert!(listed_count < compared_count * 2, "listed_count={listed_count}");
     });

@@ -84,7 +84,6 @@ fn clears_many_unclean_marks_in_few_report_rounds() {
         let start_time = Instant::now();
         wait_until_equal(|| count_unclean_volumes(&cluster), 0).await;
         let virtual_duration = start_time.elapsed();
-        println!("virtual_duration={virtual_duration:?}");
         assert!(virtual_duration < Duration::from_secs(8), "{virtual_duration:?}");
         cluster.wait_until_healed().await;
     });

@@ -1,0 +1,38 @@
+# Pending records, absence floors and the pass after an unclean detach
+
+## Problem
+
+A dead writer can leave a record on one member. It must not appear after a later attachment has read
+the block (R5). While that member is down, reads of unwritten blocks must not store an entry each. The
+crash of a gateway makes a hundred volumes unclean, and a power cut all 3,000. The protocol model
+covers none of this, so the counterexamples below were found by reasoning.
+
+## The pass
+
+| Option | Cost for 3,000 volumes and 65,536 groups |
+| --- | --- |
+| A coordinator visits each group for each volume | 590 million requests |
+| One member per group does so for all volumes | 131,000 requests per round |
+| Each node resolves what it holds and reports once | 1,000 reports per round, plus the pending records themselves |
+
+The last is built. Fences arrive with the cluster state, and the controllers combine the reports of
+a group's three members. Measured in the simulator: 300 unclean volumes with writes in flight, on 12
+nodes and 256 groups, are clean 1.2 s of virtual time after the last detach.
+
+Most pending records lack only their commit mark. One batched request per partner proves them
+committed. Measured: with every mark of 50 writes lost, all 150 were recovered with no prepare.
+
+## Absence floors
+
+A floor accepts the absent record for every key of a volume and group that has no entry. Before a
+member raises it, it takes an entry for each key that a fenced partner lists.
+
+| Draft | Counterexample | Now |
+| --- | --- | --- |
+| An empty entry for each listed key is enough | The partner has dropped layer 0, hidden by its committed layer 1, and does not list it. The floor then votes layer 0 absent for a slow reader that saw layer 1 before its commit. The reader returns zeros. | The member installs the partner's committed records, so layer 0 is unreachable on it too. |
+| A commit mark for a floor's ballot settles an entry | The majority included a floor. After the floor is dropped, a delayed prepare finds no entry, and completes with an earlier reply that carries the dead write. | Such marks are ignored. The entry stays pending until a full resolution has stored entries on a majority. |
+| A joining node may read the floors at any time | A floor raised between two pages of the listing covers a key whose entry was added to a page already sent. The joiner takes "absent" over committed data. | Floors come only with the first page. |
+| A layer hides lower ones while its state is committed | The next write makes it pending, and the node votes "unwritten" on a layer that it dropped. | The committed predecessor keeps hiding. |
+
+With these, a floor is dropped as soon as the volume's unclean mark is cleared. Keeping floors
+forever would be safe too, but costs up to 600,000 journal entries per node.
