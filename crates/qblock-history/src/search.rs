@@ -1,7 +1,7 @@
 //! Exact depth-first search for a linearization of one block's operations.
 //!
 //! Unique values make it nearly linear: a value that a remaining read returns is never overwritten,
-//! all other nonzero values are equivalent, and an operation that changes nothing is never a choice.
+//! all other values are equivalent, and an operation that changes nothing is never a choice.
 
 use std::ops::Range;
 
@@ -81,7 +81,11 @@ pub(crate) fn check_operations(
     for (index, operation) in (0..).zip(&operations) {
         last_readers.extend(operation.list_read_values().map(|page| (page, index)));
     }
-    Search { operations, last_readers }.find_linearization(initial_values)
+    let mut epoch_limits = vec![u64::MAX; operations.len() + 1];
+for (index, operation) in operations.iter().enumerate().rev() {
+    epoch_limits[index] = epoch_limits[index + 1].min(*operation.request.attach_epochs.end());
+}
+Search { operations, last_readers, epoch_limits }.find_linearization(initial_values)
 }
 
 /// Removes the writes that were refused, or indeterminate and never read. Any other indeterminate
@@ -131,7 +135,7 @@ struct Prefix {
     next_index: u32,
     /// The mandatory operations below `next_index` that are not linearized.
     open: Indices,
-    /// `None` is a nonzero value that no remaining read returns.
+    /// `None` is a value that no remaining read returns.
     values: [Option<u64>; PAGES_PER_BLOCK],
     attach_epoch: u64,
 }
@@ -147,6 +151,8 @@ struct Search<'a> {
     operations: Vec<Operation<'a>>,
     /// Index of the last read of each page offset and value.
     last_readers: FxHashMap<(usize, u64), u32>,
+/// The highest attach epoch that permits all operations from each index on.
+epoch_limits: Vec<u64>,
 }
 
 impl Search<'_> {
@@ -156,7 +162,8 @@ impl Search<'_> {
 
     fn find_linearization(&self, initial_values: &BlockValues) -> Result<(), ViolationKind> {
         let values = initial_values.map(Some);
-        let prefix = Prefix { next_index: 0, open: Indices::new(), values, attach_epoch: 0 };
+        let mut prefix = Prefix { next_index: 0, open: Indices::new(), values, attach_epoch: 0 };
+        self.forget_unread_values(&mut prefix, 0..PAGES_PER_BLOCK);
         let mut stack = vec![(State { prefix, optional: Indices::new() }, Indices::new())];
         let mut visited: FxHashMap<Prefix, SmallVec<[Indices; 1]>> = FxHashMap::default();
         let state_count = BASE_STATE_LIMIT + STATE_LIMIT_PER_OPERATION * self.operations.len();
@@ -164,8 +171,8 @@ impl Search<'_> {
             let (mut state, mut choices) = stack.pop().ok_or(ViolationKind::NotLinearizable)?;
             if let Some(index) = choices.pop() {
                 if !choices.is_empty() {
-                    stack.push((state.clone(), choices));
-                }
+                    stack.push((state.clone(), choices)); }
+self.apply_hidden_writes(&mut state, index);
                 self.apply_operation(&mut state, index);
             }
             self.apply_neutral_operations(&mut state);
@@ -216,13 +223,14 @@ impl Search<'_> {
         loop {
             self.open_operations(state);
             let prefix = &state.prefix;
-            let is_neutral = |index: &u32| {
+            let get_limit = |index: &u32| *self.get_operation(*index).request.attach_epochs.end();
+let epoch_limit = (prefix.open.iter().chain(&state.optional).map(get_limit)).fold(self.epoch_limits[prefix.next_index as usize], u64::min);
+let is_neutral = |index: &u32| {
                 let operation = self.get_operation(*index);
                 self.is_enabled(prefix, operation)
-                    && *operation.request.attach_epochs.start() <= prefix.attach_epoch
+                    && *operation.request.attach_epochs.start() <= epoch_limit.max(prefix.attach_epoch)
                     && operation.get_write().is_none_or(|(value, _)| {
-                        value != 0
-                            && operation.get_page_offsets().all(|offset| {
+                        operation.get_page_offsets().all(|offset| {
                                 prefix.values[offset].is_none()
                                     && !self.has_reader(prefix, offset, value)
                             })
@@ -249,13 +257,48 @@ impl Search<'_> {
             });
             position += 1;
         }
-        choices.retain(|index| self.is_enabled(&state.prefix, self.get_operation(*index)));
+        choices.retain(|index| self.is_enabled(&state.prefix, self.get_operation(*index)) && !self.is_premature(&state.prefix, *index));
         choices.sort_by_key(|index| self.get_operation(*index).is_optional());
         choices.reverse();
         choices
     }
 
-    fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
+    /// Returns whether another open operation would become impossible after the one at `index`: it
+/// would be fenced, or would have to take effect while a written value still awaits a read.
+fn is_premature(&self, prefix: &Prefix, index: u32) -> bool {
+    let operation = self.get_operation(index);
+    let written_value = operation.get_write().map(|(value, _)| value).filter(|value| *value != 0);
+    let mut others = prefix.open.iter().filter(|other| **other != index).map(|other| self.get_operation(*other));
+    others.any(|other| {
+        let has_conflict = |offset, value| {
+            let reader = self.last_readers.get(&(offset, value)).map(|index| self.get_operation(*index));
+            reader.is_some_and(|reader| other.end < *reader.request.interval.start())
+                && other.list_read_values().all(|page| page != (offset, value))
+        };
+        other.request.attach_epochs.end() < operation.request.attach_epochs.start()
+            || written_value.is_some_and(|value| other.get_page_offsets().any(|offset| has_conflict(offset, value)))
+    })
+}
+
+/// Linearizes the open writes that no read returns and that the write at `index` overwrites.
+fn apply_hidden_writes(&self, state: &mut State, index: u32) {
+    let write = self.get_operation(index);
+    let is_hidden = |other: &Operation| {
+        other.request.attach_epochs.start() <= write.request.attach_epochs.start()
+            && other.get_write().is_some_and(|(value, _)| {
+                other.get_page_offsets().all(|offset| write.get_page_offsets().contains(&offset) && !self.last_readers.contains_key(&(offset, value)))
+            })
+    };
+    if write.get_write().is_some() {
+        let attach_epoch = state.prefix.attach_epoch;
+        state.prefix.open.retain(|other_index| {
+            let other = self.get_operation(*other_index);
+            !is_hidden(other) || *other.request.attach_epochs.end() < attach_epoch
+        });
+    }
+}
+
+fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
         if *operation.request.attach_epochs.end() < prefix.attach_epoch {
             return false;
         }
@@ -278,10 +321,16 @@ impl Search<'_> {
             *other != index
                 && *self.get_operation(*other).request.attach_epochs.end() >= prefix.attach_epoch
         });
-        for offset in operation.get_page_offsets() {
-            let value = operation.get_write().map(|(value, _)| value).or(prefix.values[offset]);
-            prefix.values[offset] =
-                value.filter(|value| *value == 0 || self.has_reader(prefix, offset, *value));
+        if let Some((value, _)) = operation.get_write() {
+            prefix.values[operation.get_page_offsets()].fill(Some(value));
+        }
+        self.forget_unread_values(prefix, operation.get_page_offsets());
+    }
+
+    fn forget_unread_values(&self, prefix: &mut Prefix, page_offsets: Range<usize>) {
+        for offset in page_offsets {
+            prefix.values[offset] = prefix.values[offset]
+                .filter(|value| self.has_reader(prefix, offset, *value));
         }
     }
 

@@ -116,8 +116,8 @@ fn reduces_stale_read_in_long_history_to_three_requests() {
 #[test]
 fn accepts_initial_values_after_json_round_trip() {
     let history = History {
-        requests: vec![create_read(1, &[0, 7])],
-        initial_values: [(0, [(1, 7)].into())].into(),
+        requests: vec![create_read(1, &[0, 7]), create_write(2..=2, 0..3, 9, Acknowledged)],
+        initial_values: [(0, [(1, 7), (2, 8)].into())].into(),
     };
     let decoded: History = serde_json::from_str(&serde_json::to_string(&history).unwrap()).unwrap();
     assert_eq!(decoded, history);

@@ -11,6 +11,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use qblock_sim::{Failure, FaultKind, Report, Schedule, format_command};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 /// A schedule that takes this much real time is in a loop that never yields.
 const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -84,6 +84,7 @@ impl CopyMonitor {
         let previous_drops = self.nodes.entry(node.name.clone()).or_default().drops.replace(drops);
         if previous_drops != Some(drops) {
             let has_purged = drops.purged > previous_drops.unwrap_or_default().purged;
+            self.scan_node(&cluster.groups.borrow(), node);
             self.check_obligations(cluster, node, has_purged);
         }
         let activations = mem::take(&mut cluster.groups.borrow_mut().unchecked_activations);
@@ -129,10 +130,10 @@ impl CopyMonitor {
                 view.entries.insert(key, state);
                 let history = self.keys.entry(key).or_default();
                 history.record_ballot(&node.name, ballot);
-                if state.is_committed
-                    && history.committed.is_none_or(|(old, _)| old.version < record.version)
+                if let Some((_, committed)) = node.store().get_committed_record(key)
+                    && history.committed.is_none_or(|(old, _)| old.version < committed.version)
                 {
-                    history.committed = Some((record, group.epoch));
+                    history.committed = Some((committed, group.epoch));
                 }
                 if let Some(member) = member {
                     let has_payload = record.kind == RecordKind::Payload

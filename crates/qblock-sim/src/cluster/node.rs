@@ -132,7 +132,7 @@ impl Cluster {
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            host.damage.set(DiskDamage { rollback: Some((member, recovery.sequence)), ..damage });
+            let rollback = Some((member, self.has_later_witness(member, recovery.sequence))); host.damage.set(DiskDamage { rollback, ..damage });
         }
     }
 
@@ -152,7 +152,7 @@ impl Cluster {
     /// Checks that an incarnation does not vote after a rollback that has a witness (R9).
     fn check_rollback(&self, host: &Host, node: &RunningNode) {
         let damage = host.damage.get();
-        let Some((member, sequence)) = damage.rollback else { return };
+        let Some((member, has_witness)) = damage.rollback else { return };
         let is_replaced = node.get_member() > Some(member);
         if !is_replaced
             && !(0..self.options.group_count).any(|index| node.is_voting(GroupId::new(index)))
@@ -164,10 +164,7 @@ impl Cluster {
             return;
         }
         if self.options.are_witnesses_reachable {
-            let witness_name = self.find_witness(member, sequence);
-            assert!(
-                witness_name.is_none(),
-                "R9: {} votes after a rollback that {witness_name:?} witnessed",
+            assert!(!has_witness, "R9: {} votes after a rollback that has a witness",
                 host.name
             );
             self.copies.borrow_mut().remove_obligations(&host.name);
@@ -177,14 +174,10 @@ impl Cluster {
         }
     }
 
-    fn find_witness(&self, member: Member, sequence: LogSequence) -> Option<Rc<str>> {
-        self.hosts.borrow().iter().find_map(|host| {
+    fn has_later_witness(&self, member: Member, sequence: LogSequence) -> bool { let hosts = self.hosts.borrow(); let mut witnesses = hosts.iter().filter_map(|host| {
             let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
             let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
-            let witness = view.get_witness(member.node_id)?;
-            (witness.member == member && witness.position.sequence > sequence.get())
-                .then(|| host.name.clone())
-        })
+            view.get_witness(member.node_id) }); witnesses.any(|witness| witness.member == member && witness.position.sequence > sequence.get())
     }
 
     pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {

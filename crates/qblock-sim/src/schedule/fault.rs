@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use futures::future::join;
+use futures::future::{join, join_all};
 use qblock_protocol::Method;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use qblock_protocol::message::{block, change, control, repair, session};
@@ -35,7 +35,11 @@ pub enum FaultKind {
     Rollback,
     QuotaChange,
     Drain,
+    /// A drain, with another fault at one of the messages of its replica set change.
+    InterruptedChange,
     NodeAddition,
+    /// A write whose accept reaches only some nodes, followed by another fault.
+    PartialWrite,
     GatewayCrash,
     GatewayPause,
     /// Another gateway takes a volume while its holder keeps writing.
@@ -111,28 +115,54 @@ const METHOD_IDS: &[u16] = &[
     change::PurgeRecords::ID,
 ];
 
+/// The methods of a replica set change after its epoch was raised.
+const CHANGE_METHOD_IDS: &[u16] = &[
+    control::BeginChanges::ID,
+    repair::ListEntries::ID,
+    repair::CompareDigests::ID,
+    change::VoteOnChanges::ID,
+    change::VoteOnChanges::ID,
+    control::RecordOutcomes::ID,
+];
+
+/// The faults that interrupt a change or follow a partial write.
+const INTERRUPTIONS: &[FaultKind] = &[
+    FaultKind::Partition,
+    FaultKind::Partition,
+    FaultKind::NodePause,
+    FaultKind::NodeKill,
+    FaultKind::NodePowerLoss,
+    FaultKind::ClusterPowerLoss,
+    FaultKind::Wipe,
+    FaultKind::Drain,
+    FaultKind::PartialWrite,
+    FaultKind::GatewayCrash,
+    FaultKind::Takeover,
+    FaultKind::ControllerOutage,
+    FaultKind::Snapshot,
+];
+
 impl Driver {
     pub(super) async fn run_fault(&self, kind: FaultKind) {
         let fault = async {
-            let name = self.wait_for_trigger().await;
-            tracing::info!(?kind, "fault starts");
-            self.cluster.increment_counter(&format!("faults.{kind:?}"));
-            self.inject_fault(kind, name).await;
-            tracing::info!(?kind, "fault ends");
+            let max_wait = match self.draw_bool(0.6) {
+                true => self.schedule.window / 2,
+                false => self.draw_duration(Duration::from_millis(30)),
+            };
+            self.inject_fault(kind, self.wait_for_trigger(METHOD_IDS, max_wait).await).await;
             self.run_burst().await;
         };
         join(fault, self.run_burst()).await;
     }
 
     /// Returns the name of a process that is in the middle of a protocol step, or a random one.
-    async fn wait_for_trigger(&self) -> String {
-        let kinds = [(); 3].map(|()| (self.pick_item(METHOD_IDS), self.draw_bool(0.5)));
+    async fn wait_for_trigger(&self, method_ids: &[u16], max_wait: Duration) -> String {
+        let kinds = Vec::from_iter(
+            (0..method_ids.len().div_ceil(10))
+                .map(|_| (self.pick_item(method_ids), self.draw_bool(0.5))),
+        );
         let is_trigger =
             move |message: &Message| message.get_kind().is_some_and(|kind| kinds.contains(&kind));
-        let max_wait = match self.draw_bool(0.6) {
-            true => self.schedule.window / 2,
-            false => self.draw_duration(Duration::from_millis(30)),
-        };
         match timeout(max_wait, self.cluster.network().wait_for_message(is_trigger)).await {
             Ok(message) => self.pick_item(&[message.sender, message.receiver]).to_string(),
             Err(_) => self.pick_item(&self.cluster.list_process_names()),
@@ -154,7 +184,11 @@ impl Driver {
 
     async fn inject_fault(&self, kind: FaultKind, name: String) {
         let cluster = &self.cluster;
+        tracing::info!(?kind, "injecting a fault");
+        cluster.increment_counter(&format!("faults.{kind:?}"));
         match kind {
+            FaultKind::InterruptedChange => self.interrupt_change(name).await,
+            FaultKind::PartialWrite => self.write_partially().await,
             FaultKind::MessageLoss | FaultKind::MessageDelay => self.degrade_network(kind).await,
             FaultKind::Partition | FaultKind::MethodOutage => self.block_messages(kind, name).await,
             FaultKind::ClusterPowerLoss => {
@@ -288,6 +322,47 @@ impl Driver {
             }
             _ => unreachable!("kind={kind:?} does not concern one node"),
         }
+    }
+
+    async fn inject_interruptions(&self, name: &str) {
+        let kinds = (0..self.draw_range(1..=2)).map(|_| self.pick_item(INTERRUPTIONS));
+        join_all(kinds.map(|kind| Box::pin(self.inject_fault(kind, name.to_owned())))).await;
+    }
+
+    async fn interrupt_change(&self, name: String) {
+        let start =
+            self.cluster.network().wait_for_message(Message::is_request::<control::BeginChanges>);
+        let interruption = async {
+            if timeout(self.schedule.window, start).await.is_ok() {
+                let name = self.wait_for_trigger(CHANGE_METHOD_IDS, self.schedule.window).await;
+                self.inject_interruptions(&name).await;
+            }
+        };
+        join(interruption, Box::pin(self.inject_fault(FaultKind::Drain, name))).await;
+    }
+
+    async fn write_partially(&self) {
+        let Some(volume) = self.pick_volume() else { return };
+        let (cluster, writer) = (&self.cluster, self.get_writer(&volume.name));
+        let mut blocked_names = cluster.list_node_names();
+        blocked_names.retain(|_| self.draw_bool(0.55));
+        let (sender, blocks_marks) = (writer.clone(), self.draw_bool(0.5));
+        let action = self.pick_item(&[RuleAction::Drop, RuleAction::Hold]);
+        let rule_id = cluster.network().add_rule(action, move |message| {
+            let is_blocked_accept = message.is_request::<block::Accept>()
+                && blocked_names.iter().any(|name| message.is_to(name));
+            // A held accept needs its connection to stay open.
+            let is_blocked = is_blocked_accept
+                || (action == RuleAction::Hold
+                    && message.frame.is_none()
+                    && blocked_names.iter().any(|name| message.is_to(name)))
+                || (blocks_marks && message.is_request::<block::Commit>());
+            is_blocked && message.is_from(&sender)
+        });
+        drop(cluster.write(&writer, &volume.name, self.draw_pages(0.5)));
+        self.run_burst().await;
+        self.inject_interruptions(&writer).await;
+        cluster.network().remove_rule(rule_id);
     }
 
     async fn run_burst_during_change(&self) {

@@ -39,6 +39,8 @@ pub struct Schedule {
     /// The faults of a round start within this time, and each lasts at most as long.
     window: Duration,
     grace_period: Duration,
+    /// The reserve of a small store keeps it below the default mark, where nothing is demoted.
+    high_water: f64,
     /// Space is ample and only one node has faults, so no request may fail.
     is_always_available: bool,
 }
@@ -90,6 +92,7 @@ impl Schedule {
             rounds: (0..round_count).map(generate_round).collect(),
             window: Duration::from_millis(pick_item(rng, &[100, 500, 2_000, 8_000])),
             grace_period: Duration::from_secs(pick_item(rng, &[1, 1, 300])),
+            high_water: pick_item(rng, &[0.01, 0.3, 0.96]),
             is_always_available,
         }
     }
@@ -154,8 +157,9 @@ struct Driver {
 
 impl Driver {
     async fn run_schedule(self: &Rc<Self>) {
-        let Schedule { rounds, grace_period, .. } = &self.schedule;
+        let Schedule { rounds, grace_period, high_water, .. } = &self.schedule;
         self.change_setting(Setting::ReplacementGracePeriod(*grace_period)).await;
+        self.change_setting(Setting::HighWater(*high_water)).await;
         self.create_volumes().await;
         for faults in rounds {
             if self.cluster.count_damaged_nodes() == 0 {
