@@ -82,10 +82,10 @@ pub(crate) fn check_operations(
         last_readers.extend(operation.list_read_values().map(|page| (page, index)));
     }
     let mut epoch_limits = vec![u64::MAX; operations.len() + 1];
-for (index, operation) in operations.iter().enumerate().rev() {
-    epoch_limits[index] = epoch_limits[index + 1].min(*operation.request.attach_epochs.end());
-}
-Search { operations, last_readers, epoch_limits }.find_linearization(initial_values)
+    for (index, operation) in operations.iter().enumerate().rev() {
+        epoch_limits[index] = epoch_limits[index + 1].min(*operation.request.attach_epochs.end());
+    }
+    Search { operations, last_readers, epoch_limits }.find_linearization(initial_values)
 }
 
 /// Removes the writes that were refused, or indeterminate and never read. Any other indeterminate
@@ -151,8 +151,8 @@ struct Search<'a> {
     operations: Vec<Operation<'a>>,
     /// Index of the last read of each page offset and value.
     last_readers: FxHashMap<(usize, u64), u32>,
-/// The highest attach epoch that permits all operations from each index on.
-epoch_limits: Vec<u64>,
+    /// The highest attach epoch that permits all operations from each index on.
+    epoch_limits: Vec<u64>,
 }
 
 impl Search<'_> {
@@ -171,8 +171,9 @@ impl Search<'_> {
             let (mut state, mut choices) = stack.pop().ok_or(ViolationKind::NotLinearizable)?;
             if let Some(index) = choices.pop() {
                 if !choices.is_empty() {
-                    stack.push((state.clone(), choices)); }
-self.apply_hidden_writes(&mut state, index);
+                    stack.push((state.clone(), choices));
+                }
+                self.apply_hidden_writes(&mut state, index);
                 self.apply_operation(&mut state, index);
             }
             self.apply_neutral_operations(&mut state);
@@ -224,16 +225,18 @@ self.apply_hidden_writes(&mut state, index);
             self.open_operations(state);
             let prefix = &state.prefix;
             let get_limit = |index: &u32| *self.get_operation(*index).request.attach_epochs.end();
-let epoch_limit = (prefix.open.iter().chain(&state.optional).map(get_limit)).fold(self.epoch_limits[prefix.next_index as usize], u64::min);
-let is_neutral = |index: &u32| {
+            let epoch_limit = (prefix.open.iter().chain(&state.optional).map(get_limit))
+                .fold(self.epoch_limits[prefix.next_index as usize], u64::min);
+            let is_neutral = |index: &u32| {
                 let operation = self.get_operation(*index);
                 self.is_enabled(prefix, operation)
-                    && *operation.request.attach_epochs.start() <= epoch_limit.max(prefix.attach_epoch)
+                    && *operation.request.attach_epochs.start()
+                        <= epoch_limit.max(prefix.attach_epoch)
                     && operation.get_write().is_none_or(|(value, _)| {
                         operation.get_page_offsets().all(|offset| {
-                                prefix.values[offset].is_none()
-                                    && !self.has_reader(prefix, offset, value)
-                            })
+                            prefix.values[offset].is_none()
+                                && !self.has_reader(prefix, offset, value)
+                        })
                     })
             };
             let Some(index) = prefix.open.iter().copied().find(is_neutral) else { return };
@@ -257,48 +260,62 @@ let is_neutral = |index: &u32| {
             });
             position += 1;
         }
-        choices.retain(|index| self.is_enabled(&state.prefix, self.get_operation(*index)) && !self.is_premature(&state.prefix, *index));
+        choices.retain(|index| {
+            self.is_enabled(&state.prefix, self.get_operation(*index))
+                && !self.is_premature(&state.prefix, *index)
+        });
         choices.sort_by_key(|index| self.get_operation(*index).is_optional());
         choices.reverse();
         choices
     }
 
     /// Returns whether another open operation would become impossible after the one at `index`: it
-/// would be fenced, or would have to take effect while a written value still awaits a read.
-fn is_premature(&self, prefix: &Prefix, index: u32) -> bool {
-    let operation = self.get_operation(index);
-    let written_value = operation.get_write().map(|(value, _)| value).filter(|value| *value != 0);
-    let mut others = prefix.open.iter().filter(|other| **other != index).map(|other| self.get_operation(*other));
-    others.any(|other| {
-        let has_conflict = |offset, value| {
-            let reader = self.last_readers.get(&(offset, value)).map(|index| self.get_operation(*index));
-            reader.is_some_and(|reader| other.end < *reader.request.interval.start())
-                && other.list_read_values().all(|page| page != (offset, value))
-        };
-        other.request.attach_epochs.end() < operation.request.attach_epochs.start()
-            || written_value.is_some_and(|value| other.get_page_offsets().any(|offset| has_conflict(offset, value)))
-    })
-}
-
-/// Linearizes the open writes that no read returns and that the write at `index` overwrites.
-fn apply_hidden_writes(&self, state: &mut State, index: u32) {
-    let write = self.get_operation(index);
-    let is_hidden = |other: &Operation| {
-        other.request.attach_epochs.start() <= write.request.attach_epochs.start()
-            && other.get_write().is_some_and(|(value, _)| {
-                other.get_page_offsets().all(|offset| write.get_page_offsets().contains(&offset) && !self.last_readers.contains_key(&(offset, value)))
-            })
-    };
-    if write.get_write().is_some() {
-        let attach_epoch = state.prefix.attach_epoch;
-        state.prefix.open.retain(|other_index| {
-            let other = self.get_operation(*other_index);
-            !is_hidden(other) || *other.request.attach_epochs.end() < attach_epoch
-        });
+    /// would be fenced, or would have to take effect while a written value still awaits a read.
+    fn is_premature(&self, prefix: &Prefix, index: u32) -> bool {
+        let operation = self.get_operation(index);
+        let written_value =
+            operation.get_write().map(|(value, _)| value).filter(|value| *value != 0);
+        let mut others = prefix
+            .open
+            .iter()
+            .filter(|other| **other != index)
+            .map(|other| self.get_operation(*other));
+        others.any(|other| {
+            let has_conflict = |offset, value| {
+                let reader =
+                    self.last_readers.get(&(offset, value)).map(|index| self.get_operation(*index));
+                reader.is_some_and(|reader| other.end < *reader.request.interval.start())
+                    && other.list_read_values().all(|page| page != (offset, value))
+            };
+            other.request.attach_epochs.end() < operation.request.attach_epochs.start()
+                || written_value.is_some_and(|value| {
+                    other.get_page_offsets().any(|offset| has_conflict(offset, value))
+                })
+        })
     }
-}
 
-fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
+    /// Linearizes the open writes that no read returns and that the write at `index` overwrites.
+    fn apply_hidden_writes(&self, state: &mut State, index: u32) {
+        let write = self.get_operation(index);
+        let is_hidden = |other: &Operation| {
+            other.request.attach_epochs.start() <= write.request.attach_epochs.start()
+                && other.get_write().is_some_and(|(value, _)| {
+                    other.get_page_offsets().all(|offset| {
+                        write.get_page_offsets().contains(&offset)
+                            && !self.last_readers.contains_key(&(offset, value))
+                    })
+                })
+        };
+        if write.get_write().is_some() {
+            let attach_epoch = state.prefix.attach_epoch;
+            state.prefix.open.retain(|other_index| {
+                let other = self.get_operation(*other_index);
+                !is_hidden(other) || *other.request.attach_epochs.end() < attach_epoch
+            });
+        }
+    }
+
+    fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
         if *operation.request.attach_epochs.end() < prefix.attach_epoch {
             return false;
         }
@@ -329,8 +346,8 @@ fn is_enabled(&self, prefix: &Prefix, operation: &Operation) -> bool {
 
     fn forget_unread_values(&self, prefix: &mut Prefix, page_offsets: Range<usize>) {
         for offset in page_offsets {
-            prefix.values[offset] = prefix.values[offset]
-                .filter(|value| self.has_reader(prefix, offset, *value));
+            prefix.values[offset] =
+                prefix.values[offset].filter(|value| self.has_reader(prefix, offset, *value));
         }
     }
 

@@ -48,6 +48,10 @@ impl Credits {
         self.count_unspent() > 0 && now >= self.grant_time + age
     }
 
+    pub fn is_idle_for(&self, duration: Duration, now: Instant) -> bool {
+        self.has_credits_older_than(duration, now) && now >= self.spend_time + duration
+    }
+
     /// Applies `update` and returns the slots of the credits that it newly counts as spent.
     fn apply_update(&mut self, update: UpdateCredits) -> Reservation {
         let spent_total = self.granted_total - u64::from(self.count_unspent());

@@ -16,6 +16,9 @@ use crate::context::NodeContext;
 /// Shortest time between two searches of all sessions for space.
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Credits that are unused for this multiple of `credit_timeout` are revoked even if there is space.
+const IDLE_TIMEOUT_FACTOR: u32 = 8;
+
 /// State of one accepted connection.
 pub(crate) struct Session {
     pub node: Rc<NodeContext>,
@@ -63,9 +66,6 @@ impl SessionRegistry {
 
 impl NodeContext {
     /// Takes back the space of idle and paused clients. Call it when a request finds no space.
-    ///
-    /// A client relies on its credits until their connection ends (R2), so the node revokes them
-    /// by closing it.
     pub fn reclaim_session_space(&self) {
         let now = Instant::now();
         if self.sessions.last_reclaim_time.get().is_some_and(|time| now < time + RECLAIM_INTERVAL) {
@@ -73,10 +73,16 @@ impl NodeContext {
         }
         self.sessions.last_reclaim_time.set(Some(now));
         self.expire_staged_space(now);
+        self.revoke_credits(|credits| {
+            credits.has_credits_older_than(self.config.credit_timeout, now)
+        });
+    }
+
+    /// A client relies on its credits until their connection ends (R2), so the node revokes them
+    /// by closing it.
+    fn revoke_credits(&self, is_expired: impl Fn(&Credits) -> bool) {
         self.sessions.visit_spaces(|space| {
-            if space.credits.has_credits_older_than(self.config.credit_timeout, now)
-                && !space.connection.is_closed()
-            {
+            if is_expired(&space.credits) && !space.connection.is_closed() {
                 tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
                 space.connection.close();
                 self.counters.borrow_mut().credit_revocation_count += 1;
@@ -96,6 +102,10 @@ impl NodeContext {
 pub(crate) async fn run_session_expiry(node: Rc<NodeContext>) {
     loop {
         sleep(node.add_jitter(node.config.maintenance_interval)).await;
-        node.expire_staged_space(Instant::now());
+        let (now, idle_timeout) =
+            (Instant::now(), node.config.credit_timeout * IDLE_TIMEOUT_FACTOR);
+        node.expire_staged_space(now);
+        // A client never returns credits whose grant it did not receive.
+        node.revoke_credits(|credits| credits.is_idle_for(idle_timeout, now));
     }
 }

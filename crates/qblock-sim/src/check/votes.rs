@@ -28,8 +28,8 @@ pub(crate) struct VoteLog {
     /// The proposals of each `Accept`, by connection and call.
     calls: FxHashMap<(u64, u64), Vec<Acceptance>>,
     /// The values in each staged version.
-staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
-/// The first version that was proposed with each written value in each block.
+    staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
+    /// The first version that was proposed with each written value in each block.
     first_versions: BTreeMap<(u64, BlockIndex), Version>,
     /// The highest version for which each node has voted in each block, in any layer.
     voted_versions: FxHashMap<(VolumeId, BlockIndex), BTreeMap<Rc<str>, Version>>,
@@ -38,15 +38,22 @@ staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
 }
 
 fn list_values(content: &Content) -> Vec<u64> {
-let (Content::Block(pages) | Content::Patch { pages, .. }) = content else { return Vec::new() };
-pages.iter().filter_map(|page| page.data.first_chunk().copied().map(u64::from_le_bytes)).collect()
+    let (Content::Block(pages) | Content::Patch { pages, .. }) = content else { return Vec::new() };
+    pages
+        .iter()
+        .filter_map(|page| page.data.first_chunk().copied().map(u64::from_le_bytes))
+        .collect()
 }
 
 impl VoteLog {
     /// Returns the records that `message` reports as accepted by its sender.
     pub(crate) fn observe_message(&mut self, message: &Message) -> Vec<Acceptance> {
         let call_id = message.get_call_id().unwrap_or_default();
-        if let Some(Stage { proposals, .. }) = message.decode_request() { self.staged_values.extend(proposals.iter().map(|proposal| ((proposal.key, proposal.record.version), list_values(&proposal.content)))); } else if let Some(Accept { header, admission, proposals, .. }) = message.decode_request() {
+        if let Some(Stage { proposals, .. }) = message.decode_request() {
+            self.staged_values.extend(proposals.iter().map(|proposal| {
+                ((proposal.key, proposal.record.version), list_values(&proposal.content))
+            }));
+        } else if let Some(Accept { header, admission, proposals, .. }) = message.decode_request() {
             self.record_values(&proposals);
             if !matches!(admission, Admission::WriteBack { .. }) {
                 let epoch = self
@@ -80,10 +87,8 @@ impl VoteLog {
     fn record_values(&mut self, proposals: &[Proposal]) {
         for Proposal { key, record, content, .. } in proposals {
             let staged_values = self.staged_values.remove(&(*key, record.version));
-for value in staged_values.unwrap_or_else(|| list_values(content)) {
-                self.first_versions
-                    .entry((value, key.block_index))
-                    .or_insert(record.version);
+            for value in staged_values.unwrap_or_else(|| list_values(content)) {
+                self.first_versions.entry((value, key.block_index)).or_insert(record.version);
             }
         }
     }

@@ -20,7 +20,7 @@ pub(super) struct DiskDamage {
     /// The node's incarnation and durable log position when it last stopped.
     pub(super) last_position: Option<(Member, LogSequence)>,
     /// An incarnation that recovered less than it had made durable, without seeing any damage,
-/// and whether a running process had witnessed a lost position.
+    /// and whether a running process had witnessed a lost position.
     pub(super) rollback: Option<(Member, bool)>,
 }
 

@@ -285,15 +285,21 @@ impl Drop for RunningRequest<'_> {
         let Self { gateway, volume_id, .. } = *self;
         let Some(action) = self.action.take() else { return };
         let votes = gateway.cluster.votes.borrow();
-        let mut served_epochs = self.start_epoch..=gateway.get_known_epoch(volume_id).unwrap_or(AttachEpoch::MAX);
+        let mut served_epochs =
+            self.start_epoch..=gateway.get_known_epoch(volume_id).unwrap_or(AttachEpoch::MAX);
         let (mut first_level, mut last_level) = (self.start_level, u64::MAX);
         if let Action::Write { value, outcome, .. } = action {
             // A write that has sent an accept is never retried under another attach epoch.
-if let Some(epoch) = votes.find_first_epoch(value) { served_epochs = epoch..=epoch; }
-first_level = first_level.max(to_first_level(*served_epochs.start())); last_level = to_last_level(*served_epochs.end());
+            if let Some(epoch) = votes.find_first_epoch(value) {
+                served_epochs = epoch..=epoch;
+            }
+            first_level = first_level.max(to_first_level(*served_epochs.start()));
+            last_level = to_last_level(*served_epochs.end());
             if outcome == Outcome::Indeterminate {
                 let writer_level = to_first_level(votes.get_writer_epoch(&gateway.name, volume_id));
-                let own_level = writer_level.max(gateway.get_own_level(volume_id)); gateway.own_levels.borrow_mut().insert(volume_id, own_level + 1); last_level = last_level.min(own_level);
+                let own_level = writer_level.max(gateway.get_own_level(volume_id));
+                gateway.own_levels.borrow_mut().insert(volume_id, own_level + 1);
+                last_level = last_level.min(own_level);
             }
         }
         let mut recorder = gateway.cluster.recorder.borrow_mut();

@@ -132,7 +132,8 @@ impl Cluster {
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            let rollback = Some((member, self.has_later_witness(member, recovery.sequence))); host.damage.set(DiskDamage { rollback, ..damage });
+            let rollback = Some((member, self.has_later_witness(member, recovery.sequence)));
+            host.damage.set(DiskDamage { rollback, ..damage });
         }
     }
 
@@ -164,9 +165,7 @@ impl Cluster {
             return;
         }
         if self.options.are_witnesses_reachable {
-            assert!(!has_witness, "R9: {} votes after a rollback that has a witness",
-                host.name
-            );
+            assert!(!has_witness, "R9: {} votes after a rollback that has a witness", host.name);
             self.copies.borrow_mut().remove_obligations(&host.name);
         } else {
             self.has_reached_rollback_limit.set(true);
@@ -174,10 +173,15 @@ impl Cluster {
         }
     }
 
-    fn has_later_witness(&self, member: Member, sequence: LogSequence) -> bool { let hosts = self.hosts.borrow(); let mut witnesses = hosts.iter().filter_map(|host| {
+    fn has_later_witness(&self, member: Member, sequence: LogSequence) -> bool {
+        let hosts = self.hosts.borrow();
+        let mut witnesses = hosts.iter().filter_map(|host| {
             let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
             let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
-            view.get_witness(member.node_id) }); witnesses.any(|witness| witness.member == member && witness.position.sequence > sequence.get())
+            view.get_witness(member.node_id)
+        });
+        witnesses
+            .any(|witness| witness.member == member && witness.position.sequence > sequence.get())
     }
 
     pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {

@@ -53,6 +53,7 @@ impl Driver {
             .list_node_names()
             .iter()
             .for_each(|name| cluster.get_disk(name).set_capacity(u64::MAX));
+        cluster.controller_log().set_commit_delay(Duration::ZERO);
         cluster.wait_for_commands().await;
         let quota_bytes = cluster.compute_quota_bytes(AMPLE_SLOT_COUNT);
         let mut commands = Vec::new();
