@@ -198,9 +198,10 @@ impl ReadRound<'_> {
                 votes.check_quorum_possible(self.replies.len())?;
             }
         }
+        let latency = start_time.elapsed().min(MAX_HEDGE_DELAY);
         cluster
             .read_latency
-            .update(|mean| (mean * 15 + start_time.elapsed().min(MAX_HEDGE_DELAY)) / 16);
+            .update(|mean| if mean.is_zero() { latency } else { (mean * 15 + latency) / 16 });
 
         let mut awaited_count = QUORUM_SIZE;
         if !(0..self.queries.len()).all(|index| self.decide_step(index).is_final()) {

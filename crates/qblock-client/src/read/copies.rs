@@ -59,6 +59,7 @@ impl Reader<'_> {
         state.settings().read_copies
             && !cluster.is_node_suspected(node_id)
             && cluster.count_pending_calls(node_id) <= max_call_count
+            && cluster.connect_node(node_id).is_ok_and(|connection| connection.is_ready())
     }
 
     /// Returns verified pages, or `None` if the node lacks them or exceeds the hedge delay.

@@ -57,6 +57,7 @@ struct CreditAccount {
     window: u32,
     previous_window: u32,
     has_room: bool,
+    is_suspended: bool,
 }
 
 impl CreditAccount {
@@ -68,7 +69,7 @@ impl CreditAccount {
         let is_covered = block_count <= self.count_credits();
         self.spent_total += block_count.min(self.count_credits());
         self.demand_total += block_count;
-        if block_count > 0 {
+        if block_count > 0 && !self.is_suspended {
             let demand = (self.demand_total - self.answered_total) * WINDOW_FACTOR;
             self.window = self.window.max(demand.min(MAX_WINDOW) as u32).max(min_window);
         }
@@ -83,14 +84,27 @@ impl CreditAccount {
         self.has_room = credit_use.is_room_shown_by(grant);
     }
 
-    /// Starts a new interval. Returns the update that gives back the credits beyond the window.
+    /// Requests no credits for the rest of the interval. They would take the last free slots from
+    /// this client's own staged writes.
+    fn suspend_credits(&mut self) {
+        (self.is_suspended, self.has_room, self.window, self.previous_window) = (true, false, 0, 0);
+    }
+
+    /// Starts a new interval, and returns the result of [`Self::take_excess_credits`].
     fn end_interval(&mut self) -> Option<CreditUse> {
         self.previous_window = std::mem::take(&mut self.window);
         self.has_room &= self.previous_window > 0;
+        self.is_suspended = false;
+        self.take_excess_credits()
+    }
+
+    /// Returns the update that gives back the credits beyond the previous window.
+    fn take_excess_credits(&mut self) -> Option<CreditUse> {
         let excess_count = self.count_credits().saturating_sub(self.previous_window.into());
         self.spent_total += excess_count;
         // The reply to the last request can have been lost or dropped together with its grant.
-        let is_grant_unknown = self.previous_window == 0 && self.answered_total < self.demand_total;
+        let is_idle = self.previous_window == 0 && !self.is_suspended;
+        let is_grant_unknown = is_idle && self.answered_total < self.demand_total;
         (excess_count > 0 || is_grant_unknown).then(|| self.spend_credits(0, 0))
     }
 }
@@ -128,13 +142,33 @@ impl CreditLedger {
         connection: &NodeConnection,
         credit_use: CreditUse,
         grant: CreditGrant,
+        is_out_of_space: bool,
     ) {
         if let Some((current, account)) = self.accounts.borrow_mut().get_mut(&connection.node_id())
             && current.connection_id() == connection.connection_id()
         {
             account.record_grant(credit_use, grant);
+            if is_out_of_space || account.is_suspended {
+                account.suspend_credits();
+                if let Some(credit_use) = account.take_excess_credits() {
+                    self.send_update(connection, credit_use);
+                }
+            }
             self.schedule_return();
         }
+    }
+
+    /// A timeout closes the connection, which also returns the credits.
+    fn send_update(self: &Rc<Self>, connection: &NodeConnection, credit_use: CreditUse) {
+        // The notification precedes the next request, which would otherwise spend these credits.
+        connection.rpc().notify(&credit_use.update).ok();
+        let (ledger, connection) = (Rc::clone(self), connection.clone());
+        spawn_local(async move {
+            let call_timeout = ledger.cluster.config().call_timeout;
+            if let Ok(grant) = connection.call(&credit_use.update, call_timeout).await {
+                ledger.record_grant(&connection, credit_use, grant, false);
+            }
+        });
     }
 
     fn schedule_return(self: &Rc<Self>) {
@@ -153,14 +187,7 @@ impl CreditLedger {
         accounts.retain(|_, (connection, _)| !connection.rpc().is_closed());
         for (connection, account) in accounts.values_mut() {
             if let Some(credit_use) = account.end_interval() {
-                let (ledger, connection) = (Rc::clone(self), connection.clone());
-                // A timeout closes the connection, which also returns the credits.
-                spawn_local(async move {
-                    let call_timeout = ledger.cluster.config().call_timeout;
-                    if let Ok(grant) = connection.call(&credit_use.update, call_timeout).await {
-                        ledger.record_grant(&connection, credit_use, grant);
-                    }
-                });
+                self.send_update(connection, credit_use);
             }
             if account.previous_window > 0 {
                 self.schedule_return();

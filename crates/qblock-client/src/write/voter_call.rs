@@ -79,7 +79,9 @@ impl VoterCall {
                 context.cluster.request_vote(connection, member, &request).await?
             }
         };
-        context.credits.record_grant(connection, credit_use, reply.credits);
+        let is_out_of_space =
+            reply.results.iter().any(|result| matches!(result, Err(BlockError::OutOfSpace { .. })));
+        context.credits.record_grant(connection, credit_use, reply.credits, is_out_of_space);
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }

@@ -33,12 +33,12 @@ pub(super) async fn handle_cache_copy(session: Rc<Session>, request: CacheCopy) 
     if version.sequence == 0 || pages.verify(key).is_err() {
         return false;
     }
+    // Renewing an existing copy needs no slot.
+    let mut reservation = node.store.reserve(SpaceClass::Cached, 1).await.unwrap_or_default();
     node.wait_for_log_space(2, 0).await;
     if !node.is_reachable(key) {
         return false;
     }
-    // Renewing an existing copy needs no slot.
-    let mut reservation = node.store.try_reserve(SpaceClass::Cached, 1).unwrap_or_default();
     let is_held =
         node.store.insert_cached_copy(key, version, &pages, &mut reservation).unwrap_or(false);
     node.counters.borrow_mut().cached_copy_count += u64::from(is_held);

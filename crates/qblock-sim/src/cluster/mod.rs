@@ -1,6 +1,7 @@
 //! A simulated cluster, and the operator's view of it.
 
 mod admin;
+mod client;
 mod disk_faults;
 mod gateway;
 mod host;

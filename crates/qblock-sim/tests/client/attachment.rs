@@ -1,0 +1,209 @@
+//! Which client may write, hand-overs, seals, and outages of the controllers.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use qblock_client::{ErrorKind, Volume};
+use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::control::{Detach, VolumeCommand};
+use qblock_sim::{Cluster, RuleAction, wait_until};
+use tokio::time::sleep;
+
+use crate::support::{
+    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_snapshot, create_volume,
+    generate_data, get_entry, get_error_kind, open_as, run_on_three_nodes, write_data,
+};
+
+async fn assert_writes_not_permitted(volume: &Volume) {
+    let expected = Some(ErrorKind::NotPermitted);
+    assert_eq!(get_error_kind(volume.write(0, "x".into()).await), expected);
+    assert_eq!(get_error_kind(volume.discard(STRIPE, VOLUME_BYTES / 2).await), expected);
+}
+
+fn forbid_unclean_detach(cluster: &Cluster) {
+    cluster.controller_log().add_state_observer(|state| {
+        assert!(state.iter_volumes().all(|volume| volume.unclean_epoch.is_none()));
+    });
+}
+
+fn kill_controllers(cluster: &Cluster) {
+    cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+}
+
+#[test]
+fn permits_second_writer_only_after_holder_drops_volume() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        forbid_unclean_detach(cluster);
+        let second = open_as(cluster, "second", "disk").await;
+        second.read(0, 1).await.unwrap();
+        let data = write_data(&volume, 0, PAGE, 1).await;
+
+        assert_writes_not_permitted(&second).await;
+        assert_content(&second, 0, &data).await;
+        drop(volume);
+
+        assert_content(&second, 0, &write_data(&second, 0, PAGE, 2).await).await;
+    });
+}
+
+#[test]
+fn detaches_dropped_volume_after_delay() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        forbid_unclean_detach(cluster);
+        write_data(&volume, 0, PAGE, 1).await;
+
+        drop(volume);
+
+        wait_until(TIMEOUT, || match client.get_counters().volumes {
+            volumes if volumes.is_empty() => Ok(()),
+            volumes => Err(format!("volumes={volumes:?}")),
+        })
+        .await;
+        assert_eq!(cluster.borrow_state().find_volume("disk").unwrap().holder, None);
+    });
+}
+
+#[test]
+fn permits_one_hand_over_after_transfer() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        forbid_unclean_detach(cluster);
+        write_data(&volume, 0, PAGE, 1).await;
+        let second = open_as(cluster, "second", "disk").await;
+        let transfer = VolumeCommand::Transfer { gateway_name: "second".into() };
+        cluster.administer_volume("disk", transfer).await.unwrap();
+
+        let data = write_data(&second, 0, PAGE, 2).await;
+
+        assert_writes_not_permitted(&volume).await;
+        assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn loses_no_patch_of_concurrent_multi_attach_writers() {
+    run_on_three_nodes(async |cluster, _, _| {
+        forbid_unclean_detach(cluster);
+        create_volume(cluster, "shared", true).await;
+
+        join_all((0..3).map(async |index| {
+            let volume = open_as(cluster, &format!("writer-{index}"), "shared").await;
+            for round in 0..10 {
+                let data = write_data(&volume, index * 100, 100, index * 10 + round).await;
+                sleep(Duration::from_millis(round * 20)).await;
+                assert_content(&volume, index * 100, &data).await;
+            }
+        }))
+        .await;
+    });
+}
+
+#[test]
+fn seals_between_whole_requests_under_load() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        forbid_unclean_detach(cluster);
+        let (offset, length) = (STRIPE - PAGE, 2 * PAGE);
+        let (acknowledged_seed, is_done) = (Cell::new(0), Cell::new(false));
+        write_data(&volume, offset, length, 0).await;
+        let write_continuously = async {
+            while !is_done.get() {
+                write_data(&volume, offset, length, acknowledged_seed.get() + 1).await;
+                acknowledged_seed.update(|seed| seed + 1);
+            }
+        };
+        let check_snapshots = async {
+            for name in ["a", "b", "c", "d"] {
+                let first_seed = acknowledged_seed.get();
+                create_snapshot(cluster, "disk", name).await;
+                let mut seeds = first_seed..=acknowledged_seed.get();
+                let snapshot = client.open_volume(&format!("disk@{name}")).await.unwrap();
+                let content = snapshot.read_bytes(offset, length as usize).await.unwrap();
+                assert!(seeds.any(|seed| generate_data(seed, length) == content));
+            }
+            is_done.set(true);
+        };
+
+        join(write_continuously, check_snapshots).await;
+    });
+}
+
+/// Cuts the client `first` off from the controllers, and overwrites block 0 through another client.
+async fn take_over_volume(cluster: &Rc<Cluster>) -> (Volume, bytes::Bytes) {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        let names = [&message.sender, &message.receiver];
+        names.iter().all(|name| ***name == *"first" || name.starts_with("controller"))
+    });
+    let second = open_as(cluster, "second", "disk").await;
+    let data = write_data(&second, 0, BLOCK, 50).await;
+    (second, data)
+}
+
+#[test]
+fn does_not_retry_sent_write_after_takeover() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_from("first") && message.is_request::<Accept>()
+        });
+        let take_over_and_release = async {
+            let (second, data) = take_over_volume(cluster).await;
+            second.close().await;
+            cluster.network().remove_faults();
+            data
+        };
+
+        let (result, data) =
+            join(volume.write(0, generate_data(2, BLOCK)), take_over_and_release).await;
+
+        assert!(result.unwrap_err().is_indeterminate());
+        assert_content(&volume, 0, &data).await;
+        assert_content(&volume, 0, &write_data(&volume, 0, PAGE, 3).await).await;
+    });
+}
+
+#[test]
+fn does_not_acknowledge_discard_from_cached_zeros_after_takeover() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        volume.discard(0, BLOCK).await.unwrap();
+        let (_second, data) = take_over_volume(cluster).await;
+
+        let error = volume.discard(0, BLOCK).await.unwrap_err();
+
+        assert!(!error.is_indeterminate(), "error={error}");
+        assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn attaches_under_new_epoch_after_lost_detach() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        forbid_unclean_detach(cluster);
+        write_data(&volume, 0, PAGE, 1).await;
+        let attach_epoch = get_entry(cluster, &volume).attach_epoch;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Detach>());
+        client.detach_volumes().await;
+        cluster.network().remove_faults();
+
+        let data = write_data(&volume, 0, PAGE, 2).await;
+
+        assert!(get_entry(cluster, &volume).attach_epoch > attach_epoch);
+        assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn serves_attached_writer_and_new_reader_without_controllers() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        kill_controllers(cluster);
+        cluster.kill_process("node-0");
+        drop(volume);
+        sleep(2 * TIMEOUT).await;
+
+        let data = write_data(&client.open_volume("disk").await.unwrap(), 100, 2 * STRIPE, 2).await;
+
+        assert_content(&open_as(cluster, "second", "disk").await, 100, &data).await;
+        assert_eq!(client.list_exports().await, ["disk"]);
+    });
+}

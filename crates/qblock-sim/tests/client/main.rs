@@ -1,0 +1,10 @@
+//! Directed tests of the volume client against simulated nodes and controllers.
+
+mod allocation;
+mod attachment;
+mod model;
+mod read_copies;
+mod replication;
+mod requests;
+mod space;
+mod support;

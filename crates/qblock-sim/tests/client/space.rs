@@ -1,0 +1,178 @@
+//! Reservations, and writes on full nodes (R2).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join_all, join3};
+use qblock_client::{Client, ErrorKind, Volume};
+use qblock_protocol::message::block::{Accept, SyncCommit};
+use qblock_protocol::message::change::OfferGroups;
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use tokio::time::timeout;
+
+use crate::support::{
+    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, count_required_slots, create_config,
+    create_options, create_snapshot, generate_data, get_error_kind, get_head_key, measure_duration,
+    record_requests, run_on_three_nodes, run_scenario, write_data,
+};
+
+/// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
+async fn fill_volume(cluster: &Cluster, volume: &Volume) -> u64 {
+    let mut offset = 0;
+    while volume
+        .write(offset, generate_data(offset, BLOCK))
+        .await
+        .map_err(|error| {
+            assert_eq!(error.kind(), ErrorKind::OutOfSpace, "error={error}");
+        })
+        .is_ok()
+    {
+        offset += BLOCK;
+    }
+    cluster.wait_until_healed().await;
+    offset
+}
+
+/// Runs `scenario` with the length of the written part of a volume that fills the cluster.
+fn run_on_full_cluster(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
+    run_scenario(
+        create_options(&[48; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            scenario(cluster, client, &volume, fill_volume(cluster, &volume).await).await;
+        },
+    );
+}
+
+#[test]
+fn returns_credits_when_idle() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        let node_id = cluster.borrow_state().find_node("node-0").unwrap().node_id;
+        let connection = client.cluster().connect_node(node_id).unwrap();
+        assert!(cluster.get_node("node-0").unwrap().store().get_usage().reserved_slots > 0);
+
+        cluster.wait_until_healed().await;
+
+        assert!(connection.is_ready());
+    });
+}
+
+#[test]
+fn sends_no_accept_for_request_whose_last_stripe_does_not_fit() {
+    run_on_full_cluster(async |cluster, _, volume, end| {
+        let offset = STRIPE - PAGE;
+        let old_data = volume.read_bytes(offset, PAGE as usize).await.unwrap();
+        volume.discard(STRIPE, end - STRIPE).await.unwrap();
+        cluster.wait_until_healed().await;
+        let accepts = record_requests::<Accept>(cluster);
+
+        let result = volume.write(offset, generate_data(1, end + BLOCK - offset)).await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_eq!(accepts.borrow().len(), 0);
+        assert_content(volume, offset, &old_data).await;
+        assert_zeros(volume, STRIPE, end).await;
+        assert_content(volume, offset, &write_data(volume, offset, end - offset, 2).await).await;
+    });
+}
+
+#[test]
+fn refuses_new_block_without_waiting_when_no_relief_is_expected() {
+    run_on_full_cluster(async |_, client, volume, end| {
+        let wait_count = client.get_counters().space_wait_count;
+
+        let result = volume.write(end, "x".into()).await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_eq!(client.get_counters().space_wait_count, wait_count);
+    });
+}
+
+#[test]
+fn applies_request_that_was_merged_with_refused_request() {
+    run_on_full_cluster(async |_, _, volume, end| {
+        let old_data = volume.read_bytes(end - PAGE, PAGE as usize).await.unwrap();
+
+        let (first, refused, third) = join3(
+            write_data(volume, end - 3 * PAGE, PAGE, 1),
+            volume.write(end - PAGE, generate_data(2, 2 * PAGE)),
+            write_data(volume, end - 2 * PAGE, PAGE, 3),
+        )
+        .await;
+
+        assert_eq!(get_error_kind(refused), Some(ErrorKind::OutOfSpace));
+        assert_content(volume, end - 3 * PAGE, &[first, third, old_data].concat()).await;
+    });
+}
+
+#[test]
+fn completes_concurrent_overwrites_that_exceed_overwrite_share() {
+    run_on_full_cluster(async |cluster, _, volume, _| {
+        let share_bytes = u64::from(create_config("").reserve_share_blocks) * BLOCK;
+
+        join_all((0..8).map(async |index| {
+            let (offset, length) =
+                (index * share_bytes, if index < 3 { share_bytes } else { BLOCK });
+            for round in 0..30 {
+                let duration = measure_duration(write_data(volume, offset, length, round)).await;
+                assert!(duration < create_config("").space_timeout / 4, "duration={duration:?}");
+            }
+            assert_content(volume, offset, &generate_data(29, length)).await;
+        }))
+        .await;
+
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn refuses_overwrite_after_snapshot_on_full_cluster() {
+    run_on_full_cluster(async |cluster, _, volume, _| {
+        create_snapshot(cluster, "disk", "old").await;
+
+        let result = volume.write(0, generate_data(1, BLOCK)).await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_content(volume, 0, &generate_data(0, BLOCK)).await;
+    });
+}
+
+#[test]
+fn refuses_new_blocks_when_no_node_has_room_for_third_copy() {
+    run_scenario(
+        create_options(&[400, 400, 48]),
+        create_config("first"),
+        async |cluster, _, volume| {
+            let block_count = fill_volume(cluster, &volume).await / BLOCK;
+
+            assert!((30..48).contains(&block_count), "block_count={block_count}");
+            assert_eq!(u64::from(count_required_slots(cluster)), 3 * block_count);
+        },
+    );
+}
+
+#[test]
+fn limits_blocks_that_full_member_misses_until_commit_marks_are_durable() {
+    // R13 never lets a node relocate its only group, so the small node needs many.
+    let options = ClusterOptions { group_count: 256, ..create_options(&[400, 400, 400, 48]) };
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<OfferGroups>());
+        let mut offsets = (0..).map(|index| index * STRIPE).filter(|&offset| {
+            let group_id = cluster.compute_group_id(get_head_key(cluster, &volume, offset));
+            cluster.list_member_names(group_id).contains(&"node-3".to_owned())
+        });
+        while client.get_counters().missed_block_count < 10 {
+            write_data(&volume, offsets.next().unwrap(), BLOCK, 1).await;
+        }
+        cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<SyncCommit>());
+
+        let writes = offsets.take(10).map(|offset| volume.write(offset, generate_data(2, BLOCK)));
+        let results = join_all(writes.map(|write| timeout(Duration::from_secs(1), write))).await;
+
+        let acknowledged_count = results.into_iter().flatten().flatten().count();
+        assert_eq!(acknowledged_count as u32, create_config("").reserve_share_blocks);
+        cluster.network().remove_faults();
+        cluster.wait_until_healed().await;
+    });
+}
