@@ -1,5 +1,7 @@
-use qblock_protocol::message::block::{Admission, BlockError, RaiseFloor, VoteError, VoteResult};
-use qblock_protocol::{AttachEpoch, Ballot, GroupId, LayerId};
+use qblock_protocol::message::block::{
+    Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError, VoteResult,
+};
+use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record};
 
 use crate::harness::{ALL_NODES, TestCluster, VOLUME_ID, create_key, run_test};
 
@@ -75,5 +77,26 @@ fn drops_floor_once_unclean_mark_is_cleared() {
 
         assert_eq!(cluster.node(0).get_floor(VOLUME_ID, GroupId::ZERO), AttachEpoch::ZERO);
         assert!(matches!(raise_floor(cluster).await, Err(VoteError::SenderBehind(_))));
+    });
+}
+
+#[test]
+fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
+    run_test(32, async |cluster| {
+        detach_uncleanly(cluster).await;
+        let (key, ballot) = (create_key(0, 0), Ballot::from_fence(NEXT_EPOCH));
+        let (record, content) = (Record::ABSENT, Content::Omitted);
+        let proposal = Proposal { key, ballot, record, content, committed_ballot: None };
+        let admission = Admission::WriteBack { is_version_committed: false };
+        cluster.send_accept(0, admission, &proposal).await.unwrap();
+
+        let marks = vec![CommitMark { key, ballot, missed_by: None }];
+        cluster.connection(0).call(&Commit { marks, witnesses: Vec::new() }).await.unwrap();
+
+        let is_resolved = |index| {
+            let state = cluster.node(index).store().get_state(key);
+            state.is_some_and(|state| state.is_committed && state.ballot > ballot)
+        };
+        wait_until(|| ALL_NODES.into_iter().all(is_resolved)).await;
     });
 }

@@ -117,7 +117,11 @@ impl TestCluster {
     }
 
     pub fn open_connection(&self, index: usize) -> Connection {
-        let endpoint = self.network.create_endpoint(Role::Gateway, "gateway");
+        self.open_connection_as(Role::Gateway, index)
+    }
+
+    pub fn open_connection_as(&self, role: Role, index: usize) -> Connection {
+        let endpoint = self.network.create_endpoint(role, "client");
         Connection::connect(&endpoint, &format!("node-{index}"), Role::Node)
     }
 

@@ -3,6 +3,7 @@
 mod credits;
 mod floors;
 mod harness;
+mod listing;
 mod reclamation;
 mod staging;
 mod voting;
