@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_protocol::{Method, Role};
-use qblock_rpc::Connection;
+use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
 
-use crate::{Cluster, ControllersUnavailable};
+use crate::{CallError, Cluster, ControllersUnavailable};
 
 /// Time after which a call tries another controller if the connection is not yet established.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -67,14 +67,20 @@ impl Cluster {
                     reason = "the reachable controllers have no leader".to_owned();
                     leader_address = address;
                 }
-                Err(error) => reason = error,
+                Err(CallError::Rpc(RpcError::Refused(
+                    refusal @ Refusal::PermissionDenied { .. },
+                ))) => {
+                    let (reason, refusal) = (refusal.to_string(), Some(refusal));
+                    return Err(ControllersUnavailable { timeout: total_timeout, reason, refusal });
+                }
+                Err(error) => reason = error.to_string(),
             }
             self.replace_leader(index, leader_address);
             if !backoff.wait_for_retry().await {
                 break;
             }
         }
-        Err(ControllersUnavailable { timeout: total_timeout, reason })
+        Err(ControllersUnavailable { timeout: total_timeout, reason, refusal: None })
     }
 
     /// Returns a connection to each known controller, leader or not.
@@ -103,18 +109,17 @@ impl Cluster {
     }
 }
 
-/// Returns the reply, or the reason why there is none.
 async fn call_once<M: Method>(
     connection: &Connection,
     request: &M,
     call_timeout: Duration,
-) -> Result<M::Reply, String> {
+) -> Result<M::Reply, CallError> {
     if timeout(CONNECT_TIMEOUT, connection.wait_until_connected()).await.is_err() {
-        return Err(format!("no connection within {CONNECT_TIMEOUT:?}"));
+        return Err(CallError::TimedOut(CONNECT_TIMEOUT));
     }
     let reply = timeout(call_timeout, connection.call(request)).await.map_err(|_| {
         connection.close();
-        format!("no reply within {call_timeout:?}")
+        CallError::TimedOut(call_timeout)
     })?;
-    reply.map_err(|error| error.to_string())
+    Ok(reply?)
 }

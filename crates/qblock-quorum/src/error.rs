@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{BlockError, VoteError};
 use qblock_protocol::{BlockKey, GroupId, NodeId, VolumeId};
-use qblock_rpc::RpcError;
+use qblock_rpc::{Refusal, RpcError};
 
 /// Failure of one call to one node.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -27,6 +27,8 @@ pub enum CallError {
 pub struct ControllersUnavailable {
     pub timeout: Duration,
     pub reason: String,
+    /// Set if the call ended early, because this process's role may not make it.
+    pub refusal: Option<Refusal>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -1,17 +1,18 @@
 //! Derives the cluster's health, and the reasons for it, from the collected status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use qblock_protocol::message::control::SpaceReport;
 use qblock_protocol::{
-    ClusterState, FailureDomains, Liveness, Member, QUORUM_SIZE, REPLICA_COUNT, STRIPE_BYTES,
+    ClusterState, FailureDomains, Liveness, NodeId, REPLICA_COUNT, STRIPE_BYTES,
 };
 use serde::Serialize;
 
 use super::{NodeState, NodeSummary, Status};
 
 /// A node with less room than the advertised maximum NBD request counts as full.
-const FULL_NODE_AVAILABLE_BYTES: u64 = 2 * STRIPE_BYTES as u64;
+const MIN_ROOM_BYTES: u64 = 2 * STRIPE_BYTES as u64;
 const MAX_LISTED_NAMES: usize = 5;
 
 /// In ascending order of severity.
@@ -71,43 +72,57 @@ fn explain_unavailability(status: &Status) -> Option<String> {
     })
 }
 
-/// The cluster is full if a group has no majority with room, and no node outside the group has
-/// room for an average group from a full member.
+/// A node refuses new blocks for good when it is full and cannot relocate any of its groups.
 fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
-    let is_full = |node: &NodeSummary| {
-        node.space.capacity_bytes > 0 && node.space.available_bytes < FULL_NODE_AVAILABLE_BYTES
-    };
-    let full_nodes = format_node_names(iter_running_nodes(status).filter(|node| is_full(node)))?;
-    let required_bytes: u64 = status.nodes.iter().map(|node| node.space.required_bytes).sum();
+    let mut replica_sets = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in iter_running_nodes(status).filter(|node| is_full(&node.space)) {
+        replica_sets.insert(node.node_id, BTreeSet::new());
+    }
+    for (_, group) in state.iter_groups() {
+        let node_ids = group.members.map(|member| member.node_id);
+        for node_id in node_ids {
+            replica_sets.entry(node_id).and_modify(|sets| sets.extend([node_ids]));
+        }
+    }
+    let blocked_nodes = replica_sets.iter().filter_map(|(&node_id, sets)| {
+        let node = status.find_node(node_id).filter(|_| !sets.is_empty())?;
+        (!can_relocate(status, state, node, sets)).then_some(node)
+    });
+    Some(format!(
+        "new blocks are refused, because no other node has room for copies from these full nodes: \
+         {}; discard data, delete volumes or snapshots, raise quotas or add nodes",
+        format_node_names(blocked_nodes)?
+    ))
+}
+
+/// Reserved space counts as room, because unspent credits are revoked when it is needed.
+fn is_full(space: &SpaceReport) -> bool {
+    space.capacity_bytes > 0 && space.available_bytes + space.reserved_bytes < MIN_ROOM_BYTES
+}
+
+/// Returns whether a node would admit an average group of `source` under R13.
+fn can_relocate(
+    status: &Status,
+    state: &ClusterState,
+    source: &NodeSummary,
+    replica_sets: &BTreeSet<[NodeId; REPLICA_COUNT]>,
+) -> bool {
     let group_bytes =
-        required_bytes / (u64::from(status.group_count) * REPLICA_COUNT as u64).max(1);
-    let targets: Vec<_> = (status.nodes.iter())
-        .filter(|node| node.state == NodeState::Up)
-        .filter(|node| node.space.available_bytes >= 2 * (group_bytes + FULL_NODE_AVAILABLE_BYTES))
-        .filter_map(|node| state.get_node(node.node_id))
-        .collect();
-    let find_running =
-        |member: &Member| status.find_node(member.node_id).filter(|node| node.state.is_running());
+        (source.space.required_bytes / u64::from(source.group_count)).max(STRIPE_BYTES as u64);
+    let get_share = |node: &NodeSummary| group_bytes as f64 / node.space.capacity_bytes as f64;
     let domains = FailureDomains::new(state);
-    let is_blocked = |members: &[Member; REPLICA_COUNT]| {
-        let with_room: Vec<_> = (members.iter().filter_map(find_running))
-            .filter(|node| !is_full(node))
-            .filter_map(|node| state.get_node(node.node_id))
-            .collect();
-        let is_permitted =
-            |target: &&_| with_room.iter().all(|member| domains.permits_pair(member, target));
-        with_room.len() < QUORUM_SIZE
-            && members.iter().filter_map(find_running).any(is_full)
-            && !targets.iter().any(is_permitted)
+    let permits_target = |node_ids: &[NodeId; REPLICA_COUNT], target| {
+        (node_ids.iter().filter(|&&node_id| node_id != source.node_id))
+            .filter_map(|&node_id| state.get_node(node_id))
+            .all(|partner| domains.permits_pair(partner, target))
     };
-    let blocked_count = state.iter_groups().filter(|(_, group)| is_blocked(&group.members)).count();
-    (blocked_count > 0 || targets.is_empty()).then(|| {
-        format!(
-            "new blocks are refused, because no other node has room for copies from these full \
-             nodes: {full_nodes}; discard data, delete volumes or snapshots, raise quotas or add \
-             nodes"
-        )
-    })
+    (status.nodes.iter())
+        .filter(|node| node.state == NodeState::Up && !is_full(&node.space))
+        .filter(|node| {
+            node.space.get_fill() + get_share(node) < source.space.get_fill() - get_share(source)
+        })
+        .filter_map(|node| state.get_node(node.node_id))
+        .any(|target| replica_sets.iter().any(|node_ids| permits_target(node_ids, target)))
 }
 
 fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {

@@ -20,8 +20,8 @@ use qblock_protocol::message::control::{
     VolumeCommand,
 };
 use qblock_protocol::{BlockIndex, ClusterState, Method, NodeId, NodeMode, VolumeEntry, VolumeId};
-use qblock_quorum::Cluster;
-use qblock_rpc::{Connection, RpcError};
+use qblock_quorum::{Cluster, ControllersUnavailable};
+use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
 
 pub use self::availability::Availability;
@@ -38,6 +38,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 pub enum AdminError {
     #[error(transparent)]
     Refused(#[from] ControlError),
+    #[error("{0}; pass a directory with an admin certificate as --cluster")]
+    PermissionDenied(Refusal),
     #[error(
         "the controllers are unavailable: {reason}; check that a majority of them is running \
          (`qblock cluster up` starts a local cluster)"
@@ -156,6 +158,9 @@ impl Admin {
             biased;
             result = self.cluster.call_controller(request) => match result {
                 Ok(reply) => return Ok(reply?),
+                Err(ControllersUnavailable { refusal: Some(refusal), .. }) => {
+                    return Err(AdminError::PermissionDenied(refusal));
+                }
                 Err(error) => error.to_string(),
             },
             error = wait_until_all_refuse(&connections) => error.to_string(),

@@ -27,6 +27,7 @@ pub struct Status {
     pub can_absorb_host_loss: bool,
     pub can_absorb_rack_loss: bool,
     pub volume_count: usize,
+    /// Sorted by name, with `node-9` before `node-10`.
     pub nodes: Vec<NodeSummary>,
     /// Empty if the controllers have no leader, as are `gateways` and `holds`.
     pub controllers: Vec<ControllerInfo>,
@@ -37,6 +38,8 @@ pub struct Status {
     /// Why the controllers did not answer.
     pub controller_error: Option<String>,
     pub placement_wait_reason: Option<String>,
+    #[serde(skip)]
+    node_indexes: BTreeMap<NodeId, usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -170,8 +173,7 @@ impl Admin {
 
 impl Status {
     pub fn find_node(&self, node_id: NodeId) -> Option<&NodeSummary> {
-        let index = self.nodes.binary_search_by_key(&node_id, |node| node.node_id).ok()?;
-        Some(&self.nodes[index])
+        self.nodes.get(*self.node_indexes.get(&node_id)?)
     }
 
     /// Completes the status from `state` and the nodes' `reports`.
@@ -189,6 +191,11 @@ impl Status {
             })
             .filter(|node| node.state != NodeState::Removed || node.group_count > 0)
             .collect();
+        self.nodes.sort_by_cached_key(|node| {
+            let prefix = node.name.trim_end_matches(|character: char| character.is_ascii_digit());
+            (prefix.to_owned(), node.name.len(), node.name.clone())
+        });
+        self.node_indexes = self.nodes.iter().map(|node| node.node_id).zip(0..).collect();
         self.group_count = state.group_count();
         self.volume_count = state.iter_volumes().count();
         self.availability = Availability::compute(state, |node| {

@@ -58,11 +58,15 @@ impl Admin {
         volume_name: Option<&str>,
         interval: Duration,
     ) -> Result<UsageReport, AdminError> {
-        let volume_id = match volume_name {
-            Some(name) => Some(self.fetch_volume(name).await?.volume_id),
+        let selected_volume = match volume_name {
+            Some(name) => Some(self.fetch_volume(name).await?),
             None => self.fetch_state().await.map(|_| None)?,
         };
-        let (request, node_ids) = (GetVolumeUsage { volume_id }, self.list_node_ids());
+        let volume_id = selected_volume.as_ref().map(|volume| volume.volume_id);
+        // A clone's shared bytes come from the counters of its ancestors.
+        let is_clone = selected_volume.is_some_and(|volume| volume.parent.is_some());
+        let request = GetVolumeUsage { volume_id: volume_id.filter(|_| !is_clone) };
+        let node_ids = self.list_node_ids();
         let samplers =
             node_ids.iter().map(|&node_id| self.sample_node(node_id, &request, interval));
         let (mut totals, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());

@@ -16,6 +16,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
 
+use super::layout::check_nbd_address;
 use super::wait_until;
 
 const CONFIG_FILE: &str = "config.toml";
@@ -137,6 +138,13 @@ impl LocalProcess {
         };
         let is_locked = wait_until(|| pid_file.try_lock().is_ok(), EXIT_TIMEOUT).await;
         ensure!(is_locked, "{} is already running", self.name);
+        if self.role == Role::Gateway {
+            // An exiting process can release its lock before its port.
+            let address = self.read_address()?;
+            if !wait_until(|| check_nbd_address(address).is_ok(), EXIT_TIMEOUT).await {
+                check_nbd_address(address)?;
+            }
+        }
         write_pid_file("\n")?;
         let child = Command::new(executable)
             .args([self.subcommand, "run", "--config"])

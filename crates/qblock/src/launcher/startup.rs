@@ -11,7 +11,6 @@ use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::layout::check_nbd_address;
 use super::process::EXIT_TIMEOUT;
 use super::{LocalCluster, LocalProcess, POLL_INTERVAL, stop_processes, wait_until};
 
@@ -79,9 +78,6 @@ impl LocalCluster {
                 exited.push(process);
                 continue;
             }
-            if process.role() == Role::Gateway {
-                check_nbd_address(process.read_address()?)?;
-            }
             process.spawn(&self.executable).await?;
         }
         Ok(exited)
@@ -125,12 +121,13 @@ impl LocalCluster {
     }
 
     async fn wait_until_listening(&self, process: &LocalProcess) -> Result<()> {
-        retry_until_ready(async || {
-            let readiness = self.probe_process(process).await;
-            ensure!(process.is_running(), process.describe_exit());
-            Ok(readiness)
-        })
-        .await
+        tokio::select! {
+            biased;
+            true = wait_until(|| !process.is_running(), STARTUP_TIMEOUT) => {
+                bail!(process.describe_exit())
+            }
+            result = retry_until_ready(async || Ok(self.probe_process(process).await)) => result,
+        }
     }
 
     /// Succeeds if `process` completes a TLS handshake or starts an NBD handshake.

@@ -81,7 +81,7 @@ fn rejects_invalid_commands_and_keeps_the_data() {
         ("volume create a@b --size 1M", "'@'"),
         ("volume create new --size 0", "size"),
         ("volume create new --size 1P", "128 TiB"),
-        ("volume resize disk --size 4K", "grow"),
+        ("volume resize disk --size 4K", "cannot shrink"),
         ("volume info missing", "qblock volume list"),
         ("volume delete disk", "--yes"),
         ("volume clone disk@missing new", "no snapshot"),

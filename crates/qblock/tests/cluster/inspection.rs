@@ -118,6 +118,18 @@ fn reports_no_block_below_quorum_during_overwrites() {
 }
 
 #[test]
+fn reports_full_when_only_one_of_three_racks_has_no_room() {
+    let cluster = TestCluster::start("--nodes 4 --racks 3 --quota 64MiB");
+    cluster.run("node set-quota node-2 24MiB");
+    let (volume, data) = (cluster.create_volume("disk", "256MiB"), generate_data(6, MIB));
+
+    let error = (0..256).find_map(|index| volume.write(index * MIB, &data).err()).unwrap();
+
+    assert_eq!(error.get_code(), Some(ErrorCode::NoSpace), "{error}");
+    assert!(cluster.wait_for_health("full")["reasons"][0].to_string().contains("node-2"));
+}
+
+#[test]
 fn reports_full_from_first_refused_write_until_space_is_freed() {
     let cluster = TestCluster::start("--nodes 4 --quota 64MiB");
     let (volume, data) = (cluster.create_volume("disk", "256MiB"), generate_data(5, MIB));
