@@ -4,7 +4,11 @@
 
 mod administration;
 mod bad_input;
+mod gateway;
+mod image;
 mod inspection;
 mod lifecycle;
+mod qemu_guest;
+mod real_clients;
 mod separate_machines;
 pub mod support;

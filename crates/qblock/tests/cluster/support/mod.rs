@@ -2,6 +2,7 @@
 
 mod cluster;
 mod command;
+mod shell;
 mod volume;
 
 use std::thread::sleep;
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 
 pub use self::cluster::TestCluster;
 pub use self::command::{CommandRunner, EXECUTABLE};
+pub use self::shell::KillOnDrop;
 pub use self::volume::TestVolume;
 
 pub const MIB: usize = 1 << 20;

@@ -1,0 +1,116 @@
+//! `gateway run`: listeners, exports, reconnection and shutdown.
+
+use std::process::Stdio;
+
+use futures::future::try_join_all;
+use qblock::launcher::Signal;
+use qblock_nbd::{Address, ErrorCode};
+
+use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data, wait_until};
+
+#[test]
+fn listens_on_unix_socket_by_default_and_refuses_unsafe_listeners() {
+    let cluster = TestCluster::start("--nodes 3");
+    let data = generate_data(1, MIB);
+    cluster.create_volume("disk", "1MiB").write_all(0, &data);
+    let socket = Address::Unix(cluster.path().join("nbd.sock"));
+
+    let mut command = cluster.create_command("gateway run --threads 1");
+    let _gateway = KillOnDrop(command.stderr(Stdio::null()).spawn().unwrap());
+
+    wait_until(|| TestVolume::connect(&socket, "disk").is_ok(), |&is_ready| is_ready);
+    cluster.assert_fails("gateway run", "nbd.sock");
+    cluster.assert_fails("gateway run --listen 0.0.0.0:0", "--tls-directory");
+    cluster.assert_fails("gateway run --listen 127.0.0.1:0 --tls-directory none", "ca-cert.pem");
+    TestVolume::connect(&socket, "disk").unwrap().assert_content(0, &data);
+}
+
+#[test]
+fn explains_why_an_export_is_unavailable() {
+    let cluster = TestCluster::start("--nodes 3");
+    cluster.run("volume create disk --size 1MiB");
+
+    for (export_name, expected_text) in [
+        ("", "no default export"),
+        ("missing", "no volume is named \"missing\""),
+        ("disk@missing", "has no snapshot \"missing\""),
+    ] {
+        let error =
+            TestVolume::connect(&cluster.get_gateway_address(0), export_name).err().unwrap();
+        assert!(error.to_string().contains(expected_text), "error={error}");
+    }
+}
+
+#[test]
+fn loses_no_byte_when_connections_write_the_same_pages_concurrently() {
+    const CONNECTION_COUNT: usize = 4;
+    const WRITE_BYTES: usize = 100;
+    let cluster = TestCluster::start("--nodes 3");
+    let reader = cluster.create_volume("disk", "1MiB");
+    let data = &generate_data(1, 2000 * WRITE_BYTES);
+
+    std::thread::scope(|scope| {
+        for index in 0..CONNECTION_COUNT {
+            let volume = cluster.open_volume(0, "disk");
+            let offsets = (index * WRITE_BYTES..data.len()).step_by(CONNECTION_COUNT * WRITE_BYTES);
+            scope.spawn(move || {
+                volume.run_requests(async |client| {
+                    let writes = offsets.map(|offset| {
+                        client.write(offset as u64, data.slice(offset..offset + WRITE_BYTES))
+                    });
+                    try_join_all(writes).await.unwrap();
+                });
+            });
+        }
+    });
+
+    reader.assert_content(0, data);
+}
+
+#[test]
+fn fails_requests_of_old_connection_after_its_volume_name_is_reused() {
+    let cluster = TestCluster::start("--nodes 3");
+    let old_volume = cluster.create_volume("disk", "1MiB");
+    old_volume.write_all(0, &generate_data(1, MIB));
+
+    cluster.run("volume delete disk --yes --force");
+    let new_volume = cluster.create_volume("disk", "2MiB");
+
+    let error = old_volume.write(0, &generate_data(2, MIB)).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::Io));
+    new_volume.assert_content(0, &vec![0; 2 * MIB]);
+}
+
+#[test]
+fn accepts_writes_after_reconnect_while_controllers_are_down() {
+    let cluster = TestCluster::start("--nodes 3");
+    let volumes =
+        ["a", "b", "c", "d", "e", "f"].map(|name| (name, cluster.create_volume(name, "1M")));
+    let data = generate_data(1, 4096);
+    volumes.iter().for_each(|(_, volume)| volume.write_all(0, &data));
+    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
+
+    let names = volumes.map(|(name, volume)| {
+        volume.disconnect();
+        name
+    });
+
+    for name in names.iter().rev() {
+        let volume = cluster.open_volume(0, name);
+        volume.write_all(data.len(), &data);
+        volume.assert_content(0, &data.repeat(2));
+    }
+}
+
+#[test]
+fn detaches_open_volume_on_sigterm() {
+    let cluster = TestCluster::start("--nodes 3");
+    let volume = cluster.create_volume("disk", "1MiB");
+    volume.write_all(0, &generate_data(1, MIB));
+    assert_eq!(cluster.run_json("volume info disk")["holder"], "gateway-0");
+
+    cluster.send_signal("gateway-0", Signal::TERM);
+
+    wait_until(|| cluster.find_process("gateway-0").is_running(), |&is_running| !is_running);
+    assert!(cluster.run_json("volume info disk")["holder"].is_null());
+}

@@ -1,0 +1,164 @@
+//! `volume import` and `volume export`.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{ChildStdout, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data};
+
+/// Returns an import of `name` that has attached its volume and waits for more input.
+fn start_stalled_import(cluster: &TestCluster, name: &str) -> KillOnDrop {
+    let mut command = cluster.create_command(&format!("volume import {name} -"));
+    let import = KillOnDrop(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    import.0.stdin.as_ref().unwrap().write_all(&generate_data(1, 4 * MIB)).unwrap();
+    import
+}
+
+/// Returns an export of `name` whose pipe is full, with the output after its first byte.
+fn start_stalled_export(cluster: &TestCluster, name: &str) -> (KillOnDrop, ChildStdout) {
+    let mut command = cluster.create_command(&format!("volume export {name} -"));
+    let mut export =
+        KillOnDrop(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    let mut output = export.0.stdout.take().unwrap();
+    output.read_exact(&mut [0]).unwrap();
+    (export, output)
+}
+
+#[test]
+fn stores_and_exports_only_nonzero_blocks_of_sparse_terabyte_image() {
+    const SIZE_BYTES: u64 = 1 << 40;
+    let cluster = TestCluster::start("--nodes 3");
+    let input = File::create(cluster.resolve_path("input.raw")).unwrap();
+    input.set_len(SIZE_BYTES).unwrap();
+    input.write_all_at(&vec![0; 8 * MIB], 0).unwrap();
+    let offsets = [100, 5 << 20, (700 << 30) + 100, SIZE_BYTES - (5 << 20)];
+    for offset in offsets {
+        input.write_all_at(&generate_data(offset, 100_000), offset).unwrap();
+    }
+
+    cluster.run("volume import disk input.raw");
+    cluster.run("volume export disk output.raw");
+
+    assert_eq!(cluster.wait_until_replicated()["block_count"], 8);
+    let output = File::open(cluster.resolve_path("output.raw")).unwrap();
+    let metadata = output.metadata().unwrap();
+    assert_eq!(metadata.len(), SIZE_BYTES);
+    assert!(metadata.blocks() * 512 <= MIB as u64, "metadata={metadata:?}");
+    for offset in offsets {
+        let mut actual = vec![0; 100_000];
+        output.read_exact_at(&mut actual, offset).unwrap();
+        assert!(actual == generate_data(offset, 100_000), "offset={offset}");
+    }
+}
+
+#[test]
+fn preserves_exact_size_and_content_through_pipes() {
+    let cluster = TestCluster::start("--nodes 3");
+    let image = [&generate_data(1, 40 * MIB + 1)[..], &vec![0; 3 * MIB + 5]].concat();
+    fs::write(cluster.resolve_path("input.raw"), &image).unwrap();
+
+    cluster.run_script(
+        "cat input.raw | $QBLOCK volume import disk -
+         $QBLOCK snapshot create disk@monday
+         $QBLOCK volume export disk@monday - | cmp input.raw -",
+    );
+
+    let volume = cluster.open_volume(0, "disk");
+    assert_eq!(volume.size_bytes(), image.len() as u64);
+    volume.assert_content(0, &image);
+}
+
+#[test]
+fn leaves_no_volume_when_import_fails() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    fs::write(cluster.resolve_path("disk.qcow2"), b"QFI\xfb\0\0\0\x03").unwrap();
+    fs::write(cluster.resolve_path("empty.raw"), b"").unwrap();
+    fs::write(cluster.resolve_path("large.raw"), generate_data(1, 80 * MIB)).unwrap();
+
+    cluster.assert_fails("volume import disk disk.qcow2", "qemu-img convert");
+    cluster.assert_fails("volume import disk empty.raw", "is empty");
+    cluster.assert_fails("volume import disk missing.raw", "missing.raw");
+    cluster.assert_fails("volume import disk large.raw", "out of space");
+    let output = cluster.run_script("! echo data | $QBLOCK volume import disk - --size 1M 2>&1");
+
+    assert!(output.contains("has 5 bytes, but 1048576 bytes were expected"), "output={output}");
+    cluster.assert_fails("volume info disk", "no volume is named");
+}
+
+#[test]
+fn overwrites_neither_volume_nor_file_by_default() {
+    let cluster = TestCluster::start("--nodes 3");
+    let path = cluster.resolve_path("disk.raw");
+    fs::write(&path, "first").unwrap();
+    cluster.run("volume import disk disk.raw");
+    fs::write(&path, "second").unwrap();
+
+    cluster.assert_fails("volume import disk disk.raw", "already exists");
+    cluster.assert_fails("volume export disk disk.raw", "--force");
+
+    assert_eq!(fs::read_to_string(&path).unwrap(), "second");
+    cluster.run("volume export disk disk.raw --force");
+    assert_eq!(fs::read_to_string(&path).unwrap(), "first");
+}
+
+#[test]
+fn deletes_volume_when_import_is_interrupted() {
+    let cluster = TestCluster::start("--nodes 3");
+    let mut import = start_stalled_import(&cluster, "disk");
+
+    kill_process(Pid::from_child(&import.0), Signal::INT).unwrap();
+
+    // This also closes the pipe, as an interrupt of the whole pipeline does.
+    assert_eq!(import.0.wait().unwrap().code(), Some(1));
+    cluster.assert_fails("volume info disk", "no volume is named");
+}
+
+#[test]
+fn hides_volume_of_killed_import_and_replaces_it_on_retry() {
+    let cluster = TestCluster::start("--nodes 3");
+    let image = [&vec![0; MIB][..], &generate_data(2, MIB)].concat();
+    fs::write(cluster.resolve_path("input.raw"), &image).unwrap();
+    let import = start_stalled_import(&cluster, "disk");
+    cluster.assert_fails("volume import disk input.raw", "another import");
+
+    drop(import);
+
+    assert!(TestVolume::connect(&cluster.get_gateway_address(0), "disk").is_err());
+    cluster.assert_fails("volume export disk output.raw", "unfinished");
+    cluster.run("volume import disk input.raw");
+    cluster.open_volume(0, "disk").assert_content(0, &image);
+}
+
+#[test]
+fn exports_one_point_in_time_while_attached_volume_is_overwritten() {
+    let cluster = TestCluster::start("--nodes 3");
+    let volume = cluster.create_volume("disk", "64MiB");
+    let expected = generate_data(1, 64 * MIB);
+    volume.write_all(0, &expected);
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+
+    volume.write_all(60 * MIB, &generate_data(2, 4 * MIB));
+
+    let mut actual = Vec::new();
+    output.read_to_end(&mut actual).unwrap();
+    assert!(export.0.wait().unwrap().success());
+    assert!(actual == expected[1..]);
+    assert_eq!(cluster.run_json("volume info disk")["snapshots"], json!([]));
+}
+
+#[test]
+fn fails_export_when_detached_volume_is_written_meanwhile() {
+    let cluster = TestCluster::start("--nodes 3");
+    fs::write(cluster.resolve_path("input.raw"), generate_data(1, 8 * MIB)).unwrap();
+    cluster.run("volume import disk input.raw");
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+
+    cluster.open_volume(0, "disk").write_all(0, &generate_data(2, MIB));
+
+    output.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(export.0.wait().unwrap().code(), Some(1));
+}
