@@ -64,7 +64,6 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
     };
     let volume_id = admin.run_command(command).await?.context("the reply names no volume")?;
     let config = ClientConfig { name: "import".into(), ..ClientConfig::default() };
-    // The client outlives the volume, so that it can release the attachment for `AbortImport`.
     let client = Client::new(admin.cluster().clone(), config);
     let fill_volume = async {
         let volume = open_created_volume(&client, name, volume_id).await?;
@@ -78,7 +77,12 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
             Ok(format!("Imported volume {name:?} of {}.", format_size(size_bytes)))
         }
         Err(error) => {
-            if let Err(error) = admin.run_command(AdminCommand::AbortImport { volume_id }).await {
+            let delete_volume = async {
+                // Writes in flight keep the volume open, which would prevent its deletion.
+                client.detach_volumes().await;
+                Ok(admin.run_command(AdminCommand::AbortImport { volume_id }).await?)
+            };
+            if let Err(error) = run_until_terminated(listen_for_termination()?, delete_volume).await {
                 tracing::warn!(name, %error, "cannot delete the incomplete volume");
             }
             Err(error.context(format!("cannot import volume {name:?}")))
