@@ -82,7 +82,8 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
                 client.detach_volumes().await;
                 Ok(admin.run_command(AdminCommand::AbortImport { volume_id }).await?)
             };
-            if let Err(error) = run_until_terminated(listen_for_termination()?, delete_volume).await {
+            if let Err(error) = run_until_terminated(listen_for_termination()?, delete_volume).await
+            {
                 tracing::warn!(name, %error, "cannot delete the incomplete volume");
             }
             Err(error.context(format!("cannot import volume {name:?}")))

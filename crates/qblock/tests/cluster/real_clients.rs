@@ -1,11 +1,12 @@
 //! QEMU's tools, libnbd, fio and kernel filesystems against a cluster.
 
 use std::fs::File;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
 
-use crate::support::{MIB, TestCluster, generate_data, wait_until};
+use crate::support::{KillOnDrop, MIB, TestCluster, generate_data, wait_until};
 
 /// Creates the volume `disk`, and `input.raw` with data from 3 to 40 MiB. Both have 128 MiB.
 fn start_cluster_with_image() -> TestCluster {
@@ -84,6 +85,40 @@ fn passes_fio_verification_with_mixed_sizes_on_two_connections() {
     );
 
     assert!(output.contains("err= 0") && output.contains("READ:"), "output={output}");
+}
+
+#[test]
+#[ignore = "requires openssl, qemu-img and nbdcopy"]
+fn serves_qemu_and_libnbd_over_tls_and_applies_replaced_authority_without_restart() {
+    let cluster = start_cluster_with_image();
+    let create_certificate = "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256";
+    let create_authority = format!("{create_certificate} -subj /CN=ca -keyout ca.key -out ca.pem");
+    cluster.run_script(&format!(
+        "{create_authority}
+         for role in server client; do
+             install -D ca.pem $role/ca-cert.pem
+             {create_certificate} -subj /CN=$role -CA ca.pem -CAkey ca.key \
+                 -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1 \
+                 -keyout $role/$role-key.pem -out $role/$role-cert.pem
+         done"
+    ));
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let arguments = format!("gateway run --listen {address} --tls-directory server");
+    let mut command = cluster.create_command(&arguments);
+    let _gateway = KillOnDrop(command.env("QBLOCK_LOG", "error").spawn().unwrap());
+    wait_until(|| TcpStream::connect(address).is_ok(), |&is_listening| is_listening);
+
+    let (uri, port) = (format!("'nbds://{address}/disk?tls-certificates=client'"), address.port());
+    cluster.run_script(&format!(
+        "nbdcopy input.raw {uri}
+         qemu-img compare --object tls-creds-x509,id=tls,endpoint=client,dir=client --image-opts \
+             driver=file,filename=input.raw \
+             driver=nbd,host=127.0.0.1,port={port},export=disk,tls-creds=tls"
+    ));
+
+    cluster.run_script(&format!("! nbdcopy nbd://{address}/disk null:"));
+    cluster.run_script(&format!("{create_authority}; cp ca.pem server/ca-cert.pem"));
+    cluster.run_script(&format!("! nbdcopy {uri} null:"));
 }
 
 #[test]

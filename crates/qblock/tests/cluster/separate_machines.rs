@@ -2,28 +2,19 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::process::{Child, Stdio};
+use std::process::Stdio;
 
 use qblock_nbd::Address;
 
 use crate::support::{
-    CommandRunner, MIB, TestCluster, TestVolume, create_test_directory, generate_data, wait_until,
+    CommandRunner, KillOnDrop, MIB, TestCluster, TestVolume, create_test_directory, generate_data,
+    wait_until,
 };
 
-/// A `run` command, killed when the test ends.
-struct Service(Child);
-
-impl Service {
-    fn start(runner: &CommandRunner, arguments: &str) -> Self {
-        let mut command = runner.create_command(arguments);
-        Self(command.stdout(Stdio::null()).env("QBLOCK_LOG", "error").spawn().unwrap())
-    }
-}
-
-impl Drop for Service {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+/// Starts a `run` command.
+fn start_service(runner: &CommandRunner, arguments: &str) -> KillOnDrop {
+    let mut command = runner.create_command(arguments);
+    KillOnDrop(command.stdout(Stdio::null()).env("QBLOCK_LOG", "error").spawn().unwrap())
 }
 
 #[test]
@@ -36,7 +27,7 @@ fn serves_volume_from_processes_started_by_hand() {
     for index in 0..3 {
         admin.run(&format!("credentials issue controller controller-{index} --output c{index}"));
         let run_controller = format!("controller run --cluster c{index} --data c{index}/data");
-        services.push(Service::start(&admin, &run_controller));
+        services.push(start_service(&admin, &run_controller));
 
         admin.run(&format!("credentials issue node disk-{index} --output n{index}"));
         let config = format!(
@@ -45,13 +36,11 @@ fn serves_volume_from_processes_started_by_hand() {
         );
         fs::write(directory.path().join(format!("n{index}/node.toml")), config).unwrap();
         let run_node = format!("node run --config n{index}/node.toml --rack r{index}");
-        services.push(Service::start(&admin, &run_node));
+        services.push(start_service(&admin, &run_node));
     }
     admin.run("credentials issue gateway hypervisor-1 --output gateway");
-    services.push(Service::start(
-        &admin,
-        &format!("gateway run --cluster gateway --listen {ip}:17200"),
-    ));
+    services
+        .push(start_service(&admin, &format!("gateway run --cluster gateway --listen {ip}:17200")));
 
     let create_volume = || admin.create_command("volume create disk --size 8M").output().unwrap();
     wait_until(|| create_volume().status, |status| status.success());
