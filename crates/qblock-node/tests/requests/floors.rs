@@ -3,7 +3,7 @@ use qblock_protocol::message::block::{
 };
 use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record};
 
-use crate::harness::{ALL_NODES, TestCluster, VOLUME_ID, create_key, run_test};
+use crate::harness::{ALL_NODES, TestCluster, VOLUME_ID, create_key, run_test, wait_until};
 
 const NEXT_EPOCH: AttachEpoch = AttachEpoch::new(5);
 
