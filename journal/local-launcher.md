@@ -19,6 +19,20 @@ Several clusters must also run side by side. These options were compared by reas
 The launcher therefore locks the `pid` file and passes it to the child as standard input: the kernel
 releases the lock exactly when the child exits.
 
+## Startup time
+
+Measured once each, with the development profile, 64 MiB quotas and 25 racks, on 32 cores whose load
+average was about 85 from other work:
+
+| Nodes | `cluster up` | `cluster down` | One node's RSS; PSS |
+| --- | --- | --- | --- |
+| 100 | 2.8 s | 0.2 s | 22 MB; 4 MB |
+| 1,000 | 34 s | 2.8 s | 31 MB; 13 MB |
+
+We expected certificates and process creation to dominate, and write the directories from 32 threads.
+In fact the directories took about 1 s, and all 1,000 nodes had registered after 8 s. The other 26 s
+came after the 65,536 groups were placed, and were not profiled. `fsck` of that empty cluster took 6.5 s.
+
 ## Configuration files
 
 Deriving both clap and serde on one struct makes every field optional and duplicates defaults and
