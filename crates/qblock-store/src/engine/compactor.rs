@@ -86,9 +86,10 @@ impl Engine {
     }
 
     async fn write_rows(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+        let start_sequence = self.state().log.get_last_sequence();
         let mut cursor = Some(RowIndex(0));
         while let Some(writes) =
-            self.update_state(|state| state.plan_table_writes(tail, &mut cursor))
+            self.update_state(|state| state.plan_table_writes(tail, start_sequence, &mut cursor))
         {
             let rows = writes.iter().flat_map(|write| &write.rows);
             let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();

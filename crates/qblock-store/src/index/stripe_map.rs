@@ -24,10 +24,10 @@ pub(super) fn to_stripe_layer_key(key: BlockKey) -> StripeLayerKey {
 pub(super) struct StripeMap(BTreeMap<StripeLayerKey, Box<[PackedEntry]>>);
 
 impl StripeMap {
-    /// `entries` must be sorted by key and stripe offset, without duplicates.
-    pub fn from_sorted(entries: &[(StripeLayerKey, PackedEntry)]) -> Self {
-        let stripes = entries.chunk_by(|left, right| left.0 == right.0);
-        Self(stripes.map(|run| (run[0].0, run.iter().map(|pair| pair.1).collect())).collect())
+    pub fn from_stripes(
+        stripes: impl Iterator<Item = (StripeLayerKey, Box<[PackedEntry]>)>,
+    ) -> Self {
+        Self(stripes.collect())
     }
 
     pub fn is_empty(&self) -> bool {

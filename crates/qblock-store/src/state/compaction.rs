@@ -7,6 +7,7 @@ use qblock_protocol::PAGE_BYTES;
 
 use super::overlay::{PatchFragment, ResidentEntry};
 use super::{State, estimate_log_bytes};
+use crate::LogSequence;
 use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotIndex};
 
 /// One compaction truncates an eighth of the log, or this much if that is more.
@@ -91,9 +92,13 @@ impl State {
 
     /// Returns the next table pages to write, and advances `cursor`. Rows that depend on the log
     /// before `tail` but would fill little of a page write are logged again instead.
+    ///
+    /// With too many dirty rows it also writes those up to `start_sequence`, the end of the log when
+    /// the pass began. Later ones would delay the truncation, and so increase recovery's memory.
     pub fn plan_table_writes(
         &mut self,
         tail: LogBoundary,
+        start_sequence: LogSequence,
         cursor: &mut Option<RowIndex>,
     ) -> Option<Vec<TablePageWrite>> {
         let mut next_row = (*cursor)?;
@@ -116,7 +121,9 @@ impl State {
             };
             let (dirty_count, expiring) = (page_rows.clone().count(), copy_rows(tail.position));
             scanned_count += dirty_count;
-            if expiring.is_empty() && !is_far_over_budget {
+            let is_written_early = is_far_over_budget
+                && page_rows.clone().any(|(_, dirty)| dirty.row.sequence <= start_sequence);
+            if expiring.is_empty() && !is_written_early {
                 continue;
             }
             if is_over_budget

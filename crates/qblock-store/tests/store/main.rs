@@ -8,6 +8,7 @@ mod journal;
 mod listing;
 mod model;
 mod open;
+mod slow_write;
 mod space;
 mod support;
 mod workload;
