@@ -31,6 +31,11 @@ pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
+#[cfg(test)]
+pub(crate) fn encode_as_hex(value: &impl Serialize) -> String {
+    encode_value(value).iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     let (version, body) = (bytes.split_first_chunk())
         .filter(|(checksum, rest)| u32::from_le_bytes(**checksum) == crc32_iscsi(rest))

@@ -9,6 +9,8 @@ mod indexed_state;
 mod node;
 mod restore;
 mod settings;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -86,6 +86,11 @@ impl StateMachine {
             Some(_) if is_repeated || replaces.is_some() => {
                 return Err(ControlError::NodeRemoved { name });
             }
+            // The identifier that this node would get can belong to another node in its stored map.
+            None if replaces.is_some() && !self.are_groups_placed() => {
+                let evidence = format!("node {name:?} has an incarnation that they did not issue");
+                return Err(ControlError::StateLost { evidence });
+            }
             _ => self.allocate_node(name, description.clone()),
         };
         node.incarnation = node.incarnation.max(self.incarnation_floor).next();

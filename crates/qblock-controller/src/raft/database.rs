@@ -14,8 +14,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use redb::backends::FileBackend;
 use redb::{ReadableTable, TableDefinition};
+use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::DecodeError;
 
@@ -24,6 +24,7 @@ const FILE_NAME: &str = "raft.redb";
 const DISCARDED_FILE_NAME: &str = "raft.redb.discarded";
 /// The file is read only once, when it is opened.
 const CACHE_BYTES: usize = 4 << 20;
+const RESERVE_BYTES: u64 = 16 << 20;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const SINGLETONS: TableDefinition<&str, &[u8]> = TableDefinition::new("singletons");
@@ -93,24 +94,51 @@ impl Contents {
     }
 }
 
-pub(super) struct Database(redb::Database);
+pub(super) struct Database {
+    tables: redb::Database,
+    /// Dropped last, because redb can shrink the file when it closes.
+    reserve: SpaceReserve,
+}
+
+/// Keeps filesystem blocks allocated in and beyond the file, so that a volume can still be attached
+/// or deleted after another program has filled the filesystem (R14).
+struct SpaceReserve(File);
+
+impl SpaceReserve {
+    /// Must follow each use of the file, since shrinking it also frees the blocks beyond its end.
+    fn allocate_blocks(&self) {
+        let result = self.0.metadata().and_then(|metadata| {
+            Ok(fallocate(&self.0, FallocateFlags::KEEP_SIZE, 0, metadata.len() + RESERVE_BYTES)?)
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, "cannot allocate the database's whole reserve");
+        }
+    }
+}
+
+impl Drop for SpaceReserve {
+    fn drop(&mut self) {
+        self.allocate_blocks();
+    }
+}
 
 impl Database {
     /// Opens or creates the database, and verifies the checksums of all its pages.
     pub fn open(directory: &Path) -> Result<Self, DatabaseError> {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
-        let backend = FileBackend::new(options.open(directory.join(FILE_NAME))?);
+        let reserve = SpaceReserve(options.open(directory.join(FILE_NAME))?);
         File::open(directory)?.sync_all()?;
         let mut builder = redb::Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-        Ok(Self(builder.create_with_backend(backend).map_err(redb::Error::from)?))
+        let tables = builder.create(directory.join(FILE_NAME)).map_err(redb::Error::from)?;
+        Ok(Self { tables, reserve })
     }
 
     /// Returns the encoded metadata, which a new database lacks, and the other contents.
     pub fn read_all(&self) -> Result<(Option<Bytes>, Contents), redb::Error> {
         // Unlike a read transaction, this one also opens tables that do not exist yet.
-        let transaction = self.0.begin_write()?;
+        let transaction = self.tables.begin_write()?;
         let singletons = transaction.open_table(SINGLETONS)?;
         let read_singleton = |key| {
             singletons
@@ -132,7 +160,7 @@ impl Database {
         metadata: &[u8],
         mutations: Vec<Mutation>,
     ) -> Result<(), redb::Error> {
-        let transaction = self.0.begin_write()?;
+        let transaction = self.tables.begin_write()?;
         {
             let mut singletons = transaction.open_table(SINGLETONS)?;
             let mut entries = transaction.open_table(ENTRIES)?;
@@ -147,7 +175,9 @@ impl Database {
                 }
             }
         }
-        Ok(transaction.commit()?)
+        transaction.commit()?;
+        self.reserve.allocate_blocks();
+        Ok(())
     }
 }
 

@@ -150,10 +150,7 @@ impl Membership {
                     view,
                 ))
             })
-            .ok_or(
-                "the controllers have no leader; if a majority has lost its data, empty the data \
-                    directories of all controllers and run `qblock controller rebuild`",
-            )?;
+            .ok_or("the controllers have no leader; a majority must run with intact data")?;
         match leader_view.iter().find(|own| own.raft_id == raft_id) {
             Some(own) if own.is_voter && own.address == address => Ok(()),
             None if has_joined => {

@@ -1,9 +1,17 @@
-use openraft::StorageError;
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+
 use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::type_config::alias::{EntryOf, VoteOf};
+use openraft::{EntryPayload, LogId, StorageError};
 use tempfile::TempDir;
 use tokio::task::LocalSet;
 
-use super::{LogStore, StateStore, Storage, TypeConfig};
+use super::database::{Database, DatabaseError};
+use super::history::DiskHistory;
+use super::storage::Metadata;
+use super::{ControllerAddress, LogStore, StateStore, Storage, TypeConfig};
+use crate::encoding::encode_as_hex;
 
 struct TemporaryStores;
 
@@ -18,4 +26,68 @@ impl StoreBuilder<TypeConfig, LogStore, StateStore, TempDir> for TemporaryStores
 #[tokio::test]
 async fn passes_storage_test_suite_of_openraft() {
     LocalSet::new().run_until(Suite::test_all(TemporaryStores)).await.unwrap();
+}
+
+/// The bytes include openraft's own types, so an upgrade of it can change them.
+#[test]
+fn encodes_metadata_and_entry_as_in_format_version_1() {
+    let vote = VoteOf::<TypeConfig>::new_committed(2, 7);
+    let log_id = LogId::new(vote.leader_id, 9);
+    let mut metadata =
+        Metadata { raft_id: 7, vote: Some(vote), committed: Some(log_id), ..Metadata::default() };
+    metadata.history.start_boot(5);
+    metadata.witnesses.insert(8, metadata.history.position());
+    let node = ControllerAddress { name: "n".into(), address: "a".into() };
+    let payload = EntryPayload::Membership(BTreeMap::from([(7, node)]).into());
+
+    let encoded =
+        [encode_as_hex(&metadata), encode_as_hex(&EntryOf::<TypeConfig> { log_id, payload })];
+
+    assert_eq!(
+        encoded,
+        [
+            "88644a47010000000701000000010005010801000500010207010102070900",
+            "50dfddaf01000000020709020101070107016e0161"
+        ]
+    );
+}
+
+#[test]
+fn refuses_database_of_later_format_version_without_treating_it_as_damaged() {
+    let directory = TempDir::new().unwrap();
+    let version = 2u32.to_le_bytes();
+    let metadata = [crc_fast::crc32_iscsi(&version).to_le_bytes(), version].concat();
+    Database::open(directory.path()).unwrap().write_batch(&metadata, Vec::new()).unwrap();
+
+    let error = Storage::open(directory.path()).err();
+
+    let Some(DatabaseError::Io(error)) = error else { panic!("error={error:?}") };
+    assert!(error.to_string().contains("format_version=2"), "error={error}");
+}
+
+#[test]
+fn detects_rollback_after_disk_has_passed_witness_in_later_boot() {
+    let mut history = DiskHistory::default();
+    history.start_boot(1);
+    let mut rolled_back = history.clone();
+    history.record_write();
+    let witness = history.position();
+
+    for history in [&mut history, &mut rolled_back] {
+        history.start_boot(2);
+        (0..10).for_each(|_| history.record_write());
+    }
+
+    assert!(history.is_consistent_with(witness));
+    assert!(!rolled_back.is_consistent_with(witness));
+}
+
+#[test]
+fn leaves_blocks_allocated_beyond_end_of_closed_database() {
+    let directory = TempDir::new().unwrap();
+
+    drop(Storage::open(directory.path()).unwrap());
+
+    let file = directory.path().join("raft.redb").metadata().unwrap();
+    assert!(file.blocks() * 512 >= file.len() + (16 << 20), "file={file:?}");
 }

@@ -93,7 +93,8 @@ impl Survey {
     }
 }
 
-/// Returns `None` if the node is unreachable or has no incarnation.
+/// Returns `None` if the node is unreachable, or has no incarnation or no map. A node without a map
+/// can have registered with the empty controllers, under the identifier of another node.
 async fn read_node(
     network: &Rc<dyn Network>,
     address: &str,
@@ -101,7 +102,7 @@ async fn read_node(
     let connection = Connection::connect(network, address, Role::Node);
     let member = call_node(&connection, &Hello { witness: None }).await?.witness?.member;
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
-    Some((member, connection, copy))
+    (!copy.groups.is_empty()).then_some((member, connection, copy))
 }
 
 async fn call_node<M: Method>(connection: &Connection, request: &M) -> Option<M::Reply> {

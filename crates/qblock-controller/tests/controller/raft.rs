@@ -179,7 +179,7 @@ async fn rejoins_as_new_learner_with_damaged_database() {
     .await;
 }
 
-/// Plain Raft would lose `second`: the rolled-back follower and the lagging one form a majority.
+/// Plain Raft could lose `second`: the rolled-back follower and the lagging one form a majority.
 #[tokio::test]
 async fn keeps_command_that_only_leader_and_rolled_back_follower_had() {
     run_test(async {

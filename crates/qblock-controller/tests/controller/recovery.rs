@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
-use qblock_protocol::message::control::{ControlError, VolumeCommand};
+use qblock_protocol::message::control::{ControlError, RegisterNode, VolumeCommand};
 use qblock_protocol::{
     ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
 };
@@ -64,6 +64,11 @@ async fn refuses_all_commands_when_empty_controllers_meet_nodes_with_state() {
 
         cluster.replace_with_empty_controllers().await;
 
+        let TestNode { peer, member, .. } = &cluster.nodes[0];
+        let request =
+            RegisterNode { request_id: 2, replaces: Some(*member), description: describe_node(0) };
+        let result = peer.call_leader(&request).await;
+        assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
         let result = cluster.run_command(build_creation("disk", false)).await;
         assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
         sleep(Duration::from_secs(60)).await;

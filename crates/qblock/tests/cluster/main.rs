@@ -4,6 +4,7 @@
 
 mod administration;
 mod bad_input;
+mod controllers;
 mod gateway;
 mod image;
 mod inspection;

@@ -1,0 +1,100 @@
+use std::time::Duration;
+
+use qblock_protocol::message::control::{
+    AdminCommand, Administer, Attach, HoldScope, NodeDescription, RegisterNode, Setting,
+    VolumeCommand,
+};
+use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::{
+    AttachEpoch, GroupEpoch, GroupId, Holder, Incarnation, Member, NodeId, VolumeId,
+};
+
+use super::{AdminRequest, Command, StateMachine};
+use crate::encoding::{decode_value, encode_as_hex, encode_value};
+
+/// Returns commands that together fill every collection of the state.
+fn create_commands() -> Vec<Command> {
+    let registrations = ["a", "b", "c"].map(|name| {
+        let [name, address, host, rack] = [name; 4].map(String::from);
+        let description = NodeDescription { address, host, rack, quota_bytes: 1 << 30 };
+        Command::RegisterNode {
+            name,
+            request: RegisterNode { request_id: 1, replaces: None, description },
+        }
+    });
+    let change_volume = |command| AdminCommand::Volume { name: "v".into(), command };
+    let admin_commands = [
+        AdminCommand::CreateVolume {
+            name: "v".into(),
+            size_bytes: 4096,
+            is_multi_attach: false,
+            is_incomplete: false,
+        },
+        change_volume(VolumeCommand::CreateSnapshot { snapshot_name: "s".into() }),
+        change_volume(VolumeCommand::Revert { snapshot_name: "s".into(), is_forced: false }),
+        change_volume(VolumeCommand::Clone {
+            snapshot_name: "s".into(),
+            clone_name: "w".into(),
+            is_multi_attach: true,
+        }),
+        change_volume(VolumeCommand::Transfer { gateway_name: "h".into() }),
+        AdminCommand::ChangeSetting(Setting::HighWater(0.9)),
+        AdminCommand::CreateHold {
+            scope: HoldScope::Rack("a".into()),
+            duration: Duration::from_secs(60),
+        },
+    ];
+    let mut commands = Vec::from(registrations);
+    commands.push(Command::PlaceGroups(vec![[1, 2, 3].map(NodeId::new)]));
+    commands.push(Command::RaiseEpochs {
+        sender: None,
+        groups: vec![(GroupId::ZERO, GroupEpoch::new(1))],
+    });
+    commands.extend((0..).zip(admin_commands).map(|(request_id, command)| {
+        let request = Administer { request_id, command };
+        Command::Administer(AdminRequest { request, unix_seconds: 1000, silent_attachment: None })
+    }));
+    commands.extend([2, 3].map(|epoch| {
+        let holder = Holder { name: "g".into(), session_id: epoch.into() };
+        Command::Attach(Attach {
+            volume_id: VolumeId::new(1),
+            holder,
+            expected_epoch: AttachEpoch::new(epoch),
+        })
+    }));
+    let member = Member { node_id: NodeId::new(1), incarnation: Incarnation::new(1) };
+    commands
+        .push(Command::RecordWitnesses(vec![Witness { member, position: LogPosition::default() }]));
+    commands
+}
+
+fn apply_commands(commands: Vec<Command>) -> StateMachine {
+    let mut machine = StateMachine::default();
+    for command in commands {
+        machine.apply_command(command).unwrap();
+    }
+    machine
+}
+
+/// The file has one line for each command, and a last line for the resulting state.
+#[test]
+fn encodes_commands_and_their_result_as_in_format_version_1() {
+    let mut lines: Vec<_> = create_commands().iter().map(encode_as_hex).collect();
+    lines.push(encode_as_hex(&apply_commands(create_commands())));
+
+    let actual = lines.join("\n") + "\n";
+    assert!(actual == include_str!("../../tests/golden/machine-v1.hex"), "actual:\n{actual}");
+}
+
+#[test]
+fn rebuilds_indexes_from_snapshot() {
+    let machine = apply_commands(create_commands());
+
+    let decoded: StateMachine = decode_value(&encode_value(&machine)).unwrap();
+
+    let state = decoded.state();
+    let clones = state.iter_clones(state.find_volume("v").unwrap().volume_id);
+    assert_eq!(Vec::from_iter(clones.map(|clone| &clone.name)), ["w"]);
+    assert_eq!((state.catalog_entry_count(), state.get_group_count(NodeId::new(1))), (4, 1));
+    assert_eq!(encode_value(&decoded), encode_value(&machine));
+}

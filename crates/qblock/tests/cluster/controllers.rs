@@ -1,0 +1,58 @@
+//! Loss of one controller's disk, and of all.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::support::{MIB, TestCluster, generate_data, wait_until};
+
+const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+fn restart_with_empty_disks(cluster: &TestCluster, names: &[&str]) {
+    for name in names {
+        cluster.kill_process(name);
+        fs::remove_dir_all(cluster.get_data_path(name)).unwrap();
+    }
+    names.iter().for_each(|name| cluster.start_process(name));
+}
+
+#[test]
+fn controller_with_empty_disk_rejoins_and_completes_majority() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let old_id = cluster.run_json("controller list")[0]["raft_id"].clone();
+
+    restart_with_empty_disks(&cluster, &CONTROLLER_NAMES[..1]);
+
+    let is_current =
+        |controller: &Value| controller["is_voter"] == true && controller["raft_id"] != old_id;
+    wait_until(
+        || cluster.run_json("controller list"),
+        |list| list.as_array().unwrap().iter().all(is_current),
+    );
+    cluster.kill_process("controller-1");
+    cluster.create_volume("disk", "1MiB").write_all(0, &generate_data(1, MIB));
+}
+
+#[test]
+fn restore_of_old_backup_keeps_all_data_after_loss_of_all_controllers_and_one_node() {
+    let cluster = TestCluster::start("--nodes 4 --quota 64MiB");
+    cluster.run("controller backup controllers.backup");
+    let [sealed, current, later] = [1, 2, 3].map(|seed| generate_data(seed, 4 * MIB));
+    let volume = cluster.create_volume("disk", "4MiB");
+    volume.write_all(0, &sealed);
+    cluster.run("snapshot create disk@sealed");
+    volume.write_all(0, &current);
+    cluster.assert_fails("controller rebuild --yes", "nothing to rebuild");
+    cluster.kill_process("node-0");
+    restart_with_empty_disks(&cluster, &CONTROLLER_NAMES);
+    wait_until(|| cluster.run("status"), |status| status.contains("qblock controller rebuild"));
+
+    cluster.run("controller restore controllers.backup --yes");
+
+    volume.assert_content(0, &current);
+    volume.write_all(0, &later);
+    cluster.start_process("node-0");
+    cluster.wait_until_replicated();
+    volume.assert_content(0, &later);
+    cluster.open_volume(0, "disk@sealed").assert_content(0, &sealed);
+}
