@@ -127,7 +127,10 @@ impl CopyMonitor {
             let member = node.get_member().filter(|member| group.members.contains(member));
             for (key, state) in node.list_entries(group_id) {
                 let BlockState { ballot, record, payload_status, .. } = state;
-                view.entries.insert(key, state);
+                let is_intact = payload_status == PayloadStatus::Damaged && node.is_powered_off();
+                let payload_status =
+                    if is_intact { PayloadStatus::Present } else { payload_status };
+                view.entries.insert(key, BlockState { payload_status, ..state });
                 let history = self.keys.entry(key).or_default();
                 history.record_ballot(&node.name, ballot);
                 if let Some((_, committed)) = node.store().get_committed_record(key)
@@ -167,7 +170,10 @@ impl CopyMonitor {
                 return lacks_record
                     && (has_purged || node.is_voting(cluster.compute_group_id(key)));
             }
-            lacks_record || (has_payload && !store.has_payload(key, record.version))
+            lacks_record
+                || (has_payload
+                    && !store.has_payload(key, record.version)
+                    && !node.is_powered_off())
         };
         let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
         let dropped = Vec::from_iter(obligations.extract_if(.., is_dropped));
@@ -244,8 +250,12 @@ impl CopyMonitor {
         for (key, record, _) in self.iter_required_records(&catalog) {
             let group = groups.get_latest_entry(cluster.compute_group_id(key));
             let nodes = group.members.iter().filter_map(|member| catalog.get_node(member.node_id));
-            let copy_count =
-                nodes.clone().filter(|node| self.has_copy(&node.name, key, record)).count();
+            let copy_count = nodes
+                .clone()
+                .filter(|node| {
+                    !cluster.is_damaged(&node.name) && self.has_copy(&node.name, key, record)
+                })
+                .count();
             assert!(
                 copy_count + cluster.count_damaged_nodes() >= QUORUM_SIZE,
                 "promise 3: members={:?} have copy_count={copy_count} of committed {record:?}; {}",

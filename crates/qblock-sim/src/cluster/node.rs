@@ -24,6 +24,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct RunningNode {
     pub name: Rc<str>,
     node: Node,
+    disk: MemoryDisk,
 }
 
 impl Deref for RunningNode {
@@ -37,6 +38,11 @@ impl Deref for RunningNode {
 impl RunningNode {
     pub fn list_entries(&self, group_id: GroupId) -> Vec<(BlockKey, BlockState)> {
         self.store().list_entries(&Scope::Group(group_id), None, usize::MAX)
+    }
+
+    /// Returns whether an armed power loss has occurred, after which each read fails as damaged.
+    pub(crate) fn is_powered_off(&self) -> bool {
+        self.disk.is_powered_off()
     }
 
     pub fn get_group_epoch(&self, group_id: GroupId) -> Option<GroupEpoch> {
@@ -102,7 +108,11 @@ impl Cluster {
                     node.cluster().add_state_observer(move |update| {
                         groups.borrow_mut().observe_update(update)
                     });
-                    running_node = Rc::new(RunningNode { name: host.name.clone(), node });
+                    running_node = Rc::new(RunningNode {
+                        name: host.name.clone(),
+                        node,
+                        disk: host.disk.clone(),
+                    });
                     host.node.replace(Rc::downgrade(&running_node));
                     running_node.run(listener).await
                 }
@@ -144,7 +154,7 @@ impl Cluster {
                 self.copies.borrow_mut().check_step(self, &node);
             }
         }
-        if host.has_exited.take() {
+        if host.has_exited.take() || (host.may_exit.get() && host.disk.is_powered_off()) {
             let (cluster, name) = (self.clone(), host.name.clone());
             spawn_local(async move { cluster.kill_process(&name) });
         }

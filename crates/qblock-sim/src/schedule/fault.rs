@@ -292,11 +292,18 @@ impl Driver {
             }
             FaultKind::Wipe => {
                 cluster.wipe_disk(name);
+                self.disk_replacement_count.update(|count| count + 1);
                 self.stop_processes(&[name.into()], false).await;
             }
             FaultKind::Rollback => {
-                let snapshot = disk.take_snapshot();
+                let (snapshot, replacement_count) =
+                    (disk.take_snapshot(), self.disk_replacement_count.get());
                 self.hold_fault().await;
+                // After another rollback, this snapshot could be the newer state.
+                if self.disk_replacement_count.get() != replacement_count {
+                    return;
+                }
+                self.disk_replacement_count.set(replacement_count + 1);
                 cluster.roll_back_disk(name, &snapshot);
                 self.stop_processes(&[name.into()], false).await;
             }

@@ -107,6 +107,7 @@ impl Schedule {
                 writer_index: Cell::new(0),
                 victim: RefCell::default(),
                 name_count: Cell::new(0),
+                disk_replacement_count: Cell::new(0),
             });
             driver.run_schedule().await;
         })
@@ -153,6 +154,8 @@ struct Driver {
     victim: RefCell<String>,
     /// Number of snapshot and clone names so far.
     name_count: Cell<u32>,
+    /// Number of wipes and rollbacks so far.
+    disk_replacement_count: Cell<u32>,
 }
 
 impl Driver {

@@ -86,6 +86,9 @@ pub(crate) async fn open_engine(
         engine.update_state(|state| state.log.append(entry));
     }
     engine.flush().await.map_err(io::Error::other)?;
+    while engine.state().slots.allocator.capacity() == 0
+        && engine.grow_file().await.map_err(io::Error::other)?
+    {}
     let journal_records = engine.state().list_journal_records();
     Ok((engine, tasks, Recovery { outcome, sequence, journal_snapshot, journal_records }))
 }

@@ -59,7 +59,7 @@ impl Engine {
     }
 
     /// Performs one step of growth. Returns `false` if none is needed or possible.
-    async fn grow_file(&self) -> Result<bool, StoreFailed> {
+    pub(super) async fn grow_file(&self) -> Result<bool, StoreFailed> {
         let _guard = self.resize_lock.lock().await;
         let Some(growth) = self.state().plan_growth() else { return Ok(false) };
         let (file, old_bytes, result) = match growth {
@@ -96,9 +96,11 @@ impl Engine {
     async fn extend_data_file(&self, old_bytes: u64, new_bytes: u64) -> io::Result<()> {
         self.files.data.allocate(old_bytes, new_bytes - old_bytes).await?;
         // The first write to an extent makes its sync update filesystem metadata too. Writing zeros
-        // takes that cost off the write path, unless a reservation is already waiting.
+        // takes that cost off the write path, unless a reservation is already waiting. A store that
+        // has no slots yet may stay idle.
         let mut unwritten = old_bytes..new_bytes;
-        while !unwritten.is_empty() && self.state().space.awaited_slots == 0 {
+        let is_in_use = self.state().slots.allocator.capacity() > 0;
+        while is_in_use && !unwritten.is_empty() && self.state().space.awaited_slots == 0 {
             self.files.write_zeros(&mut unwritten).await?;
         }
         self.state.borrow_mut().counters.prewritten_bytes += unwritten.start - old_bytes;

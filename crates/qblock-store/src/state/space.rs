@@ -127,7 +127,9 @@ impl State {
             + self.space.awaited_slots;
         let headroom_slots = HEADROOM_STEPS * step_slots
             + self.count_reserve_slots(SpaceClass::NewBlock, demanded_slots);
-        let mut slot_count = file_slots;
+        // An empty store needs its shares too, in case the filesystem fills up before its first write.
+        let mut slot_count =
+            file_slots.max(self.get_capacity_slots().min(2 * self.config.reserve_share_slots));
         if demanded_slots > 0 && demanded_slots + headroom_slots > file_slots {
             slot_count = (file_slots + step_slots).min(self.get_capacity_slots());
         }

@@ -34,15 +34,17 @@ fn refuses_quota_without_space_for_a_block() {
 }
 
 #[test]
-fn allocates_no_slots_for_empty_store() {
+fn allocates_only_recovery_reserve_for_empty_store() {
     run_test(async {
         let disk = MemoryDisk::new(1);
         let config = StoreConfig::new(ClusterId::ZERO, 1, 256 << 20, 1);
 
-        let (_store, recovery) = open_store(&disk, config).await;
+        let (store, recovery) = open_store(&disk, config).await;
+        disk.set_capacity(disk.get_allocated_bytes());
 
         assert_eq!(recovery.outcome, RecoveryOutcome::Empty);
-        assert!(disk.get_allocated_bytes() < 9 << 20);
+        assert!(disk.get_allocated_bytes() < 13 << 20);
+        assert!(store.reserve(qblock_store::SpaceClass::WriteBack, 32).await.is_ok());
     });
 }
 

@@ -123,7 +123,7 @@ fn demotes_cached_copies_for_new_blocks() {
 fn treats_full_filesystem_as_smaller_quota_until_space_returns() {
     run_test(async {
         let (store, disk) = create_store(112).await;
-        disk.set_capacity(disk.get_allocated_bytes() + 44 * BLOCK_BYTES as u64);
+        disk.set_capacity(disk.get_allocated_bytes() + 36 * BLOCK_BYTES as u64);
 
         assert_eq!(fill_store(&store).await, 28);
 
