@@ -1,21 +1,15 @@
-//! The accept phase of a write: retries until each block is committed, and the third member.
+//! The accept phase of a write, with its retries until each block is committed.
 
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use futures::future::join_all;
-use qblock_protocol::message::block::{
-    Admission, BlockError, Commit, CommitMark, Proposal, SyncCommit,
-};
-use qblock_protocol::{Content, PAGE_BYTES};
-use qblock_quorum::{NodeConnection, QuorumError};
+use qblock_protocol::Content;
+use qblock_protocol::message::block::{Admission, BlockError, CommitMark, Proposal};
+use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::spawn_local;
-use tokio::time::Instant;
 
-use super::plan::{BlockWrite, StripeWrite};
-use super::round::{Round, Voter, VoterStatus};
+use super::plan::StripeWrite;
+use super::round::{Round, Voter};
 use super::version_cache::{Base, StripeKey};
 use super::voter_call::Phase;
 use crate::VolumeError;
@@ -25,8 +19,6 @@ use crate::volume_state::VolumeState;
 
 /// A repeated accept completes a write that was reserved on a majority.
 const RETRY_PHASE: Phase = Phase::Accept(Admission::Reserved);
-/// Memory that an unanswered call is assumed to hold in addition to its payload.
-const CALL_OVERHEAD_BYTES: usize = PAGE_BYTES;
 
 impl VolumeState {
     /// Commits the blocks of reserved rounds. The failure of one stripe does not stop the others.
@@ -62,10 +54,7 @@ impl VolumeState {
                 round.queue_commit_mark(index);
             }
             let Err(error) = result else {
-                if let Some(permit) = missed_block_permit {
-                    round.sync_commit_marks(permit);
-                }
-                self.complete_third_member(round);
+                self.complete_third_member(round, missed_block_permit);
                 return Ok(());
             };
             let blocks = round.into_uncommitted_blocks(attachment);
@@ -98,66 +87,16 @@ impl VolumeState {
         versions.get_entry(stripe_key).bases[key.block_index.to_stripe_offset()] = Some(base);
         self.context.read_cache.borrow_mut().remove_head_block(key.volume_id, key.block_index);
     }
-
-    /// Continues the call that is still outstanding after the quorum, in the background.
-    fn complete_third_member(self: &Rc<Self>, mut round: Round) {
-        let Some(voter_index) = round.voters.iter().position(Voter::is_waiting) else { return };
-        let Voter { member, ref connection, .. } = round.voters[voter_index];
-        let is_sent = connection.as_ref().is_some_and(NodeConnection::is_ready);
-        let call_bytes = CALL_OVERHEAD_BYTES + round.count_payload_bytes();
-        *self.context.backlog_bytes.borrow_mut().entry(member.node_id).or_default() += call_bytes;
-        let pending_id = self.pending_replicas.begin_operation();
-        let (volume, quorum_time) = (Rc::clone(self), Instant::now());
-        spawn_local(async move {
-            round.receive_result().await;
-            let voter = &round.voters[voter_index];
-            // A member ignores a mark that overtakes its accept.
-            let is_late = !is_sent
-                || matches!(&voter.status, VoterStatus::Replied(reply) if reply.is_resent)
-                || quorum_time.elapsed() > round.context.cluster.config().commit_delay;
-            for index in
-                (0..round.blocks.len()).filter(|&index| is_late || !voter.has_granted(index))
-            {
-                round.queue_commit_mark(index);
-            }
-            let mut backlog_bytes = round.context.backlog_bytes.borrow_mut();
-            *backlog_bytes.entry(member.node_id).or_default() -= call_bytes;
-            volume.pending_replicas.end_operation(pending_id);
-        });
-    }
 }
 
 impl Round {
-    fn queue_commit_mark(&self, index: usize) {
+    pub fn queue_commit_mark(&self, index: usize) {
         let Proposal { key, ballot, .. } = self.blocks[index].proposal;
         let missed_by = (self.voters.iter())
             .find(|voter| !voter.is_waiting() && !voter.has_granted(index))
             .map(|voter| voter.member.node_id);
         self.context.counters.borrow_mut().missed_block_count += u64::from(missed_by.is_some());
         self.context.cluster.queue_commit_mark(&self.group, CommitMark { key, ballot, missed_by });
-    }
-
-    /// Has the accepting members make their commit marks durable, and then releases `permit`.
-    fn sync_commit_marks(&self, permit: OwnedSemaphorePermit) {
-        let marks = (self.blocks.iter().map(|block| &block.proposal))
-            .map(|&Proposal { key, ballot, .. }| CommitMark { key, ballot, missed_by: None });
-        let request = SyncCommit(Commit { marks: marks.collect(), witnesses: Vec::new() });
-        let holders = self.voters.iter().filter(|voter| voter.granted_mask != 0);
-        let node_ids: Vec<_> = holders.map(|voter| voter.member.node_id).collect();
-        let cluster = Rc::clone(&self.context.cluster);
-        spawn_local(async move {
-            join_all(node_ids.into_iter().map(|node_id| cluster.call_node(node_id, &request)))
-                .await;
-            drop(permit);
-        });
-    }
-
-    fn count_payload_bytes(&self) -> usize {
-        let count_bytes = |block: &BlockWrite| match &block.proposal.content {
-            Content::Omitted => 0,
-            Content::Block(pages) | Content::Patch { pages, .. } => pages.data().len(),
-        };
-        self.blocks.iter().map(count_bytes).sum()
     }
 
     /// Returns the proposals to repeat. After a reader's higher promise, a block keeps its version

@@ -1,5 +1,6 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
-//! (`credits`, `shares`, `reserve`) and committing (`round`, `voter_call`, `commit`).
+//! (`credits`, `shares`, `reserve`) and committing (`round`, `voter_call`, `commit`,
+//! `third_member`).
 
 mod batch;
 mod commit;
@@ -12,6 +13,7 @@ mod queue;
 mod reserve;
 mod round;
 mod shares;
+mod third_member;
 mod version_cache;
 mod voter_call;
 

@@ -8,7 +8,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::plan::StripeWrite;
-use super::round::{Round, Voter, VoterStatus};
+use super::round::{Round, Voter};
 use super::voter_call::{BlockMask, Phase};
 use crate::attachment::Attachment;
 use crate::join::try_join_stripes;
@@ -156,20 +156,18 @@ impl Round {
         refusals.into_iter().min()
     }
 
-    /// Returns the member that is likely to miss new blocks, and their number, if staging showed
-    /// that the group is short of space.
+    /// Returns the member that may miss payloads, and their number, if the group is short of space.
+    /// Overwrites count too, because that member may never have stored the block.
     pub fn find_missed_blocks(&self) -> Option<(NodeId, usize)> {
-        let lacks_room =
-            |voter: &Voter| matches!(&voter.status, VoterStatus::Replied(reply) if !reply.has_room);
-        if !self.voters.iter().any(lacks_room) {
-            return None;
-        }
         let voter = self.voters.iter().find(|voter| !voter.is_reserved(self.get_full_mask()))?;
         let missed_blocks = self.iter_blocks().filter(|&(index, block)| {
-            let has_payload = block.proposal.record.kind == RecordKind::Payload;
-            has_payload && !block.is_overwrite && !voter.has_granted(index)
+            block.proposal.record.kind == RecordKind::Payload && !voter.has_granted(index)
         });
-        Some((voter.member.node_id, missed_blocks.count())).filter(|&(_, count)| count > 0)
+        let missed_count = missed_blocks.count();
+        // The other members stand in for one that this client has never heard from.
+        let is_full = |voter: &Voter| self.context.shares.is_node_full(voter.member.node_id);
+        (missed_count > 0 && self.voters.iter().any(is_full))
+            .then_some((voter.member.node_id, missed_count))
     }
 
     /// Releases now, and again after each late reply, because a node can handle a `Release` while

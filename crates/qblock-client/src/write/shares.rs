@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::NodeId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -17,6 +17,8 @@ pub(crate) struct ReserveShares {
     overwrite_timeout: Duration,
     overwrites: Arc<Semaphore>,
     missed_blocks: RefCell<FxHashMap<NodeId, Arc<Semaphore>>>,
+    /// Nodes whose latest reply showed no room. A node that is down can return just as full.
+    full_node_ids: RefCell<FxHashSet<NodeId>>,
 }
 
 impl ReserveShares {
@@ -27,7 +29,21 @@ impl ReserveShares {
             overwrite_timeout: config.space_timeout / 2,
             overwrites: Arc::new(Semaphore::new(share_blocks)),
             missed_blocks: RefCell::default(),
+            full_node_ids: RefCell::default(),
         }
+    }
+
+    pub(super) fn set_node_full(&self, node_id: NodeId, is_full: bool) {
+        let mut node_ids = self.full_node_ids.borrow_mut();
+        if is_full {
+            node_ids.insert(node_id);
+        } else {
+            node_ids.remove(&node_id);
+        }
+    }
+
+    pub(super) fn is_node_full(&self, node_id: NodeId) -> bool {
+        self.full_node_ids.borrow().contains(&node_id)
     }
 
     pub(super) fn is_overwrite_share_contended(&self) -> bool {
@@ -46,7 +62,7 @@ impl ReserveShares {
         timeout(self.overwrite_timeout, permit).await.ok()
     }
 
-    /// Admits new blocks that `node_id` will miss. The permit is held until their commit marks are
+    /// Admits blocks that `node_id` will miss. The permit is held until their commit marks are
     /// durable. If this client and one holder fail before that, a reader has to write the blocks
     /// back to `node_id`, and they must fit its write-back share.
     pub(super) async fn acquire_missed_block_permit(

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Proposal, ReadCopy, Stage, VoteHeader, WriteReply,
+    Accept, Admission, BlockError, Proposal, ReadCopy, Stage, VoteHeader,
 };
 use qblock_protocol::{Content, Member, NodeId, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection};
@@ -30,8 +30,6 @@ pub(super) struct VoterReply {
     pub results: Vec<Result<(), BlockError>>,
     /// Whether a block was sent a second time.
     pub is_resent: bool,
-    /// Whether the node has room for further new blocks.
-    pub has_room: bool,
 }
 
 pub(super) struct VoterCall {
@@ -57,16 +55,19 @@ impl VoterCall {
                 Proposal { content: Content::Omitted, ..block.proposal }
             }
         });
-        let WriteReply { mut results, credits } = self.send_proposals(proposals.collect()).await?;
+        let mut results = self.send_proposals(proposals.collect()).await?;
         let is_resent = results.contains(&Err(BlockError::BlockRequired));
         if is_resent {
             // Boxed to keep the future of the common case small.
             Box::pin(self.resend_whole_blocks(&mut results)).await?;
         }
-        Ok(VoterReply { results, is_resent, has_room: self.credit_use.is_room_shown_by(credits) })
+        Ok(VoterReply { results, is_resent })
     }
 
-    async fn send_proposals(&self, proposals: Vec<Proposal>) -> Result<WriteReply, CallError> {
+    async fn send_proposals(
+        &self,
+        proposals: Vec<Proposal>,
+    ) -> Result<Vec<Result<(), BlockError>>, CallError> {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
         let (credits, proposal_count) = (credit_use.update, proposals.len());
         let reply = match self.phase {
@@ -82,10 +83,14 @@ impl VoterCall {
         let is_out_of_space =
             reply.results.iter().any(|result| matches!(result, Err(BlockError::OutOfSpace { .. })));
         context.credits.record_grant(connection, credit_use, reply.credits, is_out_of_space);
+        if is_out_of_space || credits.requested_count > 0 {
+            let is_full = is_out_of_space || !credit_use.is_room_shown_by(reply.credits);
+            context.shares.set_node_full(member.node_id, is_full);
+        }
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }
-        Ok(reply)
+        Ok(reply.results)
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
@@ -103,7 +108,7 @@ impl VoterCall {
             join_all(rebuilds).await.into_iter().flatten().unzip();
         if !proposals.is_empty() {
             self.context.counters.borrow_mut().resent_block_count += proposals.len() as u64;
-            let new_results = self.send_proposals(proposals).await?.results;
+            let new_results = self.send_proposals(proposals).await?;
             results.into_iter().zip(new_results).for_each(|(result, new)| *result = new);
         }
         Ok(())

@@ -2,14 +2,15 @@
 
 use futures::FutureExt;
 use qblock_client::Volume;
+use qblock_protocol::RecordKind;
 use qblock_protocol::message::block::{Accept, ListStripes, Read};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_sim::RuleAction;
+use qblock_sim::{RuleAction, wait_until};
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, VOLUME_BYTES, assert_content, assert_zeros, count_required_slots,
-    create_clone, create_snapshot, generate_data, open_as, record_requests, run_on_three_nodes,
-    write_data,
+    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, assert_zeros, count_required_slots,
+    create_clone, create_snapshot, generate_data, get_head_key, open_as, record_requests,
+    run_on_three_nodes, write_data,
 };
 
 /// Returns the offset of each block that is not a hole.
@@ -95,21 +96,24 @@ fn hides_exactly_stored_blocks_of_parent_in_large_discard() {
 #[test]
 fn never_shows_fenced_writes_after_large_discard_that_missed_their_member() {
     run_on_three_nodes(async |cluster, _, volume| {
-        // Block 0 has a tombstone, and block 1 has no record.
-        write_data(&volume, 0, BLOCK, 1).await;
-        volume.discard(0, BLOCK).await.unwrap();
-        let network = cluster.network();
-        network.add_rule(RuleAction::Drop, |message| {
+        // The first block has a tombstone. The second has no record and is in another group.
+        let offset = STRIPE - BLOCK;
+        let keys = [offset, STRIPE].map(|offset| get_head_key(cluster, &volume, offset));
+        assert_ne!(cluster.compute_group_id(keys[0]), cluster.compute_group_id(keys[1]));
+        write_data(&volume, offset, BLOCK, 1).await;
+        volume.discard(offset, BLOCK).await.unwrap();
+        cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_from("first") && message.is_request::<Accept>() && !message.is_to("node-0")
         });
-        assert_zeros(&volume, 0, 2 * BLOCK).await;
-        let acceptance = network.wait_for_message(|message| {
-            message
-                .decode_reply::<Accept>()
-                .is_some_and(|reply| reply.unwrap().value.results == [Ok(()); 2])
-        });
-        volume.write(0, generate_data(2, 2 * BLOCK)).now_or_never();
-        acceptance.await;
+        volume.write(offset, generate_data(2, 2 * BLOCK)).now_or_never();
+        wait_until(TIMEOUT, || {
+            let node = cluster.get_node("node-0").unwrap();
+            match keys.map(|key| node.store().get_state(key).map(|state| state.record.kind)) {
+                [Some(RecordKind::Payload), Some(RecordKind::Payload)] => Ok(()),
+                kinds => Err(format!("kinds={kinds:?}")),
+            }
+        })
+        .await;
         cluster.kill_process("node-0");
         cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
         let second = open_as(cluster, "second", "disk").await;
@@ -118,6 +122,6 @@ fn never_shows_fenced_writes_after_large_discard_that_missed_their_member() {
 
         cluster.kill_process("node-1");
         cluster.start_process("node-0");
-        assert_zeros(&second, 0, 2 * BLOCK).await;
+        assert_zeros(&second, offset, 2 * BLOCK).await;
     });
 }

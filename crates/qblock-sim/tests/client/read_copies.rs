@@ -95,11 +95,12 @@ fn shares_copy_of_snapshot_block_between_clients_of_one_rack() {
         create_snapshot(cluster, "disk", "image").await;
         read_repeatedly(&client.open_volume("disk@image").await.unwrap(), offset, &data).await;
         let second = cluster.connect_client("rack-0", create_config_without_memory("second"));
+        second.cluster().refresh_state_from_nodes().await.unwrap();
 
         read_repeatedly(&second.open_volume("disk@image").await.unwrap(), offset, &data).await;
 
         let counters = second.get_counters();
-        assert!(counters.copy_read_bytes >= 17 * BLOCK, "{counters:?}");
+        assert_eq!((counters.copy_read_bytes, counters.created_copy_count), (19 * BLOCK, 0));
     });
 }
 

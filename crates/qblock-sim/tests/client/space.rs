@@ -1,9 +1,10 @@
 //! Reservations, and writes on full nodes (R2).
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, SyncCommit};
 use qblock_protocol::message::change::OfferGroups;
@@ -107,20 +108,27 @@ fn applies_request_that_was_merged_with_refused_request() {
 }
 
 #[test]
-fn completes_concurrent_overwrites_that_exceed_overwrite_share() {
+fn completes_large_overwrites_that_compete_with_small_ones_on_full_cluster() {
     run_on_full_cluster(async |cluster, _, volume, _| {
         let share_bytes = u64::from(create_config("").reserve_share_blocks) * BLOCK;
 
-        join_all((0..8).map(async |index| {
-            let (offset, length) =
-                (index * share_bytes, if index < 3 { share_bytes } else { BLOCK });
-            for round in 0..30 {
-                let duration = measure_duration(write_data(volume, offset, length, round)).await;
-                assert!(duration < create_config("").space_timeout / 4, "duration={duration:?}");
+        let unfinished_count = Cell::new(3);
+        let small_writers = join_all((3..8).map(async |index| {
+            while unfinished_count.get() > 0 {
+                write_data(volume, index * share_bytes, BLOCK, index).await;
             }
-            assert_content(volume, offset, &generate_data(29, length)).await;
-        }))
-        .await;
+        }));
+        let large_writers = join_all((0..3).map(async |index| {
+            for round in 0..10 {
+                let write = write_data(volume, index * share_bytes, share_bytes, round);
+                let duration = measure_duration(write).await;
+                assert!(duration < create_config("").space_timeout / 20, "duration={duration:?}");
+            }
+            assert_content(volume, index * share_bytes, &generate_data(9, share_bytes)).await;
+            unfinished_count.update(|count| count - 1);
+        }));
+
+        join(small_writers, large_writers).await;
 
         cluster.wait_until_healed().await;
     });
