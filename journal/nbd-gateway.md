@@ -51,12 +51,15 @@ because the new socket is registered with the same epoll instance, and its first
 socket's hangup. Over TCP a FIN can queue behind unsent data; no server can close that gap, because NBD has
 no client identity. The default listener is a Unix socket.
 
+Observed: removing the wait or the hangup check each fails one test in `tests/server/reconnection.rs`.
+
 ## Deliberate departures, for QEMU's sake
 
 - **No `ESHUTDOWN` on SIGTERM.** QEMU resends a request only after a transport error. An error reply would
   reach the guest, so the gateway leaves late requests unanswered and closes.
-- **Error messages are cut to 900 bytes**, although 4,096 are permitted. QEMU rejects an error chunk above
-  1,000 bytes, which would turn `ENOSPC` (pause) into `EIO` (guest error).
+- **Error messages are cut to 900 bytes**, although 4,096 are permitted. QEMU rejects a long error chunk.
+  Observed with qemu-io 10.0: `ENOSPC` with a 4,096-byte message arrives as `EINVAL`, which by default
+  reaches the guest instead of pausing it.
 
 ## Import and export
 
@@ -65,6 +68,9 @@ no client identity. The default listener is a Unix socket.
   free, and `CompleteVolume` sets the real one.
 - Cleanup by name can lose data: import A pauses, B replaces the incomplete volume and finishes, A resumes,
   fails, and deletes B's result. `AbortImport` takes a `volume_id` and refuses a complete volume.
+- **Wrong guess, observed:** dropping the volume handle was expected to permit the cleanup after SIGINT. Writes
+  in flight count as an open volume, so 8 of 8 interrupted imports left theirs behind. The import now drains
+  and detaches first.
 - Reading the head of a volume in use gives an image that never existed. Attaching it for the export would
   give its guest `EPERM`, and always taking a snapshot would make exports depend on the controllers. So an
   attached volume gets a temporary snapshot, and a detached one is read directly, with a final check that
