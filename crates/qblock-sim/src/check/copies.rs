@@ -18,6 +18,8 @@ use crate::{Cluster, RunningNode};
 pub(crate) struct CopyMonitor {
     nodes: BTreeMap<Rc<str>, NodeView>,
     keys: BTreeMap<BlockKey, KeyHistory>,
+    /// Checked again after each recovery, because the new member's copies must be durable.
+    activations: Vec<Activation>,
 }
 
 /// What a node held when it was last seen running.
@@ -87,10 +89,24 @@ impl CopyMonitor {
             self.scan_node(&cluster.groups.borrow(), node);
             self.check_obligations(cluster, node, has_purged);
         }
+        if previous_drops.is_none() {
+            for activation @ &Activation { group_id, change_epoch, joining } in &self.activations {
+                if node.get_member() == Some(joining)
+                    && !cluster.groups.borrow().is_excluded_since(
+                        group_id,
+                        change_epoch.next(),
+                        joining,
+                    )
+                {
+                    self.check_activation(cluster, activation);
+                }
+            }
+        }
         let activations = mem::take(&mut cluster.groups.borrow_mut().unchecked_activations);
         if !activations.is_empty() {
             self.scan_nodes(cluster);
             activations.iter().for_each(|activation| self.check_activation(cluster, activation));
+            self.activations.extend(activations);
             self.check_copy_counts(cluster);
         }
     }
@@ -126,7 +142,7 @@ impl CopyMonitor {
             let group = groups.get_latest_entry(group_id);
             let member = node.get_member().filter(|member| group.members.contains(member));
             for (key, state) in node.list_entries(group_id) {
-                let BlockState { ballot, record, payload_status, .. } = state;
+                let BlockState { ballot, payload_status, .. } = state;
                 let is_intact = payload_status == PayloadStatus::Damaged && node.is_powered_off();
                 let payload_status =
                     if is_intact { PayloadStatus::Present } else { payload_status };
@@ -139,10 +155,7 @@ impl CopyMonitor {
                     history.committed = Some((committed, group.epoch));
                 }
                 if let Some(member) = member {
-                    let has_payload = record.kind == RecordKind::Payload
-                        && payload_status == PayloadStatus::Present;
-                    let acceptance =
-                        Acceptance { key, ballot, record, has_payload, group_epoch: group.epoch };
+                    let acceptance = Acceptance::from_state(key, state, group.epoch);
                     view.obligations.entry((key, ballot)).or_insert(Obligation {
                         acceptance,
                         member,

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
-use qblock_protocol::message::block::{Accept, Admission, Proposal, Stage};
+use qblock_protocol::message::block::{
+    Accept, Admission, Proposal, Read, ReadReply, Stage, VoteHeader,
+};
 use qblock_protocol::{
-    AttachEpoch, Ballot, BlockIndex, BlockKey, Content, GroupEpoch, PAGES_PER_BLOCK, QUORUM_SIZE,
-    Record, RecordKind, Version, VolumeId,
+    AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, Content, GroupEpoch, PAGES_PER_BLOCK,
+    PayloadStatus, QUORUM_SIZE, Record, RecordKind, Version, VolumeId,
 };
 use rustc_hash::FxHashMap;
 
@@ -23,10 +25,21 @@ pub(crate) struct Acceptance {
     pub(crate) group_epoch: GroupEpoch,
 }
 
+impl Acceptance {
+    pub(crate) fn from_state(key: BlockKey, state: BlockState, group_epoch: GroupEpoch) -> Self {
+        let BlockState { ballot, record, payload_status, .. } = state;
+        let has_payload =
+            record.kind == RecordKind::Payload && payload_status == PayloadStatus::Present;
+        Self { key, ballot, record, has_payload, group_epoch }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct VoteLog {
     /// The proposals of each `Accept`, by connection and call.
     calls: FxHashMap<(u64, u64), Vec<Acceptance>>,
+    /// Each `Read`, by connection and call.
+    reads: FxHashMap<(u64, u64), Read>,
     /// The values in each staged version.
     staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
     /// The first version that was proposed with each written value in each block.
@@ -43,6 +56,20 @@ fn list_values(content: &Content) -> Vec<u64> {
         .iter()
         .filter_map(|page| page.data.first_chunk().copied().map(u64::from_le_bytes))
         .collect()
+}
+
+fn list_reported_records(read: &Read, reply: &ReadReply) -> Vec<Acceptance> {
+    let VoteHeader { volume_id, group_epoch, .. } = read.header;
+    let acceptances = read.blocks.iter().zip(&reply.blocks).flat_map(|(query, report)| {
+        report.layers.iter().map(move |&(layer_id, state)| {
+            Acceptance::from_state(
+                BlockKey { volume_id, block_index: query.block_index, layer_id },
+                state,
+                group_epoch,
+            )
+        })
+    });
+    acceptances.collect()
 }
 
 impl VoteLog {
@@ -80,6 +107,10 @@ impl VoteLog {
                 *version = record.version.max(*version);
             }
             return acceptances;
+        } else if let Some(read) = message.decode_request() {
+            self.reads.insert(call_id, read);
+        } else if let Some(Ok(vote)) = message.decode_reply::<Read>() {
+            return list_reported_records(&self.reads[&call_id], &vote.value);
         }
         Vec::new()
     }

@@ -67,8 +67,10 @@ impl Endpoint {
             receiver: receiver.name.clone(),
             connection_id,
             frame: None,
+            is_handshake: false,
         };
-        let handshake = [create_message(&self.host, server), create_message(server, &self.host)];
+        let handshake = [create_message(&self.host, server), create_message(server, &self.host)]
+            .map(|message| Message { is_handshake: true, ..message });
         if handshake.iter().any(|message| self.network.find_action(message).is_some()) {
             return Ok(None);
         }

@@ -16,6 +16,8 @@ pub struct Message {
     /// The same in both directions of a connection.
     pub connection_id: u64,
     pub frame: Option<Frame>,
+    /// Whether this packet opens the connection.
+    pub is_handshake: bool,
 }
 
 impl Message {

@@ -13,7 +13,15 @@ impl Driver {
         self.cluster.borrow_state().iter_volumes().choose(&mut *self.rng.borrow_mut()).cloned()
     }
 
-    pub(super) fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
+    /// Returns the name of the volume or of one of its snapshots.
+    pub(super) fn pick_export(&self, volume: &VolumeEntry) -> String {
+        match self.pick_snapshot(volume).filter(|_| self.draw_bool(0.4)) {
+            Some(snapshot_name) => format!("{}@{snapshot_name}", volume.name),
+            None => volume.name.clone(),
+        }
+    }
+
+    fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
         Some(volume.snapshots.choose(&mut *self.rng.borrow_mut())?.name.clone())
     }
 

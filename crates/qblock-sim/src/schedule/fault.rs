@@ -2,81 +2,14 @@
 
 use std::time::Duration;
 
-use clap::ValueEnum;
-use futures::future::{join, join_all};
+use futures::future::join;
 use qblock_protocol::Method;
-use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::{block, change, control, repair, session};
 use tokio::time::{sleep, timeout};
 
-use super::{AMPLE_SLOT_COUNT, Driver, RESERVE_SLOT_COUNT};
+use super::{AMPLE_SLOT_COUNT, Driver, FaultKind, RESERVE_SLOT_COUNT};
 use crate::{Message, NetworkConditions, RuleAction};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum FaultKind {
-    MessageLoss,
-    /// Delay, reordering and duplication.
-    MessageDelay,
-    /// One process is cut off from some others, in one or both directions.
-    Partition,
-    /// The requests or replies of one method are dropped or held.
-    MethodOutage,
-    NodePause,
-    NodeKill,
-    NodePowerLoss,
-    /// Long enough for the node to be replaced, if the grace period is short.
-    NodeOutage,
-    ClusterPowerLoss,
-    SlowDisk,
-    FailedSync,
-    FullFilesystem,
-    BitFlip,
-    Wipe,
-    Rollback,
-    QuotaChange,
-    Drain,
-    /// A drain, with another fault at one of the messages of its replica set change.
-    InterruptedChange,
-    NodeAddition,
-    /// A write whose accept reaches only some nodes, followed by another fault.
-    PartialWrite,
-    GatewayCrash,
-    GatewayPause,
-    /// Another gateway takes a volume while its holder keeps writing.
-    Takeover,
-    ControllerOutage,
-    LeaderChange,
-    Snapshot,
-    SnapshotDeletion,
-    Revert,
-    Clone,
-    /// The volume's name is then used again.
-    VolumeDeletion,
-}
-
-impl FaultKind {
-    /// Returns whether requests must keep succeeding, provided that only one node has faults.
-    pub(super) fn is_tolerated(self) -> bool {
-        matches!(
-            self,
-            Self::NodePause
-                | Self::NodeKill
-                | Self::NodePowerLoss
-                | Self::NodeOutage
-                | Self::SlowDisk
-                | Self::FailedSync
-                | Self::BitFlip
-                | Self::Wipe
-                | Self::Rollback
-                | Self::Drain
-                | Self::NodeAddition
-                | Self::LeaderChange
-                | Self::Snapshot
-                | Self::SnapshotDeletion
-                | Self::Clone
-        )
-    }
-}
 
 const MAX_NODE_COUNT: usize = 7;
 const LONG_OUTAGE: Duration = Duration::from_secs(6);
@@ -115,33 +48,6 @@ const METHOD_IDS: &[u16] = &[
     change::PurgeRecords::ID,
 ];
 
-/// The methods of a replica set change after its epoch was raised.
-const CHANGE_METHOD_IDS: &[u16] = &[
-    control::BeginChanges::ID,
-    repair::ListEntries::ID,
-    repair::CompareDigests::ID,
-    change::VoteOnChanges::ID,
-    change::VoteOnChanges::ID,
-    control::RecordOutcomes::ID,
-];
-
-/// The faults that interrupt a change or follow a partial write.
-const INTERRUPTIONS: &[FaultKind] = &[
-    FaultKind::Partition,
-    FaultKind::Partition,
-    FaultKind::NodePause,
-    FaultKind::NodeKill,
-    FaultKind::NodePowerLoss,
-    FaultKind::ClusterPowerLoss,
-    FaultKind::Wipe,
-    FaultKind::Drain,
-    FaultKind::PartialWrite,
-    FaultKind::GatewayCrash,
-    FaultKind::Takeover,
-    FaultKind::ControllerOutage,
-    FaultKind::Snapshot,
-];
-
 impl Driver {
     pub(super) async fn run_fault(&self, kind: FaultKind) {
         let fault = async {
@@ -156,7 +62,7 @@ impl Driver {
     }
 
     /// Returns the name of a process that is in the middle of a protocol step, or a random one.
-    async fn wait_for_trigger(&self, method_ids: &[u16], max_wait: Duration) -> String {
+    pub(super) async fn wait_for_trigger(&self, method_ids: &[u16], max_wait: Duration) -> String {
         let kinds = Vec::from_iter(
             (0..method_ids.len().div_ceil(10))
                 .map(|_| (self.pick_item(method_ids), self.draw_bool(0.5))),
@@ -170,7 +76,7 @@ impl Driver {
     }
 
     /// Waits for a random part of the window, with a burst of requests at one point of it.
-    async fn hold_fault(&self) {
+    pub(super) async fn hold_fault(&self) {
         let duration = match self.draw_bool(0.5) {
             true => self.draw_duration(self.schedule.window),
             false => self.draw_range(Duration::ZERO..self.schedule.window),
@@ -182,7 +88,7 @@ impl Driver {
         join(sleep(duration), burst).await;
     }
 
-    async fn inject_fault(&self, kind: FaultKind, name: String) {
+    pub(super) async fn inject_fault(&self, kind: FaultKind, name: String) {
         let cluster = &self.cluster;
         tracing::info!(?kind, "injecting a fault");
         cluster.increment_counter(&format!("faults.{kind:?}"));
@@ -331,47 +237,6 @@ impl Driver {
         }
     }
 
-    async fn inject_interruptions(&self, name: &str) {
-        let kinds = (0..self.draw_range(1..=2)).map(|_| self.pick_item(INTERRUPTIONS));
-        join_all(kinds.map(|kind| Box::pin(self.inject_fault(kind, name.to_owned())))).await;
-    }
-
-    async fn interrupt_change(&self, name: String) {
-        let start =
-            self.cluster.network().wait_for_message(Message::is_request::<control::BeginChanges>);
-        let interruption = async {
-            if timeout(self.schedule.window, start).await.is_ok() {
-                let name = self.wait_for_trigger(CHANGE_METHOD_IDS, self.schedule.window).await;
-                self.inject_interruptions(&name).await;
-            }
-        };
-        join(interruption, Box::pin(self.inject_fault(FaultKind::Drain, name))).await;
-    }
-
-    async fn write_partially(&self) {
-        let Some(volume) = self.pick_volume() else { return };
-        let (cluster, writer) = (&self.cluster, self.get_writer(&volume.name));
-        let mut blocked_names = cluster.list_node_names();
-        blocked_names.retain(|_| self.draw_bool(0.55));
-        let (sender, blocks_marks) = (writer.clone(), self.draw_bool(0.5));
-        let action = self.pick_item(&[RuleAction::Drop, RuleAction::Hold]);
-        let rule_id = cluster.network().add_rule(action, move |message| {
-            let is_blocked_accept = message.is_request::<block::Accept>()
-                && blocked_names.iter().any(|name| message.is_to(name));
-            // A held accept needs its connection to stay open.
-            let is_blocked = is_blocked_accept
-                || (action == RuleAction::Hold
-                    && message.frame.is_none()
-                    && blocked_names.iter().any(|name| message.is_to(name)))
-                || (blocks_marks && message.is_request::<block::Commit>());
-            is_blocked && message.is_from(&sender)
-        });
-        drop(cluster.write(&writer, &volume.name, self.draw_pages(0.5)));
-        self.run_burst().await;
-        self.inject_interruptions(&writer).await;
-        cluster.network().remove_rule(rule_id);
-    }
-
     async fn run_burst_during_change(&self) {
         let offer =
             self.cluster.network().wait_for_message(Message::is_request::<change::OfferGroups>);
@@ -441,27 +306,5 @@ impl Driver {
         });
         self.hold_fault().await;
         self.cluster.network().remove_rule(rule_id);
-    }
-
-    /// Hides the takeover from the holder, and delays its last writes to some nodes.
-    async fn take_over_volume(&self) {
-        let Some(volume) = self.pick_volume() else { return };
-        let (cluster, holder) = (&self.cluster, self.get_writer(&volume.name));
-        let mut peers = cluster.list_node_names();
-        peers.retain(|_| self.draw_bool(0.6));
-        let name = holder.clone();
-        let rule_id = cluster.network().add_rule(RuleAction::Hold, move |message| {
-            (message.is_from(&name) && peers.iter().any(|peer| message.is_to(peer)))
-                || (message.is_to(&name) && message.sender.starts_with("controller"))
-        });
-        drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
-        self.change_writer();
-        if self.draw_bool(0.8) {
-            let _ = cluster.administer_volume(&volume.name, VolumeCommand::ForceDetach).await;
-        }
-        drop(cluster.write(&holder, &volume.name, self.draw_pages(0.5)));
-        self.run_burst().await;
-        self.hold_fault().await;
-        cluster.network().remove_rule(rule_id);
     }
 }

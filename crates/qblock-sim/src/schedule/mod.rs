@@ -2,7 +2,9 @@
 
 mod availability;
 mod catalog;
+mod compound_fault;
 mod fault;
+mod fault_kind;
 mod workload;
 
 use std::cell::{Cell, RefCell};
@@ -20,7 +22,7 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-pub use self::fault::FaultKind;
+pub use self::fault_kind::FaultKind;
 use self::workload::Workload;
 use crate::network::draw_duration;
 use crate::{Cluster, ClusterOptions, Failure, Report};
@@ -29,6 +31,8 @@ use crate::{Cluster, ClusterOptions, Failure, Report};
 const AMPLE_SLOT_COUNT: u32 = 600;
 /// Slots of a small store that new blocks cannot take.
 const RESERVE_SLOT_COUNT: u32 = 12;
+/// Longest time for which a round continues after its window.
+const MAX_ROUND_EXTENSION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Schedule {
@@ -66,7 +70,7 @@ impl Schedule {
             gateway_count: pick_item(rng, &[2, 2, 3]),
             request_timeout: Duration::from_millis(match is_always_available {
                 true => 60_000,
-                false => pick_item(rng, &[200, 2_000, 8_000]),
+                false => pick_item(rng, &[200, 200, 2_000, 8_000]),
             }),
             client_config: generate_client_config(rng),
             configure_node,
@@ -78,9 +82,18 @@ impl Schedule {
             .iter()
             .filter(|kind| !is_always_available || kind.is_tolerated());
         let kind_count = pick_item(rng, &[1, 2, 3, 4, 6, 10, 30]);
-        let kinds = Vec::from_iter(
+        let mut kinds = Vec::from_iter(
             Vec::from_iter(kinds.copied()).choose_multiple(rng, kind_count).copied(),
         );
+        if !is_always_available && rng.random_bool(0.5) {
+            kinds.truncate(3);
+            kinds.extend([
+                FaultKind::PartialWrite,
+                FaultKind::PartialWrite,
+                FaultKind::InterruptedChange,
+                FaultKind::MessageDelay,
+            ]);
+        }
         let round_count = pick_item(rng, &[1, 1, 1, 2]);
         let generate_round = |_| {
             let faults = (0..rng.random_range(2..=12)).map(|_| pick_item(rng, &kinds));
@@ -90,7 +103,7 @@ impl Schedule {
             options,
             workload,
             rounds: (0..round_count).map(generate_round).collect(),
-            window: Duration::from_millis(pick_item(rng, &[100, 500, 2_000, 8_000])),
+            window: Duration::from_millis(pick_item(rng, &[100, 500, 1_000, 2_000, 6_000])),
             grace_period: Duration::from_secs(pick_item(rng, &[1, 1, 300])),
             high_water: pick_item(rng, &[0.01, 0.3, 0.96]),
             is_always_available,
@@ -131,7 +144,7 @@ fn generate_client_config(rng: &mut SmallRng) -> ClientConfig {
 
 /// Short timeouts make background work race with requests that are still in progress.
 fn configure_node(config: &mut NodeConfig, rng: &mut SmallRng) {
-    config.pending_timeout = Duration::from_millis(pick_item(rng, &[200, 1_000]));
+    config.pending_timeout = Duration::from_millis(pick_item(rng, &[200, 1_000, 2_000]));
     config.stage_timeout = Duration::from_millis(pick_item(rng, &[100, 2_000]));
     config.membership.purge_interval = Duration::from_millis(pick_item(rng, &[500, 3_600_000]));
     config.membership.rebalance_delay = Duration::from_secs(pick_item(rng, &[0, 10]));
@@ -197,7 +210,7 @@ impl Driver {
             });
         }
         // The faults that are still active then are ended by the caller.
-        let duration = self.draw_range(self.schedule.window..self.schedule.window * 2);
+        let duration = self.schedule.window + self.draw_range(Duration::ZERO..MAX_ROUND_EXTENSION);
         let _ = timeout(duration, async { while tasks.join_next().await.is_some() {} }).await;
         tasks.shutdown().await;
     }

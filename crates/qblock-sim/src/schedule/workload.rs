@@ -125,10 +125,7 @@ impl Driver {
         let (cluster, workload) = (&self.cluster, &self.schedule.workload);
         let volume = self.pick_volume()?;
         if self.draw_bool(workload.read_probability) {
-            let export = match self.pick_snapshot(&volume).filter(|_| self.draw_bool(0.4)) {
-                Some(snapshot_name) => format!("{}@{snapshot_name}", volume.name),
-                None => volume.name.clone(),
-            };
+            let export = self.pick_export(&volume);
             return Some(
                 cluster
                     .read(&self.pick_gateway(), &export, self.draw_pages(0.6))

@@ -1,0 +1,69 @@
+//! The faults and operator actions from which schedules are drawn.
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    MessageLoss,
+    /// Delay, reordering and duplication.
+    MessageDelay,
+    /// One process is cut off from some others, in one or both directions.
+    Partition,
+    /// The requests or replies of one method are dropped or held.
+    MethodOutage,
+    NodePause,
+    NodeKill,
+    NodePowerLoss,
+    /// Long enough for the node to be replaced, if the grace period is short.
+    NodeOutage,
+    ClusterPowerLoss,
+    SlowDisk,
+    FailedSync,
+    FullFilesystem,
+    BitFlip,
+    Wipe,
+    Rollback,
+    QuotaChange,
+    Drain,
+    /// A drain, with another fault at one of the messages of its replica set change.
+    InterruptedChange,
+    NodeAddition,
+    /// A write whose accept reaches only some nodes, followed by another fault.
+    PartialWrite,
+    GatewayCrash,
+    GatewayPause,
+    /// Another gateway takes a volume while its holder keeps writing.
+    Takeover,
+    ControllerOutage,
+    LeaderChange,
+    Snapshot,
+    SnapshotDeletion,
+    Revert,
+    Clone,
+    /// The volume's name is then used again.
+    VolumeDeletion,
+}
+
+impl FaultKind {
+    /// Returns whether requests must keep succeeding, provided that only one node has faults.
+    pub(super) fn is_tolerated(self) -> bool {
+        matches!(
+            self,
+            Self::NodePause
+                | Self::NodeKill
+                | Self::NodePowerLoss
+                | Self::NodeOutage
+                | Self::SlowDisk
+                | Self::FailedSync
+                | Self::BitFlip
+                | Self::Wipe
+                | Self::Rollback
+                | Self::Drain
+                | Self::NodeAddition
+                | Self::LeaderChange
+                | Self::Snapshot
+                | Self::SnapshotDeletion
+                | Self::Clone
+        )
+    }
+}
