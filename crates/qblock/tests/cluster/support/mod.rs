@@ -2,7 +2,9 @@
 
 mod cluster;
 mod command;
+mod load;
 mod shell;
+mod space;
 mod volume;
 
 use std::thread::sleep;
@@ -15,7 +17,9 @@ use tempfile::TempDir;
 
 pub use self::cluster::TestCluster;
 pub use self::command::{CommandRunner, EXECUTABLE};
+pub use self::load::VerifiedVolume;
 pub use self::shell::KillOnDrop;
+pub use self::space::sum_node_field;
 pub use self::volume::TestVolume;
 
 pub const MIB: usize = 1 << 20;

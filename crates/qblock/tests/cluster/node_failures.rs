@@ -1,0 +1,143 @@
+//! Nodes that are killed, paused, absent or damaged while clients read and write.
+
+use qblock::launcher::Signal;
+use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES};
+
+use crate::support::{MIB, TestCluster, VerifiedVolume, generate_data, sum_node_field, wait_until};
+
+#[test]
+fn keeps_acknowledged_writes_when_all_processes_are_killed_under_load() {
+    let cluster = TestCluster::start("--nodes 4 --quota 64MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 48);
+
+    for _ in 0..3 {
+        volume.run_load(|progress| {
+            progress.wait_for_writes(16 * MIB);
+            progress.expect_disconnect();
+            cluster.kill_all_processes();
+        });
+        cluster.run("cluster up --detach");
+
+        volume.verify_content();
+    }
+    cluster.wait_until_replicated();
+    cluster.wait_for_live_bytes(48 * MIB);
+}
+
+#[test]
+fn serves_load_while_each_node_in_turn_is_killed_or_paused() {
+    let cluster = TestCluster::start("--nodes 4 --quota 64MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 32);
+
+    for name in ["node-0", "node-1", "node-2", "node-3"] {
+        volume.run_load(|progress| {
+            cluster.send_signal(name, Signal::STOP);
+            progress.wait_for_writes(16 * MIB);
+            cluster.send_signal(name, Signal::CONT);
+            progress.wait_for_writes(MIB);
+            cluster.kill_process(name);
+            progress.wait_for_writes(16 * MIB);
+            cluster.start_process(name);
+        });
+    }
+
+    volume.verify_content();
+    cluster.wait_until_replicated();
+}
+
+#[test]
+fn transfers_only_missed_blocks_and_leaks_nothing_when_node_flaps_100_times() {
+    const FLAP_COUNT: usize = 100;
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let volume = cluster.create_volume("disk", "64MiB");
+    let data = generate_data(1, 40 * MIB + FLAP_COUNT * BLOCK_BYTES);
+    volume.write_all(0, &data.slice(..40 * MIB));
+    let read_field = "/counters/payload_read_bytes";
+    let initial_bytes = sum_node_field(&cluster.wait_for_live_bytes(40 * MIB), read_field);
+
+    for offset in (40 * MIB..data.len()).step_by(BLOCK_BYTES) {
+        cluster.kill_process("node-2");
+        volume.write(offset, &data.slice(offset..offset + BLOCK_BYTES)).unwrap();
+        cluster.start_process("node-2");
+    }
+
+    // No client has read yet, so the partners have read payload only to repair the third node.
+    let status = cluster.wait_for_live_bytes(data.len());
+    let read_bytes = sum_node_field(&status, read_field).saturating_sub(initial_bytes);
+    assert!((1..=2 * FLAP_COUNT * BLOCK_BYTES).contains(&read_bytes), "read_bytes={read_bytes}");
+    cluster.wait_until_replicated();
+    volume.assert_content(0, &data);
+}
+
+#[test]
+fn restores_nothing_from_node_that_missed_discard_deletion_and_recreation() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut busy = VerifiedVolume::create(&cluster, "busy", 8);
+    let [trimmed, deleted] = ["trimmed", "recreated"].map(|name| {
+        let volume = cluster.create_volume(name, "8MiB");
+        volume.write_all(0, &generate_data(1, 8 * MIB));
+        volume
+    });
+    deleted.disconnect();
+    cluster.wait_until_replicated();
+
+    busy.run_load(|progress| {
+        cluster.kill_process("node-2");
+        trimmed.trim(0, 8 * MIB).unwrap();
+        cluster.run("volume delete recreated --yes");
+        cluster.run("volume create recreated --size 8MiB");
+        cluster.start_process("node-2");
+        progress.wait_for_writes(8 * MIB);
+    });
+
+    cluster.wait_for_live_bytes(8 * MIB);
+    assert_eq!(cluster.wait_until_replicated()["block_count"], 8 * MIB / BLOCK_BYTES);
+    cluster.kill_process("node-0");
+    for name in ["trimmed", "recreated"] {
+        cluster.open_volume(0, name).assert_content(0, &vec![0; 8 * MIB]);
+    }
+    busy.verify_content();
+}
+
+#[test]
+fn never_returns_damaged_payload_and_repairs_it() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 40);
+    cluster.wait_until_replicated();
+
+    // The slots start within the first 8 MiB. The node keeps running.
+    cluster.corrupt_file("node-0", "store.data", 8 * MIB, 3 * PAGE_BYTES);
+
+    volume.run_load(|progress| progress.wait_for_writes(4 * MIB));
+    volume.verify_content();
+    cluster.run("config set scrub_interval 1s");
+    let count_repairs =
+        || sum_node_field(&cluster.run_json("status"), "/counters/repaired_block_count");
+    wait_until(count_repairs, |&block_count| block_count > 0);
+    assert_eq!(cluster.wait_until_replicated()["corrupt_count"], 0);
+    cluster.kill_process("node-1");
+    volume.verify_content();
+}
+
+#[test]
+fn never_returns_data_from_damaged_metadata_and_restores_the_node() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 24);
+
+    // The second case hits the journal snapshots, the log and the slots.
+    for (file_name, start_offset) in [("store.table", 20), ("store.data", BLOCK_BYTES + 20)] {
+        volume.run_load(|progress| {
+            progress.wait_for_writes(16 * MIB);
+            cluster.kill_process("node-0");
+            cluster.corrupt_file("node-0", file_name, start_offset, 2 * PAGE_BYTES);
+            cluster.start_process("node-0");
+            progress.wait_for_writes(4 * MIB);
+        });
+
+        volume.verify_content();
+        assert_eq!(cluster.wait_until_replicated()["corrupt_count"], 0);
+        cluster.wait_for_health("ok");
+    }
+    cluster.kill_process("node-1");
+    volume.verify_content();
+}
