@@ -36,3 +36,14 @@ member raises it, it takes an entry for each key that a fenced partner lists.
 
 With these, a floor is dropped as soon as the volume's unclean mark is cleared. Keeping floors
 forever would be safe too, but costs up to 600,000 journal entries per node.
+
+## A restarted gateway that only reads
+
+The client first attached at its first write. The test that kills all processes under load then failed
+in 6 of 10 runs: the restarted gateway read a block as old and a moment later as new, because nothing
+had fenced its predecessor. That history is linearizable, so the simulator accepted it, but a guest
+would see its disk change. The client now takes the attachment back when it opens a volume that an
+earlier session of its own name holds.
+
+Two cases remain, because both need a new attach epoch: a gateway that opens the volume while the
+controllers are down, and a different gateway that only reads. Each sees a linearizable history.

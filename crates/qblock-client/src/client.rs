@@ -9,7 +9,7 @@ use qblock_protocol::message::control::{ControlError, FetchLatestState};
 use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
@@ -48,14 +48,32 @@ impl Client {
         &self.session.context.cluster
     }
 
-    /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It takes no attachment,
-    /// and works without the controllers.
+    /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It works without the
+    /// controllers, and takes no attachment except from an earlier instance of this client.
     pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
         let (entry, snapshot) = self.fetch_export(export_name).await?;
         if entry.is_incomplete {
             return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
         }
+        if snapshot.is_none() {
+            self.take_back_attachment(&entry).await;
+        }
         Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
+    }
+
+    /// Fences this client's crashed predecessor before the first read. Otherwise one of its
+    /// unfinished writes could appear after the guest has read the block (R5).
+    async fn take_back_attachment(&self, entry: &VolumeEntry) {
+        let own = &self.session.context.holder;
+        if entry.holder.as_ref().is_some_and(|holder| holder.name == own.name && holder != own)
+            && !self.session.is_leader_silent()
+        {
+            let volume = self.session.get_volume_state(entry);
+            let deadline = Instant::now() + self.cluster().config().call_timeout;
+            if let Err(error) = volume.acquire_attachment(deadline).await {
+                tracing::warn!(volume = entry.name, %error, "cannot take the attachment back");
+            }
+        }
     }
 
     /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.

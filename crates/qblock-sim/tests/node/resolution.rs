@@ -19,6 +19,21 @@ fn count_entries(cluster: &Cluster, name: &str) -> u32 {
     cluster.get_node(name).unwrap().store().get_required_counts().entry_count
 }
 
+/// Leaves a write of block 1 on node-2 alone, and kills that node and the writer.
+async fn abandon_write_on_stopped_node(cluster: &Cluster) {
+    cluster.create_volume(VOLUME, false).await.unwrap();
+    write_blocks(cluster, [0]).await;
+    let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.is_from(WRITER) && message.is_request::<Accept>() && !message.is_to("node-2")
+    });
+    drop(cluster.write(WRITER, VOLUME, convert_to_pages(1..2)));
+    wait_until_equal(|| count_entries(cluster, "node-2"), 2).await;
+    sleep(Duration::from_millis(100)).await;
+    cluster.kill_process(WRITER);
+    cluster.kill_process("node-2");
+    cluster.network().remove_rule(rule_id);
+}
+
 #[test]
 fn recovers_lost_commit_marks_without_prepare() {
     Cluster::run(create_options(100, 4), async |cluster| {
@@ -36,16 +51,7 @@ fn recovers_lost_commit_marks_without_prepare() {
 #[test]
 fn hides_dead_writers_record_after_read_without_its_holder_and_stores_no_entries() {
     Cluster::run(create_options(100, 2), async |cluster| {
-        cluster.create_volume(VOLUME, false).await.unwrap();
-        write_blocks(&cluster, [0]).await;
-        cluster.network().add_rule(RuleAction::Drop, |message| {
-            message.is_from(WRITER) && message.is_request::<Accept>() && !message.is_to("node-2")
-        });
-        drop(cluster.write(WRITER, VOLUME, convert_to_pages(1..2)));
-        wait_until_equal(|| count_entries(&cluster, "node-2"), 2).await;
-        sleep(Duration::from_millis(100)).await;
-        cluster.kill_process(WRITER);
-        cluster.kill_process("node-2");
+        abandon_write_on_stopped_node(&cluster).await;
         cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
 
         let values = cluster.read(READER, VOLUME, convert_to_pages(1..400)).await.unwrap();
@@ -86,5 +92,19 @@ fn clears_many_unclean_marks_in_few_report_rounds() {
         let virtual_duration = start_time.elapsed();
         assert!(virtual_duration < Duration::from_secs(8), "{virtual_duration:?}");
         cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn hides_unfinished_write_after_restarted_gateway_has_read_the_block() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        abandon_write_on_stopped_node(&cluster).await;
+        cluster.start_process(WRITER);
+        assert_eq!(cluster.read(WRITER, VOLUME, convert_to_pages(1..2)).await.unwrap(), [0; 16]);
+
+        cluster.kill_process("node-0");
+        cluster.start_process("node-2");
+
+        assert_eq!(cluster.read(WRITER, VOLUME, convert_to_pages(1..2)).await.unwrap(), [0; 16]);
     });
 }
