@@ -26,8 +26,9 @@ one connection's credits cover 20 successive 1 MiB overwrites.
 | A revocation message | A paused client does not answer, so a timeout is needed as well. |
 | Close the connection | Built. Credits already end with their connection, and the client already handles that. |
 
-The node closes a connection only when another request was refused for space and the connection has
-had no grant for 2 s. A live client returns idle credits by itself.
+The node closes a connection when another request was refused for space and the connection has
+had no grant for 2 s. A live client returns idle credits by itself, but the simulator showed that it
+cannot return a grant that it never received. Credits unused for 16 s are therefore always revoked.
 
 ## Wrong guesses
 

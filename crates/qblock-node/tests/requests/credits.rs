@@ -50,18 +50,19 @@ fn releases_credits_when_returned_or_connection_ends() {
 }
 
 #[test]
-fn revokes_idle_credits_only_when_another_write_needs_their_space() {
+fn revokes_idle_credits_early_only_when_another_write_needs_their_space() {
     run_test(64, async |cluster| {
         let idle_connection = cluster.open_connection(0);
         assert_eq!(request_credits(&idle_connection, 8).await, 8);
         cluster.write_blocks(&ALL_NODES, 0..64 - RESERVE_SLOTS - 8, 1).await;
-        sleep(Duration::from_secs(30)).await;
+        sleep(Duration::from_secs(10)).await;
         assert!(!idle_connection.is_closed());
         let proposal = cluster.create_proposal(100, 1);
 
         let first_result = cluster.send_stage(0, &proposal).await;
 
         assert_eq!(first_result, Err(BlockError::OutOfSpace { is_relief_expected: true }));
+        assert_eq!(cluster.node(0).get_counters().credit_revocation_count, 1);
         wait_until(|| idle_connection.is_closed()).await;
         assert_eq!(cluster.send_stage(0, &proposal).await, Ok(()));
     });
