@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
+use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
-use qblock_client::{Client, ClientConfig};
+use qblock_client::{Client, ClientConfig, WritePath};
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
@@ -48,6 +49,10 @@ pub struct RunOptions {
     /// Memory for frequently read blocks, in total for all threads
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     cache_size: u64,
+    /// Stage every write before accepting it. This adds a round trip and is only for comparing the
+    /// two write paths
+    #[arg(long, env = "QBLOCK_STAGED_WRITES", value_parser = BoolishValueParser::new())]
+    staged_writes: bool,
     #[command(flatten)]
     _config: ConfigFileOption,
 }
@@ -78,6 +83,11 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     })?;
     let client_config = ClientConfig {
         name: directory.name().into(),
+        write_path: if run_options.staged_writes {
+            WritePath::Staged
+        } else {
+            WritePath::default()
+        },
         block_cache_bytes: usize::try_from(cache_size)? / worker_count,
         ..ClientConfig::default()
     };
