@@ -1,0 +1,1 @@
+"""Disposable clusters, fio jobs and reports for the benchmark scripts."""
