@@ -25,7 +25,7 @@ use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
 
 pub use self::availability::Availability;
-pub use self::fsck::{BlockCounts, FsckReport};
+pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::status::{NodeState, NodeSummary, Status};

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::inspect::LocateBlock;
 use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{GroupId, LayerId, NodeId, REPLICA_COUNT, Record, VolumeId};
+use qblock_protocol::{GroupId, LayerId, NodeId, REPLICA_COUNT, Record, Revision, VolumeId};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -48,7 +48,7 @@ impl Admin {
         report_progress: impl Fn(u32, u32),
     ) -> Result<FsckReport, AdminError> {
         let group_count = self.fetch_state().await?.group_count();
-        let checker = Checker { admin: self, unreachable_node_ids: RefCell::default() };
+        let checker = CopyChecker { is_payload_verified: true, ..CopyChecker::new(self) };
         let concurrency =
             self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
         let mut results = stream::iter(0..group_count)
@@ -58,7 +58,9 @@ impl Admin {
         let mut report = FsckReport::default();
         while let Some((result, checked_count)) = results.next().await {
             match result {
-                Some(counts) => report.counts += counts,
+                Some(check) => {
+                    check.volumes.into_values().for_each(|counts| report.counts += counts)
+                }
                 None => report.unchecked_group_count += 1,
             }
             report_progress(checked_count, group_count);
@@ -69,8 +71,17 @@ impl Admin {
     }
 }
 
-struct Checker<'a> {
+/// The blocks of one group, by volume.
+#[derive(Clone, Debug)]
+pub struct GroupCheck {
+    pub reachable_member_count: usize,
+    pub volumes: BTreeMap<VolumeId, BlockCounts>,
+}
+
+/// Compares the copies that the members of single groups hold.
+pub struct CopyChecker<'a> {
     admin: &'a Admin,
+    is_payload_verified: bool,
     /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
     unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
 }
@@ -82,17 +93,22 @@ struct Suspect {
     counts: BlockCounts,
 }
 
-impl Checker<'_> {
+impl<'a> CopyChecker<'a> {
+    /// Returns a checker that reads the members' indexes and no payload.
+    pub fn new(admin: &'a Admin) -> Self {
+        Self { admin, is_payload_verified: false, unreachable_node_ids: RefCell::default() }
+    }
+
     /// Returns `None` if no member is reachable.
-    async fn check_group(&self, group_id: GroupId) -> Option<BlockCounts> {
+    pub async fn check_group(&self, group_id: GroupId) -> Option<GroupCheck> {
         loop {
             let node_ids = self.list_reachable_members(group_id);
             if node_ids.is_empty() {
                 return None;
             }
             match self.check_members(group_id, &node_ids).await {
-                Ok(counts) if self.list_reachable_members(group_id) == node_ids => {
-                    return Some(counts);
+                Ok(volumes) if self.list_reachable_members(group_id) == node_ids => {
+                    return Some(GroupCheck { reachable_member_count: node_ids.len(), volumes });
                 }
                 Ok(_) => tracing::debug!(%group_id, "the replica set changed during the check"),
                 Err(ListingFailed { node_id, error }) => {
@@ -115,9 +131,10 @@ impl Checker<'_> {
         &self,
         group_id: GroupId,
         node_ids: &[NodeId],
-    ) -> Result<BlockCounts, ListingFailed> {
-        let mut scan = GroupScan::new(&self.admin.cluster, group_id, node_ids);
-        let (mut total, mut suspects) = (BlockCounts::default(), Vec::new());
+    ) -> Result<BTreeMap<VolumeId, BlockCounts>, ListingFailed> {
+        let mut scan =
+            GroupScan::new(&self.admin.cluster, group_id, node_ids, self.is_payload_verified);
+        let (mut totals, mut suspects) = (BTreeMap::<_, BlockCounts>::new(), Vec::new());
         while let Some((block, copies)) = scan.read_block().await? {
             let records = self.find_live_records(block.volume_id, &copies);
             let counts = BlockCounts::from_block(&copies, records.clone());
@@ -129,18 +146,20 @@ impl Checker<'_> {
             if may_be_transient && suspects.len() < MAX_SUSPECTS_PER_GROUP {
                 suspects.push(Suspect { block, records, counts });
             } else {
-                total += counts;
+                *totals.entry(block.volume_id).or_default() += counts;
             }
         }
         if !suspects.is_empty() {
             sleep(CONFIRMATION_DELAY).await;
         }
         if !suspects.is_empty() || node_ids.len() < REPLICA_COUNT {
-            self.refresh_state(node_ids).await;
+            self.refresh_state(group_id, node_ids).await;
         }
         let confirmations = suspects.iter().map(|suspect| self.confirm_finding(suspect, node_ids));
-        join_all(confirmations).await.into_iter().for_each(|counts| total += counts);
-        Ok(total)
+        for (suspect, counts) in suspects.iter().zip(join_all(confirmations).await) {
+            *totals.entry(suspect.block.volume_id).or_default() += counts;
+        }
+        Ok(totals)
     }
 
     /// Returns no record of a deleted volume, and all records of one that is newer than the state.
@@ -158,9 +177,16 @@ impl Checker<'_> {
     }
 
     /// Fetches the deletions and replica set changes on which the members may have acted.
-    async fn refresh_state(&self, node_ids: &[NodeId]) {
+    async fn refresh_state(&self, group_id: GroupId, node_ids: &[NodeId]) {
         let cluster = &self.admin.cluster;
-        let request = FetchState { known_revision: cluster.state().revision() };
+        let known_revision = match cluster.state().get_group(group_id) {
+            // A decided change keeps its revision until the controllers have recorded the outcome.
+            Some(group) if group.change.is_some() => {
+                Revision::new(group.revision.get().saturating_sub(1))
+            }
+            _ => Revision::MAX,
+        };
+        let request = FetchState { known_revision: known_revision.min(cluster.state().revision()) };
         let calls = node_ids.iter().map(|&node_id| cluster.call_node(node_id, &request));
         for update in join_all(calls).await.into_iter().flatten() {
             cluster.merge_state(update);

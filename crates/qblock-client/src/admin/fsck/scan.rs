@@ -31,9 +31,14 @@ struct Listing {
 }
 
 impl<'a> GroupScan<'a> {
-    pub fn new(cluster: &'a Rc<Cluster>, group_id: GroupId, node_ids: &[NodeId]) -> Self {
+    pub fn new(
+        cluster: &'a Rc<Cluster>,
+        group_id: GroupId,
+        node_ids: &[NodeId],
+        is_verified: bool,
+    ) -> Self {
         let start = CopyCursor { group_id, after: None };
-        let request = ListCopies { start, end_group_id: group_id.next(), is_verified: true };
+        let request = ListCopies { start, end_group_id: group_id.next(), is_verified };
         let listings = node_ids.iter().map(|&node_id| Listing {
             node_id,
             copies: VecDeque::new(),
