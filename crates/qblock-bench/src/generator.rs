@@ -1,6 +1,7 @@
 //! Distribution of volumes over load threads.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::thread;
 use std::time::Instant;
 
@@ -36,6 +37,32 @@ struct Worker {
 
 impl LoadGenerator {
     pub fn connect(targets: &[Target], thread_count: usize, seed: u64) -> Result<Self, LoadError> {
+        let content = Arc::new(ContentGenerator::new(seed));
+        Self::connect_volumes(targets, thread_count, seed, async |index, target| {
+            VerifiedVolume::connect(index, target, content.clone()).await
+        })
+    }
+
+    /// Connects to `targets`, which must be clones of this generator's first volume as it is now.
+    pub fn connect_clones(
+        &self,
+        targets: &[Target],
+        thread_count: usize,
+        seed: u64,
+    ) -> Result<Self, LoadError> {
+        let (_, first_worker) = &self.workers[0];
+        let image = first_worker.volumes[0].to_image();
+        Self::connect_volumes(targets, thread_count, seed, async |index, target| {
+            VerifiedVolume::connect_clone(index, target, &image).await
+        })
+    }
+
+    fn connect_volumes(
+        targets: &[Target],
+        thread_count: usize,
+        seed: u64,
+        connect_volume: impl AsyncFn(usize, &Target) -> Result<VerifiedVolume, LoadError> + Sync,
+    ) -> Result<Self, LoadError> {
         let thread_count = thread_count.max(1).min(targets.len());
         let mut random = SmallRng::seed_from_u64(seed);
         let mut generator = Self { workers: Vec::new() };
@@ -44,11 +71,9 @@ impl LoadGenerator {
                 Worker { index, volumes: Vec::new(), random: SmallRng::from_rng(&mut random) };
             generator.workers.push((Builder::new_current_thread().enable_all().build()?, worker));
         }
-        let content = Arc::new(ContentGenerator::new(seed));
         generator.run_workers(async |worker| {
             let targets = targets.iter().enumerate().skip(worker.index).step_by(thread_count);
-            let volumes = targets
-                .map(|(index, target)| VerifiedVolume::connect(index, target, content.clone()));
+            let volumes = targets.map(|(index, target)| connect_volume(index, target));
             worker.volumes = try_join_all(volumes).await?;
             Ok(())
         })?;
@@ -60,6 +85,14 @@ impl LoadGenerator {
         self.run_workers(async |worker| fill_volumes(&worker.volumes, fraction).await).map(drop)
     }
 
+    /// Writes the first page of all volumes at once, which makes their gateways attach them.
+    pub fn attach_volumes(&mut self) -> Result<(), LoadError> {
+        self.run_workers(async |worker| {
+            try_join_all(worker.volumes.iter().map(|volume| volume.write_pages(0..1))).await
+        })
+        .map(drop)
+    }
+
     /// Reads and verifies every page of every volume.
     pub fn verify_volumes(&mut self) -> Result<(), LoadError> {
         self.run_workers(async |worker| verify_volumes(&worker.volumes).await).map(drop)
@@ -67,6 +100,15 @@ impl LoadGenerator {
 
     /// Counts error replies in the report. Fails on wrong data or a broken connection.
     pub fn run_phase(&mut self, phase: Phase) -> Result<PhaseReport, LoadError> {
+        self.run_phase_until(phase, &AtomicBool::new(false))
+    }
+
+    /// Like [`Self::run_phase`], but also ends once `is_stopped` is set.
+    pub fn run_phase_until(
+        &mut self,
+        phase: Phase,
+        is_stopped: &AtomicBool,
+    ) -> Result<PhaseReport, LoadError> {
         let volumes = self.workers.iter().flat_map(|(_, worker)| &worker.volumes);
         let total_weight =
             volumes.map(|volume| phase.workload.get_volume_weight(volume.volume_index)).sum();
@@ -77,6 +119,7 @@ impl LoadGenerator {
                 phase,
                 total_weight,
                 start_time,
+                is_stopped,
                 recorder: Recorder::default().into(),
             };
             run.send_requests(random).await?;

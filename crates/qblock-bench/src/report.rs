@@ -99,7 +99,7 @@ pub(crate) struct Recorder {
     large_writes: Latencies,
     reads: Latencies,
     read_bytes: u64,
-    out_of_space_count: u64,
+    pub(crate) out_of_space_count: u64,
     first_error: Option<String>,
     pub(crate) is_overloaded: bool,
 }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use qblock_nbd::{ClientError, NbdClient};
 
 use crate::content::{ContentGenerator, PAGE_BYTES, UNWRITTEN};
-use crate::workload::MAX_REQUEST_PAGES;
+use crate::workload::{MAX_REQUEST_PAGES, compute_boot_pages};
 use crate::{LoadError, Target};
 
 /// The oldest write that a read may still return for each page.
 ///
 /// NBD does not order concurrent writes, so an acknowledged write supersedes only those that had
 /// been acknowledged when it was sent.
+#[derive(Clone)]
 struct WriteModel {
     min_write_ids: Vec<u32>,
     /// In ascending order of write identifier.
@@ -56,6 +57,16 @@ pub(crate) struct VerifiedVolume {
     content: Arc<ContentGenerator>,
     model: RefCell<WriteModel>,
     sequential_page_index: Cell<usize>,
+    boot_request_index: Cell<u64>,
+    /// The volume from which page identifiers derive: this one, or the parent of a clone.
+    content_volume_index: usize,
+}
+
+/// The content of a volume at the time of a snapshot.
+pub(crate) struct VolumeImage {
+    content: Arc<ContentGenerator>,
+    content_volume_index: usize,
+    model: WriteModel,
 }
 
 impl VerifiedVolume {
@@ -81,7 +92,36 @@ impl VerifiedVolume {
             content,
             model,
             sequential_page_index: Cell::new(0),
+            boot_request_index: Cell::new(0),
+            content_volume_index: volume_index,
         })
+    }
+
+    /// Connects to an export that reads as `image`.
+    pub(crate) async fn connect_clone(
+        volume_index: usize,
+        target: &Target,
+        image: &VolumeImage,
+    ) -> Result<Self, LoadError> {
+        Ok(Self {
+            model: RefCell::new(image.model.clone()),
+            content_volume_index: image.content_volume_index,
+            ..Self::connect(volume_index, target, image.content.clone()).await?
+        })
+    }
+
+    pub(crate) fn to_image(&self) -> VolumeImage {
+        VolumeImage {
+            content: self.content.clone(),
+            content_volume_index: self.content_volume_index,
+            model: self.model.borrow().clone(),
+        }
+    }
+
+    /// Returns the pages of the next read in the boot sequence.
+    pub(crate) fn advance_boot(&self) -> Range<usize> {
+        self.boot_request_index.update(|index| index + 1);
+        compute_boot_pages(self.boot_request_index.get(), self.page_count())
     }
 
     pub(crate) fn page_count(&self) -> usize {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::stream::{self, FuturesUnordered};
@@ -56,6 +57,8 @@ pub(crate) struct PhaseRun<'a> {
     /// Sum of the weights of all threads' volumes.
     pub(crate) total_weight: f64,
     pub(crate) start_time: Instant,
+    /// Ends the phase on all threads before its duration has passed.
+    pub(crate) is_stopped: &'a AtomicBool,
     pub(crate) recorder: RefCell<Recorder>,
 }
 
@@ -78,17 +81,30 @@ impl PhaseRun<'_> {
             mean_interval
                 .map(|mean| time + Duration::from_secs_f64(mean * random.sample::<f64, _>(Exp1)))
         };
-        let end_time = self.start_time + duration;
+        let mut end_time = self.start_time + duration;
         let timer = Timer::new()?;
         let mut timer_deadline = None;
         let mut send_time = add_interval(self.start_time, random);
         let mut requests = FuturesUnordered::new();
         loop {
             let now = Instant::now();
+            if workload == Workload::Growth && self.recorder.borrow().out_of_space_count > 0 {
+                self.is_stopped.store(true, Ordering::Relaxed);
+            }
+            if self.is_stopped.load(Ordering::Relaxed) {
+                end_time = end_time.min(now);
+            }
             while requests.len() < depth && send_time.unwrap_or(now) <= now.min(end_time) {
                 let volume = &self.volumes[random.sample(&weights)];
                 let pages = match workload {
-                    Workload::SequentialWrite => volume.advance_position(SEQUENTIAL_WRITE_PAGES),
+                    Workload::SequentialWrite | Workload::Growth => {
+                        volume.advance_position(SEQUENTIAL_WRITE_PAGES)
+                    }
+                    Workload::RandomWrite { page_count } => {
+                        let index = random.random_range(0..volume.page_count() / page_count);
+                        index * page_count..(index + 1) * page_count
+                    }
+                    Workload::Boot => volume.advance_boot(),
                     Workload::Workstation | Workload::ReadOnly => {
                         sample_pages(random, volume.page_count())
                     }

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
 use serde::Serialize;
 
@@ -26,6 +27,12 @@ pub enum Workload {
     ReadOnly,
     /// Sequential 64 KiB writes that continue from each volume's previous position.
     SequentialWrite,
+    /// Like `SequentialWrite`, but the first out-of-space error ends the phase.
+    Growth,
+    /// Aligned writes of `page_count` pages, at most 1 MiB, at uniformly distributed offsets.
+    RandomWrite { page_count: usize },
+    /// Every volume reads the same sequence of offsets, with the sizes of `Workstation`.
+    Boot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -52,19 +59,30 @@ impl Workload {
     pub(crate) fn get_write_probability(self) -> f64 {
         match self {
             Self::Workstation => 0.75,
-            Self::ReadOnly => 0.0,
-            Self::SequentialWrite => 1.0,
+            Self::ReadOnly | Self::Boot => 0.0,
+            Self::SequentialWrite | Self::Growth | Self::RandomWrite { .. } => 1.0,
         }
     }
 }
 
 /// Returns the pages of one request. The popular offsets are scattered over the volume.
 pub(crate) fn sample_pages(random: &mut impl Rng, page_count: usize) -> Range<usize> {
-    let &(length, _) =
-        SIZE_WEIGHTS.choose_weighted(random, |&(_, weight)| weight).expect("weights are positive");
+    let length = sample_length(random);
     let rank =
         random.sample(Zipf::new(page_count as f64, ZIPF_EXPONENT).expect("page_count is positive"));
     let start =
         ((rank as u128 * PERMUTATION_PRIME % page_count as u128) as usize).min(page_count - length);
     start..start + length
+}
+
+/// Returns the pages of the read at `request_index` in the sequence of [`Workload::Boot`].
+pub(crate) fn compute_boot_pages(request_index: u64, page_count: usize) -> Range<usize> {
+    let mut random = SmallRng::seed_from_u64(request_index);
+    let length = sample_length(&mut random);
+    let start = random.random_range(0..=page_count - length);
+    start..start + length
+}
+
+fn sample_length(random: &mut impl Rng) -> usize {
+    SIZE_WEIGHTS.choose_weighted(random, |&(_, weight)| weight).expect("weights are positive").0
 }

@@ -1,37 +1,21 @@
 //! `qblock bench load`: verified load on a running cluster.
 
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, ValueEnum, value_parser};
-use futures::future::join_all;
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
-use qblock_client::admin::AdminError;
-use qblock_nbd::Address;
-use qblock_protocol::message::control::{ControlError, VolumeCommand};
 
 use super::report::format_phases;
-use super::run_interruptible;
-use super::testbed::{Testbed, list_targets};
+use super::testbed::{GatewayArguments, Testbed, run_on_running_cluster};
 use crate::commands::GlobalOptions;
 use crate::output::start_spinner;
 use crate::units::{parse_duration, parse_fraction, parse_size};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// TCP addresses of the gateways
-    #[arg(
-        long,
-        value_name = "IP:PORT,...",
-        value_delimiter = ',',
-        required_unless_present = "sockets"
-    )]
-    gateways: Vec<SocketAddr>,
-    /// Unix sockets of the gateways
-    #[arg(long, value_name = "PATH,...", value_delimiter = ',')]
-    sockets: Vec<PathBuf>,
+    #[command(flatten)]
+    gateways: GatewayArguments,
     /// Number of volumes to create
     #[arg(long, value_name = "COUNT", default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     volumes: u32,
@@ -69,27 +53,12 @@ enum WorkloadName {
 
 impl Arguments {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
-        let sockets = self.sockets.iter().cloned().map(Address::Unix);
-        let gateways: Vec<_> =
-            self.gateways.iter().copied().map(Address::Tcp).chain(sockets).collect();
-        let targets =
-            list_targets(&format!("bench-{:016x}", rand::random::<u64>()), self.volumes, &gateways);
-        let (directory, admin, thread_targets) =
-            (options.open_directory()?, options.connect_admin()?, targets.clone());
-        let result = run_interruptible(move || {
-            self.send_load(&Testbed::connect(&directory)?, &thread_targets)
+        let targets = self.gateways.generate_targets(self.volumes)?;
+        let report = run_on_running_cluster(options, targets, move |testbed, targets| {
+            self.send_load(testbed, targets)
         })
-        .await;
-
-        let deletions = targets.iter().map(|target| {
-            admin.change_volume(&target.export_name, VolumeCommand::Delete { is_forced: true })
-        });
-        let deletions = join_all(deletions).await;
-        options.output.print_report(&result?, |report| format_phases([report]))?;
-        deletions.into_iter().try_for_each(|deletion| match deletion {
-            Err(AdminError::Refused(ControlError::VolumeNotFound { .. })) => Ok(()),
-            deletion => Ok(deletion?),
-        })
+        .await?;
+        options.output.print_report(&report, |report| format_phases([report]))
     }
 
     fn send_load(&self, testbed: &Testbed, targets: &[Target]) -> Result<PhaseReport> {

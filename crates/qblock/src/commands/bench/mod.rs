@@ -1,5 +1,10 @@
 //! `qblock bench`: benchmarks that send verified load through NBD.
 
+mod boot_storm;
+mod counters;
+mod distributed;
+mod failure;
+mod footprint;
 mod load;
 mod pressure;
 mod report;
@@ -21,6 +26,16 @@ pub enum Command {
     Pressure(pressure::Arguments),
     /// Send verified load to new volumes of a running cluster, and delete them afterwards
     Load(load::Arguments),
+    /// Send one machine's share of a verified load to a cluster on separate machines
+    Distributed(distributed::Arguments),
+    /// Measure startup, attach time, memory, connections and CPU of temporary clusters
+    Footprint(footprint::Arguments),
+    /// Push a fifth of the nodes over high water under load, with one node dead
+    HighWater(failure::high_water::Arguments),
+    /// Stop one rack of a nearly full cluster under load, and follow the repair
+    RackLoss(failure::rack_loss::Arguments),
+    /// Read one image through many clones at once, with and without read copies
+    BootStorm(boot_storm::Arguments),
 }
 
 impl Command {
@@ -28,6 +43,11 @@ impl Command {
         match self {
             Self::Pressure(arguments) => arguments.run(options.output).await,
             Self::Load(arguments) => arguments.run(options).await,
+            Self::Distributed(arguments) => arguments.run(options).await,
+            Self::Footprint(arguments) => arguments.run(options.output).await,
+            Self::HighWater(arguments) => arguments.run(options).await,
+            Self::RackLoss(arguments) => arguments.run(options).await,
+            Self::BootStorm(arguments) => arguments.run(options.output).await,
         }
     }
 }

@@ -10,15 +10,14 @@ use clap::{Args, value_parser};
 use qblock_bench::{
     LoadGenerator, Pacing, Phase, PhaseReport, RateSearch, RateSearchReport, Workload,
 };
-use qblock_client::admin::{NodeSummary, Status};
-use qblock_nbd::Address;
 use qblock_protocol::message::control::Setting;
 use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT, Role, Settings};
 use serde::Serialize;
 
+use super::counters::{compute_mean_fill, sum_nodes};
 use super::report::format_phases;
 use super::resources::ResourceUsage;
-use super::testbed::{TemporaryClusterArguments, Testbed, list_targets};
+use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
 use crate::commands::node::parse_quota;
 use crate::launcher::{ClusterLayout, LocalCluster};
 use crate::output::{OutputFormat, format_fields, start_spinner};
@@ -117,9 +116,7 @@ impl Arguments {
         let spinner = start_spinner("Filling the volumes");
         let total_quota_bytes = self.quota as f64 * f64::from(self.nodes);
         let live_bytes = (total_quota_bytes * self.fill) as u64 / REPLICA_COUNT as u64;
-        let gateways: Vec<_> =
-            cluster.list_gateway_addresses()?.into_iter().map(Address::Tcp).collect();
-        let targets = list_targets("bench", self.volumes, &gateways);
+        let targets = list_targets("bench", self.volumes, &list_gateways(cluster)?);
         testbed.create_volumes(
             &targets,
             (live_bytes / u64::from(self.volumes)).next_multiple_of(BLOCK_BYTES as u64),
@@ -166,16 +163,11 @@ impl Arguments {
     }
 }
 
-fn sum_nodes(status: &Status, get_bytes: impl Fn(&NodeSummary) -> u64) -> f64 {
-    status.nodes.iter().map(get_bytes).sum::<u64>() as f64
-}
-
 /// Moves the water marks to just above the required copies, unless the defaults are lower.
 /// Returns high water.
 fn lower_water_marks(testbed: &Testbed) -> Result<f64> {
     let status = testbed.wait_until_idle(IDLE_TIMEOUT)?;
-    let mean_fill = sum_nodes(&status, |node| node.space.required_bytes)
-        / sum_nodes(&status, |node| node.space.capacity_bytes);
+    let mean_fill = compute_mean_fill(&status);
     let high_water = mean_fill + 2.0 * WATER_MARK_STEP;
     if high_water >= Settings::default().high_water {
         return Ok(Settings::default().high_water);

@@ -1,5 +1,6 @@
-//! Text form of load reports.
+//! Text form and checks of load reports.
 
+use anyhow::{Result, bail};
 use qblock_bench::{Pacing, PhaseReport};
 
 use crate::output::format_table;
@@ -36,4 +37,12 @@ pub fn format_phases<'a>(phases: impl IntoIterator<Item = &'a PhaseReport>) -> S
         ]
     });
     format_table(header, rows)
+}
+
+/// Fails if a request of one of `phases` has failed.
+pub fn ensure_no_errors<'a>(phases: impl IntoIterator<Item = &'a PhaseReport>) -> Result<()> {
+    match phases.into_iter().find_map(|phase| phase.first_error.as_ref()) {
+        Some(error) => bail!("a request failed: {error}"),
+        None => Ok(()),
+    }
 }

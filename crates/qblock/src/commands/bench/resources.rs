@@ -1,8 +1,9 @@
 //! What the kernel has accounted to a local cluster's processes.
 
-use anyhow::Result;
-use procfs::process::Process;
+use anyhow::{Context, Result};
+use procfs::process::{FDTarget, Process};
 use qblock_protocol::Role;
+use serde::Serialize;
 
 use crate::launcher::LocalCluster;
 
@@ -18,10 +19,8 @@ impl ResourceUsage {
     pub fn measure(cluster: &LocalCluster, roles: &[Role]) -> Result<Self> {
         let mut usage = Self::default();
         for &role in roles {
-            let processes = cluster.list_processes(role)?;
-            let running = processes.iter().filter(|process| process.is_running());
-            for process_id in running.filter_map(|process| process.read_process_id()) {
-                let process = Process::new(process_id.as_raw_pid())?;
+            for process in iter_running_processes(cluster, role)? {
+                let process = process?;
                 let stat = process.stat()?;
                 usage.cpu_seconds +=
                     (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
@@ -30,4 +29,54 @@ impl ResourceUsage {
         }
         Ok(usage)
     }
+}
+
+/// Memory and sockets of the running processes of one role.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct ProcessSizes {
+    pub mean_resident_bytes: u64,
+    pub max_resident_bytes: u64,
+    /// Resident memory with each shared page divided among its users.
+    pub mean_proportional_bytes: u64,
+    pub mean_socket_count: u64,
+    pub max_socket_count: u64,
+}
+
+impl ProcessSizes {
+    pub fn measure(cluster: &LocalCluster, role: Role) -> Result<Self> {
+        let (mut resident_sizes, mut proportional_sizes, mut socket_counts) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for process in iter_running_processes(cluster, role)? {
+            let process = process?;
+            for mapping in process.smaps_rollup()?.memory_map_rollup {
+                resident_sizes.extend(mapping.extension.map.get("Rss"));
+                proportional_sizes.extend(mapping.extension.map.get("Pss"));
+            }
+            let descriptors = process.fd()?.flatten();
+            let sockets = descriptors.filter(|info| matches!(info.target, FDTarget::Socket(_)));
+            socket_counts.push(sockets.count() as u64);
+        }
+        let compute_mean = |values: &[u64]| values.iter().sum::<u64>() / values.len().max(1) as u64;
+        Ok(Self {
+            mean_resident_bytes: compute_mean(&resident_sizes),
+            max_resident_bytes: resident_sizes.into_iter().max().unwrap_or(0),
+            mean_proportional_bytes: compute_mean(&proportional_sizes),
+            mean_socket_count: compute_mean(&socket_counts),
+            max_socket_count: socket_counts.into_iter().max().unwrap_or(0),
+        })
+    }
+}
+
+/// Returns the bytes that all programs have sent over the loopback interface, with IP headers.
+pub fn read_loopback_bytes() -> Result<u64> {
+    Ok(procfs::net::dev_status()?.get("lo").context("no loopback interface")?.sent_bytes)
+}
+
+fn iter_running_processes(
+    cluster: &LocalCluster,
+    role: Role,
+) -> Result<impl Iterator<Item = procfs::ProcResult<Process>>> {
+    let processes = cluster.list_processes(role)?.into_iter();
+    let process_ids = processes.filter_map(|process| process.read_process_id());
+    Ok(process_ids.map(|process_id| Process::new(process_id.as_raw_pid())))
 }

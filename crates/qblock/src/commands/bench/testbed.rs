@@ -1,21 +1,26 @@
 //! Blocking access to the cluster under test, and the lifetime of a temporary one.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_bench::Target;
 use qblock_client::ClusterDirectory;
-use qblock_client::admin::{Admin, Status};
+use qblock_client::admin::{Admin, AdminError, Status};
 use qblock_nbd::Address;
-use qblock_protocol::message::control::{AdminCommand, Setting};
+use qblock_protocol::Role;
+use qblock_protocol::message::control::{AdminCommand, ControlError, Setting, VolumeCommand};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
+use toml::Table;
 
 use super::run_interruptible;
+use crate::commands::GlobalOptions;
 use crate::launcher::{ClusterLayout, LocalCluster};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,11 +43,26 @@ impl TemporaryClusterArguments {
         layout: &ClusterLayout,
         scenario: impl FnOnce(&LocalCluster, &Testbed) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.run_with_gateway_options(layout, &Table::new(), scenario).await
+    }
+
+    /// Like [`Self::run_scenario`], and adds `gateway_options` to each gateway's configuration.
+    pub async fn run_with_gateway_options<T: Send + 'static>(
+        &self,
+        layout: &ClusterLayout,
+        gateway_options: &Table,
+        scenario: impl FnOnce(&LocalCluster, &Testbed) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let directory =
             (tempfile::Builder::new().prefix("qblock-bench-").disable_cleanup(self.keep))
                 .tempdir_in(&self.directory)
                 .with_context(|| format!("cannot create a directory in {:?}", self.directory))?;
         let cluster = LocalCluster::create(directory.path(), layout)?;
+        for gateway in cluster.list_processes(Role::Gateway)? {
+            let mut config = gateway.read_config()?;
+            config.extend(gateway_options.clone());
+            gateway.write_config(&config)?;
+        }
         let result = async {
             cluster.start_all().await?;
             let cluster = cluster.clone();
@@ -53,6 +73,48 @@ impl TemporaryClusterArguments {
         cluster.stop_all().await?;
         result
     }
+}
+
+/// The gateways of a running cluster.
+#[derive(Args, Clone)]
+pub struct GatewayArguments {
+    /// TCP addresses of the running cluster's gateways
+    #[arg(long, value_name = "IP:PORT,...", value_delimiter = ',')]
+    gateways: Vec<SocketAddr>,
+    /// Unix sockets of the running cluster's gateways
+    #[arg(long, value_name = "PATH,...", value_delimiter = ',')]
+    sockets: Vec<PathBuf>,
+}
+
+impl GatewayArguments {
+    /// Returns targets with names that no other run uses.
+    pub fn generate_targets(&self, volume_count: u32) -> Result<Vec<Target>> {
+        let sockets = self.sockets.iter().cloned().map(Address::Unix);
+        let gateways: Vec<_> =
+            self.gateways.iter().copied().map(Address::Tcp).chain(sockets).collect();
+        ensure!(!gateways.is_empty(), "name the cluster's gateways with --gateways or --sockets");
+        Ok(list_targets(&format!("bench-{:016x}", rand::random::<u64>()), volume_count, &gateways))
+    }
+}
+
+/// Runs the blocking `scenario` on a running cluster, then deletes the volumes of `targets`.
+pub async fn run_on_running_cluster<T: Send + 'static>(
+    options: &GlobalOptions,
+    targets: Vec<Target>,
+    scenario: impl FnOnce(&Testbed, &[Target]) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let (directory, admin) = (options.open_directory()?, options.connect_admin()?);
+    let names: Vec<_> = targets.iter().map(|target| target.export_name.clone()).collect();
+    let result =
+        run_interruptible(move || scenario(&Testbed::connect(&directory)?, &targets)).await;
+    join_all(names.iter().map(async |name| {
+        match admin.change_volume(name, VolumeCommand::Delete { is_forced: true }).await {
+            Ok(()) | Err(AdminError::Refused(ControlError::VolumeNotFound { .. })) => {}
+            Err(error) => tracing::warn!(?name, %error, "cannot delete the benchmark's volume"),
+        }
+    }))
+    .await;
+    result
 }
 
 /// An [`Admin`] with its own runtime, for scenarios that also call the blocking load generator.
@@ -75,9 +137,14 @@ impl Testbed {
     }
 
     pub fn create_volumes(&self, targets: &[Target], size_bytes: u64) -> Result<()> {
-        let commands = targets
-            .iter()
-            .map(|target| self.admin.create_volume(&target.export_name, size_bytes, false));
+        let names = targets.iter().map(|target| &target.export_name);
+        self.run_commands(names.map(|name| self.admin.create_volume(name, size_bytes, false)))
+    }
+
+    pub fn run_commands(
+        &self,
+        commands: impl IntoIterator<Item = impl Future<Output = Result<(), AdminError>>>,
+    ) -> Result<()> {
         Ok(self.block_on(stream::iter(commands).buffered(CONCURRENT_COMMAND_COUNT).try_collect())?)
     }
 
@@ -111,6 +178,10 @@ impl Testbed {
             thread::sleep(STATUS_POLL_INTERVAL);
         }
     }
+}
+
+pub fn list_gateways(cluster: &LocalCluster) -> Result<Vec<Address>> {
+    Ok(cluster.list_gateway_addresses()?.into_iter().map(Address::Tcp).collect())
 }
 
 /// Names `volume_count` volumes and assigns them to `gateways` in turn.
