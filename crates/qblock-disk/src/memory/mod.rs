@@ -39,6 +39,13 @@ impl MemoryDisk {
         Self { device: Rc::new(RefCell::new(Device::new(seed))) }
     }
 
+    /// Creates a disk with the contents of `snapshot`, including its volatile writes.
+    pub fn from_snapshot(seed: u64, snapshot: DiskSnapshot) -> Self {
+        let disk = Self::new(seed);
+        disk.get_device().files = snapshot.files;
+        disk
+    }
+
     fn get_device(&self) -> RefMut<'_, Device> {
         let mut device = self.device.borrow_mut();
         device.complete_due_requests();

@@ -60,7 +60,11 @@ impl KeyHistory {
 impl CopyMonitor {
     pub(crate) fn record_vote(&mut self, node: &RunningNode, acceptance: Acceptance) {
         self.keys.entry(acceptance.key).or_default().record_ballot(&node.name, acceptance.ballot);
-        if let Some(member) = node.get_member() {
+        // A purge can remove the record while its reply waits for a sync.
+        let is_purged = acceptance.record.kind != RecordKind::Payload
+            && node.store().get_counters().drops.purged > 0
+            && node.store().get_state(acceptance.key).is_none();
+        if !is_purged && let Some(member) = node.get_member() {
             let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
             obligations.insert(
                 (acceptance.key, acceptance.ballot),

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, VolumeCommand};
+use qblock_protocol::{Incarnation, Member};
 
+use super::disk_faults::DiskDamage;
 use super::{ADMIN_NAME, Cluster};
 use crate::wait_until;
 
@@ -40,6 +42,16 @@ impl Cluster {
         command: NodeCommand,
     ) -> Result<(), AdminError> {
         self.administer(AdminCommand::Node { name: name.into(), command }).await
+    }
+
+    /// Removes the node by force, which the checks treat as the loss of its disk.
+    pub async fn remove_node(&self, name: &str) -> Result<(), AdminError> {
+        let lost_member = self
+            .borrow_state()
+            .find_node(name)
+            .map(|node| Member { node_id: node.node_id, incarnation: Incarnation::MAX });
+        self.get_host(name).damage.update(|damage| DiskDamage { lost_member, ..damage });
+        self.administer_node(name, NodeCommand::Remove { is_forced: true }).await
     }
 
     /// Creates a volume of 1 GiB.

@@ -77,7 +77,10 @@ impl Cluster {
             (self.get_host(name), self.borrow_state().find_node(name).map(|node| node.to_member()));
         host.disk.roll_back(snapshot);
         host.disk.set_capacity(u64::MAX);
-        host.damage.update(|damage| DiskDamage { lost_member, ..damage });
+        host.damage.update(|damage| DiskDamage {
+            lost_member: lost_member.max(damage.lost_member),
+            ..damage
+        });
     }
 
     pub fn flip_bit(&self, name: &str, file_name: &str, offset_bytes: u64, bit_index: u8) {

@@ -105,6 +105,27 @@ impl Cluster {
         })
     }
 
+    /// Returns whether block status reports a hole at `page_index`, which counts as a read of zeros.
+    pub fn is_hole(
+        &self,
+        gateway: &str,
+        export: &str,
+        page_index: u64,
+    ) -> impl Future<Output = Result<bool, RequestError>> + use<> {
+        let export = export.to_owned();
+        self.spawn_in_gateway(gateway, async move |gateway| {
+            let volume = gateway.open_volume(&export).await?;
+            let mut request =
+                RunningRequest::new(gateway, &volume, &export, &(page_index..page_index + 1), None);
+            let offset_bytes = page_index * PAGE_BYTES as u64;
+            let is_hole =
+                volume.list_extents(offset_bytes, volume.size_bytes() - offset_bytes).await?[0]
+                    .is_hole;
+            request.action = is_hole.then(|| Action::Read { values: vec![0] });
+            Ok(is_hole)
+        })
+    }
+
     /// Writes a new value to each of `pages`, and returns that value.
     pub fn write(
         &self,

@@ -130,9 +130,9 @@ impl Cluster {
 
     /// Recovers a copy of the disk, to learn whether the node has lost durable log entries.
     async fn detect_rollback(&self, host: &Host, config: StoreConfig) {
-        let disk = MemoryDisk::new(self.generate_seed());
+        let disk = MemoryDisk::from_snapshot(self.generate_seed(), host.disk.take_snapshot());
         disk.set_latency(Duration::ZERO..=Duration::ZERO);
-        disk.roll_back(&host.disk.take_snapshot());
+
         let (_, recovery) =
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();

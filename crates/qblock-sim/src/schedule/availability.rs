@@ -57,7 +57,9 @@ impl Driver {
         cluster.wait_for_commands().await;
         let quota_bytes = cluster.compute_quota_bytes(AMPLE_SLOT_COUNT);
         let mut commands = Vec::new();
-        for node in cluster.borrow_state().iter_nodes() {
+        for node in
+            cluster.borrow_state().iter_nodes().filter(|node| node.mode != NodeMode::Removed)
+        {
             if node.mode == NodeMode::Draining {
                 commands.push((node.name.clone(), NodeCommand::CancelDrain));
             }

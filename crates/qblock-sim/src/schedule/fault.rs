@@ -143,7 +143,10 @@ impl Driver {
 
     fn select_node(&self, kind: FaultKind, preferred_name: String) -> String {
         let names = self.cluster.list_node_names();
-        let loses_data = matches!(kind, FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback);
+        let loses_data = matches!(
+            kind,
+            FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback | FaultKind::NodeRemoval
+        );
         if loses_data || (self.schedule.is_always_available && kind != FaultKind::Drain) {
             self.victim.borrow().clone()
         } else if names.contains(&preferred_name) && self.draw_bool(0.7) {
@@ -225,6 +228,13 @@ impl Driver {
                 });
                 let _ = cluster.administer_node(name, NodeCommand::SetQuota { quota_bytes }).await;
                 self.hold_fault().await;
+            }
+            FaultKind::NodeRemoval => {
+                if cluster.list_node_names().len() < MAX_NODE_COUNT {
+                    cluster.add_node(AMPLE_SLOT_COUNT);
+                    let _ = cluster.remove_node(name).await;
+                    self.run_burst_during_change().await;
+                }
             }
             FaultKind::Drain => {
                 let _ = cluster.administer_node(name, NodeCommand::Drain).await;

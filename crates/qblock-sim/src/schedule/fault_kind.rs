@@ -28,6 +28,8 @@ pub enum FaultKind {
     /// A drain, with another fault at one of the messages of its replica set change.
     InterruptedChange,
     NodeAddition,
+    /// A node is removed by force, whether or not it runs, and another one is added.
+    NodeRemoval,
     /// A write whose accept reaches only some nodes, followed by another fault.
     PartialWrite,
     GatewayCrash,

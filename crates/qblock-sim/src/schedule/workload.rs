@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, join_all};
 use futures::{FutureExt, TryFutureExt};
-use qblock_client::ErrorKind;
-use qblock_protocol::{BLOCKS_PER_STRIPE, PAGES_PER_BLOCK};
+use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
+use qblock_protocol::{BLOCKS_PER_STRIPE, PAGE_BYTES, PAGES_PER_BLOCK};
 use rand::rngs::SmallRng;
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -16,6 +16,9 @@ use crate::RequestError;
 
 const BLOCK_PAGES: u64 = PAGES_PER_BLOCK as u64;
 const STRIPE_PAGES: u64 = BLOCK_PAGES * BLOCKS_PER_STRIPE as u64;
+
+/// A discard of this length lists the stored blocks instead of visiting each one.
+const LARGE_DISCARD_PAGES: u64 = (MAX_REQUEST_BYTES / PAGE_BYTES) as u64 + 1;
 
 #[derive(Clone, Debug)]
 pub(super) struct Workload {
@@ -126,6 +129,14 @@ impl Driver {
         let volume = self.pick_volume()?;
         if self.draw_bool(workload.read_probability) {
             let export = self.pick_export(&volume);
+            if self.draw_bool(0.05) {
+                return Some(
+                    cluster
+                        .is_hole(&self.pick_gateway(), &export, self.draw_pages(0.5).start)
+                        .map_ok(drop)
+                        .boxed_local(),
+                );
+            }
             return Some(
                 cluster
                     .read(&self.pick_gateway(), &export, self.draw_pages(0.6))
@@ -142,6 +153,9 @@ impl Driver {
         let gateway =
             if self.draw_bool(0.95) { self.get_writer(&volume.name) } else { self.pick_gateway() };
         Some(match self.draw_bool(workload.discard_probability) {
+            true if self.draw_bool(0.05) => {
+                cluster.discard(&gateway, &volume.name, 0..LARGE_DISCARD_PAGES).boxed_local()
+            }
             true => cluster.discard(&gateway, &volume.name, self.draw_pages(0.7)).boxed_local(),
             false => cluster
                 .write(&gateway, &volume.name, self.draw_pages(0.2))
