@@ -5,6 +5,7 @@ mod copies;
 mod fsck;
 mod health;
 mod locate;
+mod rebuild;
 mod status;
 mod usage;
 
@@ -19,7 +20,9 @@ use qblock_protocol::message::control::{
     AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, NodeCommand,
     VolumeCommand,
 };
-use qblock_protocol::{BlockIndex, ClusterState, Method, NodeId, NodeMode, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
+};
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
@@ -28,6 +31,7 @@ pub use self::availability::Availability;
 pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
+pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildReport};
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
 
@@ -49,6 +53,11 @@ pub enum AdminError {
         "block_index={block_index} is out of range: the volume has {block_count} blocks of 64 KiB"
     )]
     BlockOutOfRange { block_index: BlockIndex, block_count: u64 },
+    #[error(
+        "cannot rebuild group_id={group_id}; start or remove each of its nodes that is down, and \
+         run the command again"
+    )]
+    RebuildFailed { group_id: GroupId, source: Box<RebuildError> },
 }
 
 /// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.

@@ -24,6 +24,8 @@ pub(super) struct AttemptError {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Retry {
     Never,
+    /// After a full member has freed space, even if the other two have room.
+    AfterRelief,
     /// After a member has returned or has freed space.
     AfterRecovery,
     /// After the concurrent overwrites have left the members' overwrite shares.
@@ -144,10 +146,13 @@ impl Round {
                     Some(BlockError::OutOfSpace { .. }) if block.is_overwrite => {
                         Retry::AfterOverwrites
                     }
-                    Some(BlockError::OutOfSpace { is_relief_expected: true }) => {
+                    Some(BlockError::OutOfSpace { is_repair_expected: true, .. }) => {
                         Retry::AfterRecovery
                     }
-                    Some(BlockError::OutOfSpace { is_relief_expected: false }) => Retry::Never,
+                    Some(BlockError::OutOfSpace { is_relief_expected: true, .. }) => {
+                        Retry::AfterRelief
+                    }
+                    Some(BlockError::OutOfSpace { .. }) => Retry::Never,
                     _ => continue,
                 };
                 refusals.push((retry, voter.member.node_id));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use qblock_protocol::message::control::{ChangeRefusal, ChangeRequest, DecidedChange};
 use qblock_protocol::{
-    FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, NodeId, NodeMode, REPLICA_COUNT,
-    ReplicaSetChange, Revision,
+    FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, Member, NodeId, NodeMode,
+    REPLICA_COUNT, ReplicaSetChange, Revision,
 };
 
 use super::StateMachine;
@@ -51,6 +51,9 @@ impl StateMachine {
                     return Err(ChangeRefusal::SenderNotInvolved);
                 }
                 self.check_change(domains, &group, change)?;
+                if !self.is_rebuild(sender, &group) {
+                    self.check_remaining_members(&group, change.leaving)?;
+                }
                 changed.insert(group_id, next);
                 Ok(())
             });
@@ -61,7 +64,9 @@ impl StateMachine {
 
     pub(super) fn record_outcomes(&mut self, sender: Option<NodeId>, changes: Vec<DecidedChange>) {
         let groups = changes.into_iter().filter_map(|change| {
-            let group = self.get_group_at_epoch(sender, change.group_id, change.change_epoch)?;
+            let group = self
+                .get_group_at_epoch(sender, change.group_id, change.change_epoch)
+                .filter(|group| sender.is_some() || self.is_rebuild(sender, group))?;
             Some((change.group_id, group.apply_outcome(change.outcome)?))
         });
         self.state.publish_groups(groups.collect());
@@ -119,6 +124,19 @@ impl StateMachine {
         if self.get_current_node(leaving).is_some_and(|node| node.liveness == Liveness::Held) {
             return Err(ChangeRefusal::ReplacementHeld);
         }
+        Ok(())
+    }
+
+    /// An administrator stands in for the members of a group that has lost its majority (R9).
+    fn is_rebuild(&self, sender: Option<NodeId>, group: &GroupEntry) -> bool {
+        sender.is_none() && self.cluster().is_majority_lost(group)
+    }
+
+    fn check_remaining_members(
+        &self,
+        group: &GroupEntry,
+        leaving: Member,
+    ) -> Result<(), ChangeRefusal> {
         let is_voluntary = self.is_member_up(leaving);
         for member in group.members.into_iter().filter(|&member| member != leaving) {
             if self.get_current_node(member).is_none()

@@ -91,7 +91,7 @@ impl<'a> CatchUp<'a> {
                 .try_fold(0, async |count, is_copied| Ok(count + usize::from(is_copied)))
                 .await?;
         }
-        self.check_epoch()?;
+        check_epoch(self.node, self.header)?;
         if self.is_last_pass {
             let [mut highest_floors, other_floors] = floors;
             for (volume_id, floor) in other_floors {
@@ -179,7 +179,7 @@ impl<'a> CatchUp<'a> {
         let mut fetched = None;
         for _ in 0..MAX_FETCH_COUNT {
             if states == [None; 2] || !self.node.is_reachable(key) {
-                return self.drop_entry(key).await.map(|()| false);
+                return drop_entry(self.node, self.header, key).await.map(|()| false);
             }
             let merged = merge_states([0, 1].map(|index| {
                 let floor = floors[index].get(&key.volume_id).copied().unwrap_or_default();
@@ -263,7 +263,7 @@ impl<'a> CatchUp<'a> {
             None => Reservation::default(),
         };
         node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
-        self.check_epoch()?;
+        check_epoch(self.node, self.header)?;
         if node.is_reachable(key) {
             node.store.replace_state(key, state, block.as_ref(), &mut reservation)?;
             node.drop_hidden_layers(key);
@@ -298,25 +298,28 @@ impl<'a> CatchUp<'a> {
             }
         }
     }
+}
 
-    /// Removes an entry that no remaining member has, or that nothing can see. This node would
-    /// otherwise vote with it after the activation.
-    async fn drop_entry(&self, key: BlockKey) -> Result<(), JoinError> {
-        self.node.wait_for_log_space(1, 0).await;
-        self.check_epoch()?;
-        if let Some(candidate) = self.node.store.select_entry(key) {
-            self.node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
-        }
-        Ok(())
+/// Removes an entry that no other member has, or that nothing can see. This node would otherwise
+/// vote with it after the activation.
+pub(super) async fn drop_entry(
+    node: &NodeContext,
+    header: GroupHeader,
+    key: BlockKey,
+) -> Result<(), JoinError> {
+    node.wait_for_log_space(1, 0).await;
+    check_epoch(node, header)?;
+    if let Some(candidate) = node.store.select_entry(key) {
+        node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
     }
+    Ok(())
+}
 
-    /// This node does not vote in the pass's epoch, but could in a later one.
-    fn check_epoch(&self) -> Result<(), JoinError> {
-        let GroupHeader { group_id, group_epoch } = self.header;
-        match self.node.cluster.state().get_group(group_id) {
-            Some(group) if group.epoch == group_epoch => Ok(()),
-            _ => Err(JoinError::GroupChanged(group_id)),
-        }
+/// Guards each mutation: this node does not vote in `header`'s epoch, but could in a later one.
+pub(super) fn check_epoch(node: &NodeContext, header: GroupHeader) -> Result<(), JoinError> {
+    match node.cluster.state().get_group(header.group_id) {
+        Some(group) if group.epoch == header.group_epoch => Ok(()),
+        _ => Err(JoinError::GroupChanged(header.group_id)),
     }
 }
 

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::rc::Rc;
 
-use qblock_protocol::{GroupEntry, GroupId, Member, NodeEntry, REPLICA_COUNT, StateUpdate};
+use qblock_protocol::{
+    GroupEntry, GroupId, Member, NodeEntry, REPLICA_COUNT, Revision, StateUpdate,
+};
+use tokio::time::Instant;
 
 use super::Membership;
 use super::identity::check_incarnation;
@@ -67,6 +70,9 @@ pub(super) fn apply_whole_state(node: &NodeContext) {
 
 /// Applies newly merged entries, before any other task sees them.
 pub(super) fn apply_update(node: &NodeContext, update: &StateUpdate) {
+    if !update.groups.is_empty() && update.base_revision > Revision::ZERO {
+        node.membership.planner.change_time.set(Some(Instant::now()));
+    }
     for &(group_id, group) in &update.groups {
         if apply_group(node, group_id, group) {
             node.handle_group_joined();

@@ -1,6 +1,6 @@
 //! A member's condition according to the cluster map.
 
-use qblock_protocol::{ClusterState, Liveness, Member, NodeMode};
+use qblock_protocol::{ClusterState, Liveness, Member};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum MemberHealth {
@@ -25,9 +25,7 @@ pub(super) fn get_member_health(state: &ClusterState, member: Member) -> MemberH
     // A missing or outdated node entry is no reason to replace a member.
     let Some(node) = state.get_node(member.node_id) else { return MemberHealth::Held };
     match node.liveness {
-        _ if node.mode == NodeMode::Removed || node.incarnation > member.incarnation => {
-            MemberHealth::Lost
-        }
+        _ if state.is_member_lost(member) => MemberHealth::Lost,
         _ if node.incarnation < member.incarnation => MemberHealth::Held,
         Liveness::Up => MemberHealth::Up,
         Liveness::Held => MemberHealth::Held,

@@ -17,9 +17,10 @@ mod metadata;
 mod outcome;
 mod planner;
 mod purge;
+mod rebuild;
 mod witness;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -39,6 +40,7 @@ use self::groups::LocalGroups;
 use self::identity::Identity;
 pub(crate) use self::metadata::{Metadata, MetadataChange};
 use self::planner::PlannerSignals;
+pub(crate) use self::planner::Relief;
 pub(crate) use self::witness::save_witnesses;
 use crate::NodeError;
 use crate::context::NodeContext;
@@ -55,6 +57,8 @@ pub(crate) struct Membership {
     abort_deadlines: RefCell<BTreeMap<ChangeId, Instant>>,
     joins: Joins,
     planner: PlannerSignals,
+    /// Records without payload that the last urgent purge had to keep, such as those of clones.
+    unpurgeable_count: Cell<u32>,
     wakeups: Wakeups,
     counters: RefCell<MembershipCounters>,
 }
@@ -79,6 +83,7 @@ impl Membership {
             abort_deadlines: RefCell::default(),
             joins: Joins::default(),
             planner: PlannerSignals::default(),
+            unpurgeable_count: Cell::new(0),
             wakeups: Wakeups::default(),
             counters: RefCell::default(),
         }
@@ -172,6 +177,9 @@ pub(crate) fn add_routes(router: Router<Session>) -> Router<Session> {
         })
         .route(async |session, request| purge::handle_confirm_purge(&session.node, &request).await)
         .route(async |session, request| purge::handle_purge_records(&session.node, &request).await)
+        .route(async |session, request| {
+            rebuild::handle_collect_copies(&session.node, request).await
+        })
 }
 
 /// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.

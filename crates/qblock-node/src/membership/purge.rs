@@ -16,10 +16,10 @@ use qblock_protocol::{
 };
 use qblock_store::{DropEvidence, EntryCounts, Scope};
 use tokio::task::yield_now;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::health::{MemberHealth, get_member_health};
-use super::retry_on_timeout;
+use super::{Membership, retry_on_timeout};
 use crate::context::NodeContext;
 use crate::entries::MUTATION_BATCH_SIZE;
 
@@ -31,6 +31,8 @@ struct ConfirmedGroup {
     group_id: GroupId,
     group: GroupEntry,
     candidates: Vec<PurgeCandidate>,
+    /// Whether the other members confirmed all of this node's candidates.
+    is_complete: bool,
 }
 
 /// Returns the key's record as a candidate if dropping it changes no read and no vote.
@@ -105,27 +107,40 @@ fn count_records_without_payload(counts: EntryCounts) -> u32 {
     counts.tombstone_count + counts.absent_count
 }
 
-/// Purges a third of this node's groups once per `purge_interval`, and all of them whenever records
-/// without payload threaten to take the table rows that the slots need.
-pub(super) async fn run_purges(node: Rc<NodeContext>) {
-    let interval = node.membership.config.purge_interval;
-    let mut periodic_time = Instant::now() + node.add_jitter(interval);
-    // Records that the last purge left, such as the tombstones of clones.
-    let mut retained_count = 0;
-    loop {
-        node.membership.wakeups.purge.notified().await;
-        let usage = node.store.get_usage();
+impl Membership {
+    /// Returns whether records without payload threaten to take the table rows that slots need.
+    pub(super) fn is_purge_urgent(&self) -> bool {
+        let usage = self.store.get_usage();
         let spare_row_count = usage.max_row_count.saturating_sub(usage.capacity_slots);
-        let record_count = count_records_without_payload(node.store.get_required_counts());
-        retained_count = record_count.min(retained_count);
-        let is_urgent = record_count > spare_row_count / 2
-            && record_count - retained_count > spare_row_count / 8;
-        if is_urgent || Instant::now() >= periodic_time {
-            if purge_groups(&node, is_urgent).await && is_urgent {
-                retained_count = count_records_without_payload(node.store.get_required_counts());
-            }
-            periodic_time = Instant::now() + node.add_jitter(interval);
+        let record_count = count_records_without_payload(self.store.get_required_counts());
+        self.unpurgeable_count.update(|count| count.min(record_count));
+        record_count > spare_row_count / 2
+            && record_count - self.unpurgeable_count.get() > spare_row_count / 8
+    }
+}
+
+/// Purges a third of this node's groups once per `purge_interval`, and all of them when urgent.
+pub(super) async fn run_purges(node: Rc<NodeContext>) {
+    let membership = &node.membership;
+    let mut periodic_time = Instant::now() + node.add_jitter(membership.config.purge_interval);
+    loop {
+        membership.wakeups.purge.notified().await;
+        let is_urgent = membership.is_purge_urgent();
+        if !is_urgent && Instant::now() < periodic_time {
+            continue;
         }
+        let record_count = count_records_without_payload(node.store.get_required_counts());
+        let purged_count = node.store.get_counters().drops.purged;
+        let start_time = Instant::now();
+        if !purge_groups(&node, is_urgent).await {
+            // The cause, such as a member that is down, can last, and each attempt scans groups.
+            let delay = (membership.config.heartbeat_interval / 2).max(start_time.elapsed() * 4);
+            sleep(node.add_jitter(delay)).await;
+        } else if is_urgent {
+            let purged_count = node.store.get_counters().drops.purged - purged_count;
+            membership.unpurgeable_count.set(record_count.saturating_sub(purged_count as u32));
+        }
+        periodic_time = Instant::now() + node.add_jitter(membership.config.purge_interval);
     }
 }
 
@@ -145,6 +160,7 @@ async fn purge_groups(node: &NodeContext, is_urgent: bool) -> bool {
             is_complete = false;
             continue;
         };
+        is_complete &= confirmed.is_complete;
         candidate_count += confirmed.candidates.len();
         confirmed_groups.extend((!confirmed.candidates.is_empty()).then_some(confirmed));
         if candidate_count >= CANDIDATES_PER_MAP_UPDATE {
@@ -179,7 +195,8 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
         }
         candidates.append(&mut request.0.candidates);
     }
-    Some(ConfirmedGroup { group_id, group, candidates })
+    let is_complete = candidates.len() == local_candidates.len();
+    Some(ConfirmedGroup { group_id, group, candidates, is_complete })
 }
 
 async fn purge_confirmed(node: &NodeContext, confirmed_groups: Vec<ConfirmedGroup>) -> bool {
@@ -200,7 +217,7 @@ async fn purge_confirmed(node: &NodeContext, confirmed_groups: Vec<ConfirmedGrou
 }
 
 async fn purge_in_next_epoch(node: &NodeContext, confirmed: &ConfirmedGroup) -> Option<()> {
-    let ConfirmedGroup { group_id, group, ref candidates } = *confirmed;
+    let ConfirmedGroup { group_id, group, ref candidates, .. } = *confirmed;
     let partner_ids = node.list_voting_partners(&group);
     let push = PushState { update: node.cluster.state().select_entries([group_id], []) };
     node.wait_until_metadata_durable().await;

@@ -8,6 +8,7 @@ use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use super::Session;
 use crate::context::NodeContext;
+use crate::membership::Relief;
 
 pub(super) fn get_pages(content: &Content) -> Option<&Pages> {
     match content {
@@ -78,15 +79,18 @@ impl NodeContext {
             }
             // The sender retries, or completes the write on the other members.
             WriteError::Busy { .. } | WriteError::Failed(_) => {
-                BlockError::OutOfSpace { is_relief_expected: true }
+                BlockError::OutOfSpace { is_relief_expected: true, is_repair_expected: true }
             }
         }
     }
 
     fn refuse_for_space(&self, is_local_relief_expected: bool) -> BlockError {
         self.reclaim_session_space();
-        let is_relief_expected = self.membership.is_relief_expected() || is_local_relief_expected;
-        BlockError::OutOfSpace { is_relief_expected }
+        let relief = self.request_relief(is_local_relief_expected);
+        BlockError::OutOfSpace {
+            is_relief_expected: relief != Relief::None,
+            is_repair_expected: relief == Relief::Sufficient,
+        }
     }
 
     pub(super) fn count_refusals(&self, results: &[Result<(), BlockError>]) {

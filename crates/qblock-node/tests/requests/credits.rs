@@ -61,7 +61,10 @@ fn revokes_idle_credits_early_only_when_another_write_needs_their_space() {
 
         let first_result = cluster.send_stage(0, &proposal).await;
 
-        assert_eq!(first_result, Err(BlockError::OutOfSpace { is_relief_expected: true }));
+        assert_eq!(
+            first_result,
+            Err(BlockError::OutOfSpace { is_relief_expected: true, is_repair_expected: true })
+        );
         assert_eq!(cluster.node(0).get_counters().credit_revocation_count, 1);
         wait_until(|| idle_connection.is_closed()).await;
         assert_eq!(cluster.send_stage(0, &proposal).await, Ok(()));

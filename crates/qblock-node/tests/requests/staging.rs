@@ -61,6 +61,9 @@ fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
 
         let result = cluster.send_stage(0, &proposal).await;
 
-        assert_eq!(result, Err(BlockError::OutOfSpace { is_relief_expected: false }));
+        assert_eq!(
+            result,
+            Err(BlockError::OutOfSpace { is_relief_expected: false, is_repair_expected: false })
+        );
     });
 }

@@ -17,6 +17,7 @@ define_methods! {
     254: VoteOnChanges => Option<ChangeVotes>, [Node];
     255: ConfirmPurge => Vec<bool>, [Node];
     256: PurgeRecords => (), [Node];
+    257: CollectCopies => Result<(), String>, [Admin];
 }
 
 /// Sent by a restarted node to each partner, which replies in kind. Each side compares the witness
@@ -177,6 +178,14 @@ pub struct ChangeVotes {
     pub update: StateUpdate,
 }
 
+/// Has the joining node of a group that lost its majority take the highest records that are left on
+/// any member's disk (R9). They are durable on success, and the operator then activates the change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CollectCopies {
+    pub update: StateUpdate,
+    pub change_id: ChangeId,
+}
+
 /// A tombstone or absent record that its holder could purge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PurgeCandidate {
@@ -186,8 +195,8 @@ pub struct PurgeCandidate {
     pub fence: AttachEpoch,
 }
 
-/// Asks a member which of the candidates it durably holds and could purge (R10). The reply is
-/// empty unless the node votes in `group_epoch`.
+/// Asks a member which of the candidates it durably holds and could purge (R10). It confirms none
+/// unless the node votes in `group_epoch`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ConfirmPurge(pub PurgeBatch);
 

@@ -6,7 +6,7 @@ use super::control::NodeReport;
 use crate::{BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeId, define_methods};
 
 define_methods! {
-    220: ListCopies => CopyPage, [Admin];
+    220: ListCopies => CopyPage, [Admin, Node];
     221: LocateBlock => Vec<CopyReport>, [Admin];
     222: GetNodeReport => NodeReport, [Admin, Controller];
     223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller];

@@ -114,6 +114,18 @@ impl ClusterState {
         self.volumes.values().rfind(|volume| volume.name == name)
     }
 
+    /// Returns whether `member` was removed or superseded, and so never votes again (R9).
+    pub fn is_member_lost(&self, member: Member) -> bool {
+        self.get_node(member.node_id).is_some_and(|node| {
+            node.mode == NodeMode::Removed || node.incarnation > member.incarnation
+        })
+    }
+
+    /// Returns whether only an operator's rebuild can make `group` available again (R9).
+    pub fn is_majority_lost(&self, group: &GroupEntry) -> bool {
+        group.members.iter().filter(|&&member| !self.is_member_lost(member)).count() < QUORUM_SIZE
+    }
+
     pub fn is_volume_deleted(&self, volume_id: VolumeId) -> bool {
         self.deleted_volumes.value.contains(volume_id)
     }

@@ -229,7 +229,7 @@ impl State {
     }
 
     /// Returns the number of required and reserved slots up to which `class` is admitted.
-    fn get_slot_limit(&self, class: SpaceClass) -> u32 {
+    pub fn get_slot_limit(&self, class: SpaceClass) -> u32 {
         let (capacity_slots, settings) = (self.get_capacity_slots(), &self.space.settings);
         let total_slots = capacity_slots.max(self.slots.allocator.capacity());
         let share_slots = self.get_share_slots(capacity_slots);

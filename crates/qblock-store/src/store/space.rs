@@ -34,6 +34,11 @@ impl Store {
         self.engine.state().count_available_slots(class)
     }
 
+    /// Returns the required and reserved slots up to which `class` is admitted.
+    pub fn get_slot_limit(&self, class: SpaceClass) -> u32 {
+        self.engine.state().get_slot_limit(class)
+    }
+
     /// Holds `content` and its reservation for a later accept. Gives `WriteError::Busy` at
     /// `max_staged_bytes`.
     pub fn stage(

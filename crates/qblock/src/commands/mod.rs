@@ -8,6 +8,7 @@ mod controller;
 mod credentials;
 mod fsck;
 mod gateway;
+mod group;
 mod maintenance;
 mod node;
 mod node_service;
@@ -69,6 +70,9 @@ enum Command {
     /// Find the copies of a block
     #[command(subcommand)]
     Block(block::Command),
+    /// Rebuild placement groups that have lost their majority
+    #[command(subcommand)]
+    Group(group::Command),
     /// Run, list, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
@@ -106,6 +110,7 @@ impl Command {
             Self::Status => status::print_status(options).await,
             Self::Fsck => fsck::check_cluster(options).await,
             Self::Block(command) => command.run(options).await,
+            Self::Group(command) => command.run(options).await,
             Self::Node(command) => command.run(options).await,
             Self::Gateway(command) => command.run(options).await,
             Self::Controller(command) => command.run(options).await,

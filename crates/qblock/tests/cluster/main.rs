@@ -12,6 +12,7 @@ mod lifecycle;
 mod node_failures;
 mod qemu_guest;
 mod real_clients;
+mod relocation;
 mod separate_machines;
 mod space;
 pub mod support;

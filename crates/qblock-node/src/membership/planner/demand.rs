@@ -16,11 +16,15 @@ const MIN_UNDERFULL_MARGIN: f64 = 0.02;
 /// Least fraction of its capacity that a node which refuses writes tries to relocate.
 const MIN_RELIEF_FRACTION: f64 = 0.005;
 
-/// This node's space, without the groups that it is already relocating.
+/// This node's space, with the copies that it has yet to repair and without the groups
+/// that it is already relocating.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LocalSpace {
     pub capacity_slots: u32,
     pub required_slots: u32,
+    /// The settings' limits, or lower ones where the recovery reserve's minimum size applies.
+    pub write_limit: f64,
+    pub repair_limit: f64,
 }
 
 impl LocalSpace {
@@ -82,7 +86,7 @@ pub(super) fn list_pressure_goals(
         let excess_slots = space.count_slots_above(expected_fill);
         (excess_slots > 0).then_some(Goal { reason, max_fill, excess_slots: Some(excess_slots) })
     };
-    let relieved_fill = space.get_fill() - MIN_RELIEF_FRACTION;
+    let relieved_fill = space.write_limit.min(space.get_fill() - MIN_RELIEF_FRACTION);
     let goals = match pressure {
         Pressure::None => [None, None],
         Pressure::HighWater => {
@@ -94,7 +98,7 @@ pub(super) fn list_pressure_goals(
                 settings.high_water,
                 relieved_fill.min(settings.low_water),
             ),
-            create_goal(ChangeReason::Full, 1.0, relieved_fill.min(settings.write_limit)),
+            create_goal(ChangeReason::Full, 1.0, relieved_fill),
         ],
     };
     goals.into_iter().flatten().collect()

@@ -3,70 +3,49 @@
 //! Each node plans alone. The receiver checks every offer again (R13), and the controllers check
 //! every change, so a plan from outdated information costs only a refusal.
 
+mod backlog;
 mod candidates;
 mod demand;
 mod offers;
 mod receivers;
+mod relief;
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use qblock_protocol::message::change::ChangeReason;
 use qblock_protocol::message::control::SpaceSummary;
-use qblock_protocol::{FailureDomains, GroupId, NodeMode};
+use qblock_protocol::{FailureDomains, GroupId};
 use qblock_store::SpaceClass;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
-use self::candidates::{CandidateCache, get_fetch_interval};
+use self::backlog::Backlog;
+use self::candidates::CandidateCache;
 use self::demand::{
     Demand, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
 };
-use self::offers::Offers;
+use self::offers::{Offers, count_needed_slots};
 use self::receivers::{Obstacle, OfferRequest};
-use super::Membership;
+pub(crate) use self::relief::Relief;
 use super::groups::release_groups;
-use super::health::{MemberHealth, get_member_health};
 use crate::context::NodeContext;
-
-/// Shortest time between two wake-ups by refused writes.
-const REFUSAL_WAKEUP_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What the planner shares with the other tasks.
 #[derive(Default)]
 pub(super) struct PlannerSignals {
     pub cluster_space: Cell<Option<SpaceSummary>>,
     pub is_topology_changed: Cell<bool>,
+    /// Time at which this node last learned of a change of any group.
+    pub change_time: Cell<Option<Instant>>,
     pub backlog: RefCell<Backlog>,
     refusal_time: Cell<Option<Instant>>,
-    /// End of the validity of the finding that no other node can take a group from this one.
-    no_relief_until: Cell<Option<Instant>>,
-}
-
-#[derive(Default)]
-pub(super) struct Backlog {
-    pub group_count: usize,
-    pub wait_reasons: Vec<String>,
-}
-
-impl Membership {
-    /// Records that a request was refused for space, which starts a relocation, and returns whether
-    /// one can free space. The answer is true until the planner has looked for a receiver.
-    pub fn is_relief_expected(&self) -> bool {
-        let now = Instant::now();
-        if self.planner.refusal_time.get().is_none_or(|time| now >= time + REFUSAL_WAKEUP_INTERVAL)
-        {
-            self.planner.refusal_time.set(Some(now));
-            self.wakeups.planner.notify_one();
-            self.wakeups.purge.notify_one();
-        }
-        self.planner.no_relief_until.get().is_none_or(|time| now >= time)
-    }
+    /// The latest finding about a full node, and the end of its validity.
+    relief: Cell<Option<(Relief, Instant)>>,
 }
 
 struct Planner {
@@ -140,18 +119,17 @@ impl Planner {
         obstacles
     }
 
-    fn is_refusing_writes(&self) -> bool {
-        let membership = &self.node.membership;
-        let refusal_time = membership.planner.refusal_time.get();
-        refusal_time.is_some_and(|time| time.elapsed() < membership.config.heartbeat_interval)
-    }
-
     fn get_local_space(&self) -> LocalSpace {
-        let usage = self.node.store.get_usage();
+        let store = &self.node.store;
         let outgoing_slots = self.offers.count_outgoing_slots(&self.node);
+        let capacity_slots = store.get_usage().capacity_slots;
+        let get_limit = |class| f64::from(store.get_slot_limit(class)) / f64::from(capacity_slots);
         LocalSpace {
-            capacity_slots: usage.capacity_slots,
-            required_slots: usage.required_slots.saturating_sub(outgoing_slots),
+            capacity_slots,
+            write_limit: get_limit(SpaceClass::NewBlock),
+            repair_limit: get_limit(SpaceClass::Repair),
+            required_slots: count_needed_slots(store.get_required_counts())
+                .saturating_sub(outgoing_slots),
         }
     }
 
@@ -163,14 +141,14 @@ impl Planner {
         // Further refusals during a relocation are no reason to go below low water.
         let is_unrelieved =
             fill > settings.low_water || self.offers.count_outgoing_slots(&self.node) == 0;
-        self.pressure =
-            if fill > settings.repair_limit || (self.is_refusing_writes() && is_unrelieved) {
-                Pressure::Full
-            } else if fill > mark {
-                Pressure::HighWater
-            } else {
-                Pressure::None
-            };
+        self.pressure = if fill > space.repair_limit || (self.is_refusing_writes() && is_unrelieved)
+        {
+            Pressure::Full
+        } else if fill > mark {
+            Pressure::HighWater
+        } else {
+            Pressure::None
+        };
     }
 
     /// Returns the changes that this node should start, the most important first.
@@ -272,7 +250,7 @@ impl Planner {
             .iter())
         .filter(|&&group_id| !self.offers.contains_group(group_id))
         .map(|&group_id| (group_id, node.store.get_group_counts(group_id)))
-        .filter(|(_, counts)| counts.slot_count > 0 || demand.goal.excess_slots.is_none())
+        .filter(|&(_, counts)| count_needed_slots(counts) > 0 || demand.goal.excess_slots.is_none())
         .collect();
         let group_count = groups.len();
         groups.retain(|&(group_id, _)| {
@@ -283,88 +261,9 @@ impl Planner {
             return Err(Obstacle::Busy);
         }
         groups.sort_by_key(|(_, counts)| Reverse((counts.incomplete_count, counts.slot_count)));
-        Ok(groups.into_iter().map(|(group_id, counts)| (group_id, counts.slot_count)).collect())
+        Ok(groups
+            .into_iter()
+            .map(|(group_id, counts)| (group_id, count_needed_slots(counts)))
+            .collect())
     }
-
-    fn publish_relief(&self, obstacles: &Obstacles) {
-        let signals = &self.node.membership.planner;
-        let is_expected = self.pressure != Pressure::Full
-            || !self.offers.in_progress().is_empty()
-            || obstacles.values().any(|&obstacle| obstacle == Obstacle::Busy)
-            // Without controllers nothing moves, but one full node does not make the cluster full.
-            || (self.candidates.is_unavailable()
-                && signals.cluster_space.get().is_none_or(|space| space.has_room));
-        let validity = || Instant::now() + get_fetch_interval(&self.node) * 2;
-        signals.no_relief_until.set((!is_expected).then(validity));
-    }
-
-    fn publish_backlog(&self, demands: &[Demand], obstacles: &Obstacles) {
-        let membership = &self.node.membership;
-        let groups = membership.groups.borrow();
-        let list_group_ids = |demand: &Demand| groups.replica_sets[&demand.members].iter().copied();
-        let offered_ids = self.offers.in_progress().iter().flat_map(|offer| offer.iter_group_ids());
-        let group_ids: BTreeSet<_> = (demands.iter())
-            .filter(|demand| {
-                matches!(demand.goal.reason, ChangeReason::Replacement | ChangeReason::Drain)
-            })
-            .flat_map(list_group_ids)
-            .chain(offered_ids)
-            .collect();
-
-        let mut wait_reasons: Vec<_> = obstacles
-            .iter()
-            .filter_map(|(&reason, &obstacle)| describe_obstacle(reason, obstacle))
-            .collect();
-        if self.candidates.is_unavailable() && !demands.is_empty() {
-            wait_reasons.push("cannot move groups until the controllers reply".into());
-        }
-        let failure =
-            demands.iter().flat_map(list_group_ids).find_map(|id| self.offers.find_failure(id));
-        wait_reasons
-            .extend(failure.map(|reason| format!("will retry a move that failed: {reason}")));
-        wait_reasons.extend(self.describe_unhealthy_groups());
-        membership.planner.backlog.replace(Backlog { group_count: group_ids.len(), wait_reasons });
-    }
-
-    /// Explains the groups that cannot change because of their other members (R7, R9).
-    fn describe_unhealthy_groups(&self) -> Option<String> {
-        let state = self.node.cluster.state();
-        let member = self.node.membership.get_member()?;
-        let (mut lost_count, mut blocked_count) = (0, 0);
-        for (members, group_ids) in &self.node.membership.groups.borrow().replica_sets {
-            let mut health = members.map(|member| get_member_health(&state, member));
-            health.sort_unstable();
-            lost_count += if health[1] == MemberHealth::Lost { group_ids.len() } else { 0 };
-            blocked_count += if health[2] == MemberHealth::Up { 0 } else { group_ids.len() };
-        }
-        let must_leave = self.pressure == Pressure::Full
-            || state.get_node(member.node_id)?.mode == NodeMode::Draining;
-        if lost_count > 0 {
-            Some(format!(
-                "{lost_count} of its groups lost two members and need a rebuild by an operator"
-            ))
-        } else {
-            (must_leave && blocked_count > 0).then(|| {
-                format!("cannot leave {blocked_count} group(s) until their other members are up or replaced")
-            })
-        }
-    }
-}
-
-fn describe_obstacle(reason: ChangeReason, obstacle: Obstacle) -> Option<String> {
-    let action = match reason {
-        ChangeReason::Replacement => "replace a lost member",
-        ChangeReason::EarlyReplacement => "replace a member that is down",
-        ChangeReason::Full | ChangeReason::HighWater => "relocate groups to free space",
-        ChangeReason::Drain => "finish its drain",
-        ChangeReason::FailureDomain | ChangeReason::Rebalance => return None,
-    };
-    let cause = match obstacle {
-        Obstacle::NoFailureDomain => "no other node is up in a suitable host and rack; add a node",
-        Obstacle::NoRoom => {
-            "no node in a suitable host and rack has room; add a node or free space"
-        }
-        Obstacle::Busy => return None,
-    };
-    Some(format!("cannot {action}: {cause}"))
 }

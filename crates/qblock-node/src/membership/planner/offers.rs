@@ -8,6 +8,7 @@ use qblock_protocol::GroupId;
 use qblock_protocol::message::change::{Offer, OfferGroups, OfferStatus};
 use qblock_protocol::message::control::SpaceReport;
 use qblock_quorum::{CallError, Cluster};
+use qblock_store::EntryCounts;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -18,6 +19,11 @@ use crate::context::NodeContext;
 const MAX_RETRY_INTERVAL_COUNT: u32 = 16;
 
 type OfferResult = Result<(OfferStatus, SpaceReport), CallError>;
+
+/// Returns the slots that the entries take once their missing payloads are repaired.
+pub(super) fn count_needed_slots(counts: EntryCounts) -> u32 {
+    counts.slot_count + counts.incomplete_count
+}
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -53,7 +59,7 @@ impl Offers {
             .filter(|offer| node.membership.get_member() == Some(offer.change.leaving))
             .flat_map(Offer::iter_group_ids)
             .filter(|&group_id| !node.store.is_group_surplus(group_id))
-            .map(|group_id| node.store.get_group_counts(group_id).slot_count)
+            .map(|group_id| count_needed_slots(node.store.get_group_counts(group_id)))
             .sum()
     }
 

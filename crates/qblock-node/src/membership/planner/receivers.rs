@@ -3,7 +3,8 @@
 use qblock_protocol::message::change::{ChangeReason, Offer};
 use qblock_protocol::message::control::{Candidate, SpaceReport};
 use qblock_protocol::{
-    ClusterState, FailureDomains, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, Settings,
+    BLOCK_BYTES, ClusterState, FailureDomains, GroupEntry, GroupId, Member, NodeId,
+    ReplicaSetChange, Settings,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -145,6 +146,19 @@ impl Receivers {
 
     pub fn find_receiver(&mut self, member: Member) -> Option<&mut Receiver> {
         self.receivers.iter_mut().find(|receiver| receiver.member == member)
+    }
+
+    /// Returns this node's share of the slots below `max_fill` on the receivers that `is_eligible`
+    /// accepts. The other nodes above `max_fill` compete for them.
+    pub fn count_shared_room(&self, max_fill: f64, is_eligible: impl Fn(Member) -> bool) -> u32 {
+        let get_room = |receiver: &Receiver| max_fill - receiver.space.get_fill();
+        let room_bytes: f64 =
+            (self.receivers.iter().filter(|receiver| is_eligible(receiver.member)))
+                .map(|receiver| get_room(receiver).max(0.0) * receiver.space.capacity_bytes as f64)
+                .sum();
+        let sender_count =
+            self.receivers.iter().filter(|receiver| get_room(receiver) < 0.0).count();
+        (room_bytes / (sender_count.max(1) * BLOCK_BYTES) as f64) as u32
     }
 
     /// Returns an offer, and counts its slots as reserved on the receiver.

@@ -49,7 +49,7 @@ define_methods! {
 
     120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
     121: BeginChanges => ControlReply<BeginChangesReply>, [Admin, Node];
-    122: RecordOutcomes => ControlReply<StateUpdate>, [Node];
+    122: RecordOutcomes => ControlReply<StateUpdate>, [Admin, Node];
     123: RaiseEpochs => ControlReply<RaiseEpochsReply>, [Admin, Node];
     124: ReportResolved => ControlReply<()>, [Node];
 

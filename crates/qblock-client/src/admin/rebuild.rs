@@ -1,0 +1,177 @@
+//! Rebuilds the groups in which two or three members were removed or lost their disks (R9).
+//!
+//! Their members cannot decide a replica set change, so the operator's command does.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use qblock_protocol::message::change::CollectCopies;
+use qblock_protocol::message::control::{
+    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, ListCandidates, RecordOutcomes,
+};
+use qblock_protocol::message::session::FetchState;
+use qblock_protocol::{
+    ChangeOutcome, FailureDomains, GroupEntry, GroupId, ReplicaSetChange, Revision, STRIPE_BYTES,
+    StripeIndex, compute_group_id,
+};
+use qblock_quorum::CallError;
+use serde::Serialize;
+
+use super::{Admin, AdminError};
+
+const CONCURRENT_GROUP_COUNT: usize = 8;
+/// Time in which a node must have copied one group.
+const COLLECTION_TIMEOUT: Duration = Duration::from_hours(1);
+
+/// What a rebuild may lose.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RebuildReport {
+    pub groups: Vec<LostGroup>,
+    /// Volumes with a stripe in one of the groups. Their snapshots and clones are affected too.
+    pub volumes: Vec<AffectedVolume>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct LostGroup {
+    pub group_id: GroupId,
+    /// The member with an intact disk. It has every write that it did not miss.
+    pub survivor: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct AffectedVolume {
+    pub name: String,
+    /// Each stands for the MiB at that index.
+    pub stripe_indexes: Vec<StripeIndex>,
+}
+
+impl Admin {
+    /// Lists the groups without a majority, and the data that they hold. Changes nothing.
+    pub async fn find_lost_groups(&self) -> Result<RebuildReport, AdminError> {
+        let state = self.fetch_state().await?;
+        let mut report = RebuildReport::default();
+        for (group_id, group) in
+            state.iter_groups().filter(|(_, group)| state.is_majority_lost(group))
+        {
+            let survivor = group.members.into_iter().find(|&member| !state.is_member_lost(member));
+            let survivor = survivor.map(|member| self.get_node_name(member.node_id));
+            report.groups.push(LostGroup { group_id, survivor });
+        }
+        for volume in state.iter_volumes().filter(|_| !report.groups.is_empty()) {
+            let stripe_count = volume.size_bytes.div_ceil(STRIPE_BYTES as u64) as u32;
+            let stripe_indexes: Vec<_> = ((0..stripe_count).map(StripeIndex::new))
+                .filter(|&stripe_index| {
+                    let group_id =
+                        compute_group_id(volume.volume_id, stripe_index, state.group_count());
+                    report.groups.binary_search_by_key(&group_id, |group| group.group_id).is_ok()
+                })
+                .collect();
+            if !stripe_indexes.is_empty() {
+                report.volumes.push(AffectedVolume { name: volume.name.clone(), stripe_indexes });
+            }
+        }
+        Ok(report)
+    }
+
+    /// Gives each group of `report` a majority again, from the copies that are left.
+    ///
+    /// A block whose latest write reached only lost disks returns to an earlier content. Every node
+    /// of the groups must be running or removed. Repeat the call after a failure.
+    pub async fn rebuild_groups(&self, report: &RebuildReport) -> Result<(), AdminError> {
+        let rebuilds = stream::iter(&report.groups).map(async |&LostGroup { group_id, .. }| {
+            let result = self.rebuild_group(group_id).await;
+            result
+                .map_err(|source| AdminError::RebuildFailed { group_id, source: Box::new(source) })
+        });
+        let results: Vec<_> = rebuilds.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
+        results.into_iter().collect()
+    }
+
+    async fn rebuild_group(&self, group_id: GroupId) -> Result<(), RebuildError> {
+        let find_lost_group = || {
+            let state = self.cluster.state();
+            state.get_group(group_id).copied().filter(|group| state.is_majority_lost(group))
+        };
+        while let Some(group) = find_lost_group() {
+            let (change_epoch, outcome) = match group.change {
+                Some(change) => (group.epoch, self.find_outcome(group_id, &group, change).await?),
+                None => {
+                    self.prepare_member(group_id, &group).await?;
+                    (group.epoch.next(), ChangeOutcome::Activate)
+                }
+            };
+            let changes = vec![DecidedChange { group_id, change_epoch, outcome }];
+            self.cluster.merge_state(self.call_leader(&RecordOutcomes { changes }).await?);
+        }
+        Ok(())
+    }
+
+    /// Returns the outcome that a surviving node knows for an unfinished change, or else `Abort`.
+    async fn find_outcome(
+        &self,
+        group_id: GroupId,
+        group: &GroupEntry,
+        change: ReplicaSetChange,
+    ) -> Result<ChangeOutcome, RebuildError> {
+        // A decided entry keeps the change's revision until the controllers record it.
+        let request =
+            FetchState { known_revision: Revision::new(group.revision.get().saturating_sub(1)) };
+        for member in group.members.into_iter().chain([change.joining]) {
+            if !self.cluster.state().is_member_lost(member) {
+                self.cluster.merge_state(self.cluster.call_node(member.node_id, &request).await?);
+            }
+        }
+        let state = self.cluster.state();
+        let is_activated = state
+            .get_group(group_id)
+            .is_some_and(|latest| latest.members.contains(&change.joining));
+        Ok(if is_activated { ChangeOutcome::Activate } else { ChangeOutcome::Abort })
+    }
+
+    /// Begins the replacement of a lost member, and returns once the joining node has the copies.
+    async fn prepare_member(
+        &self,
+        group_id: GroupId,
+        group: &GroupEntry,
+    ) -> Result<(), RebuildError> {
+        let change = self.choose_change(group).await?;
+        let changes = vec![ChangeRequest { group_id, expected_epoch: group.epoch, change }];
+        let reply = self.call_leader(&BeginChanges { changes }).await?;
+        self.cluster.merge_state(reply.update.clone());
+        reply.results.into_iter().collect::<Result<(), _>>()?;
+        let request =
+            CollectCopies { update: reply.update, change_id: (group_id, group.epoch.next()) };
+        let connection = self.cluster.connect_node(change.joining.node_id)?;
+        connection.call(&request, COLLECTION_TIMEOUT).await?.map_err(RebuildError::Collection)
+    }
+
+    /// Prefers the lost member's own node, and then the emptiest one.
+    async fn choose_change(&self, group: &GroupEntry) -> Result<ReplicaSetChange, RebuildError> {
+        let candidates = self.call_leader(&ListCandidates).await?;
+        let state = self.cluster.state();
+        let domains = FailureDomains::new(&state);
+        (candidates.iter())
+            .flat_map(|candidate| {
+                group.members.map(|leaving| ReplicaSetChange { leaving, joining: candidate.member })
+            })
+            .filter(|&change| {
+                state.is_member_lost(change.leaving) && domains.permits_change(group, change)
+            })
+            .min_by_key(|change| change.leaving.node_id != change.joining.node_id)
+            .ok_or(RebuildError::NoReceiver)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RebuildError {
+    #[error(transparent)]
+    Admin(#[from] AdminError),
+    #[error(transparent)]
+    Refused(#[from] ChangeRefusal),
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("{0}")]
+    Collection(String),
+    #[error("no other node is up in a suitable host and rack; add a node")]
+    NoReceiver,
+}

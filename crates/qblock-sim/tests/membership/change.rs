@@ -1,0 +1,223 @@
+//! Steps 1 to 4 of a replica set change (R6 to R8).
+
+use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCopy, Stage};
+use qblock_protocol::message::change::{FetchCurrentBlock, OfferGroups, VoteOnChanges};
+use qblock_protocol::message::control::{
+    BeginChanges, RecordOutcomes, ReportResolved, VolumeCommand,
+};
+use qblock_protocol::message::repair::ListEntries;
+use qblock_protocol::{AttachEpoch, PayloadStatus};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use tokio::time::sleep;
+
+use crate::support::{
+    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
+    drain_node, drop_requests, get_first_page, get_group, get_usage, kill_controllers, list_states,
+    read_block, set_slot_count, sum_counters, wait_for_reason, wait_until_member, wait_until_true,
+    write_block,
+};
+
+const STEPS: [fn(&Message) -> bool; 7] = [
+    Message::is_request::<OfferGroups>,
+    Message::is_reply::<FetchCurrentBlock>,
+    Message::is_request::<BeginChanges>,
+    Message::is_reply::<BeginChanges>,
+    Message::is_request::<VoteOnChanges>,
+    Message::is_reply::<VoteOnChanges>,
+    Message::is_request::<RecordOutcomes>,
+];
+
+#[test]
+fn new_gateway_reads_when_controllers_and_any_node_fail_at_any_step_of_change() {
+    for (step_index, victim_index) in
+        (0..STEPS.len()).flat_map(|step| (0..4).map(move |victim| (step, victim)))
+    {
+        println!("step_index={step_index} victim_index={victim_index}");
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let Roles { first, second, leaving, joining } =
+                create_volume_and_assign_roles(&cluster).await;
+            let value = write_block(&cluster, 0).await;
+            let step_reached = cluster.network().wait_for_message(STEPS[step_index]);
+            drain_node(&cluster, &leaving).await;
+            step_reached.await;
+
+            kill_controllers(&cluster);
+            cluster.cut_power([&first, &second, &leaving, &joining][victim_index]);
+
+            assert_eq!(read_block(&cluster, &cluster.add_gateway(), 0).await, value);
+            write_block(&cluster, 1).await;
+            cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
+            wait_until_member(&cluster, &joining).await;
+            cluster.wait_until_healed().await;
+        });
+    }
+}
+
+#[test]
+fn completes_change_when_all_nodes_lose_power_at_any_step() {
+    for step in STEPS {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let roles = create_volume_and_assign_roles(&cluster).await;
+            let value = write_block(&cluster, 0).await;
+            let step_reached = cluster.network().wait_for_message(step);
+            drain_node(&cluster, &roles.leaving).await;
+            step_reached.await;
+
+            cluster.list_node_names().iter().for_each(|name| cluster.cut_power(name));
+            cluster.list_node_names().iter().for_each(|name| cluster.start_process(name));
+
+            wait_until_member(&cluster, &roles.joining).await;
+            cluster.wait_until_healed().await;
+            assert_eq!(read_block(&cluster, READER, 0).await, value);
+        });
+    }
+}
+
+#[test]
+fn keeps_write_that_commits_after_last_fetch_of_joining_node() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        let held_votes =
+            cluster.network().add_rule(RuleAction::Hold, Message::is_request::<VoteOnChanges>);
+        let activation_sent =
+            cluster.network().wait_for_message(Message::is_request::<VoteOnChanges>);
+        drain_node(&cluster, &roles.leaving).await;
+        activation_sent.await;
+
+        let value = write_block(&cluster, 0).await;
+        let [first, leaving] =
+            [&roles.first, &roles.leaving].map(|name| list_states(&cluster, name)[0]);
+        assert!(leaving.ballot < first.ballot, "the leaving member voted during the change");
+        cluster.network().remove_rule(held_votes);
+        wait_until_member(&cluster, &roles.joining).await;
+        cluster.cut_power(&roles.first);
+
+        assert_eq!(sum_counters(&cluster, "aborted_changes"), 0);
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+#[test]
+fn aborts_change_when_one_remaining_member_lists_nothing_in_new_epoch() {
+    for silent_index in 0..2 {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let roles = create_volume_and_assign_roles(&cluster).await;
+            write_block(&cluster, 0).await;
+            let members = get_group(&cluster).members;
+            let change_begun =
+                cluster.network().wait_for_message(Message::is_request::<BeginChanges>);
+            drain_node(&cluster, &roles.leaving).await;
+            change_begun.await;
+
+            drop_requests::<ListEntries>(&cluster, [&roles.first, &roles.second][silent_index]);
+
+            wait_until_true(|| sum_counters(&cluster, "aborted_changes") > 0).await;
+            sleep(OBSERVATION_PERIOD).await;
+            assert_eq!(get_group(&cluster).members, members);
+            assert_eq!(get_usage(&cluster, &roles.leaving).required_slots, 1);
+        });
+    }
+}
+
+#[test]
+fn keeps_leaving_copy_while_no_holder_supplies_payload() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        drop_requests::<Stage>(&cluster, &roles.first);
+        drop_requests::<Accept>(&cluster, &roles.first);
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<ReadCopy>() || message.is_request::<FetchCurrentBlock>()
+        });
+        write_block(&cluster, 0).await;
+
+        drain_node(&cluster, &roles.leaving).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert!(cluster.list_member_names(GROUP_ID).contains(&roles.leaving));
+        assert_eq!(get_usage(&cluster, &roles.leaving).required_slots, 1);
+        cluster.network().remove_faults();
+        wait_until_member(&cluster, &roles.joining).await;
+        assert_eq!(list_states(&cluster, &roles.joining)[0].payload_status, PayloadStatus::Present);
+    });
+}
+
+#[test]
+fn keeps_source_copies_when_drain_target_fills_midway() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        set_slot_count(&cluster, &roles.joining, 20).await;
+        write_block(&cluster, 0).await;
+        let held_changes =
+            cluster.network().add_rule(RuleAction::Hold, Message::is_request::<BeginChanges>);
+        let copied = cluster.network().wait_for_message(Message::is_request::<BeginChanges>);
+        drain_node(&cluster, &roles.leaving).await;
+        copied.await;
+
+        for block_index in 1..30 {
+            write_block(&cluster, block_index).await;
+        }
+        cluster.network().remove_rule(held_changes);
+
+        wait_for_reason(&cluster, "cannot finish its drain").await;
+        cluster.wait_until_healed().await;
+        assert_eq!(get_usage(&cluster, &roles.leaving).required_slots, 30);
+        assert_eq!(get_usage(&cluster, &roles.joining).required_slots, 0);
+    });
+}
+
+#[test]
+fn joining_node_takes_pending_record_and_promise_from_different_members() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.wait_until_healed().await;
+        // The write reaches only `first`, whose resolution is then prepared only by `second`.
+        let first = roles.first.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<Accept>() && !(message.is_from(WRITER) && message.is_to(&first))
+        });
+        drop_requests::<Prepare>(&cluster, &roles.first);
+        drop_requests::<Prepare>(&cluster, &roles.leaving);
+        drop(cluster.write(WRITER, VOLUME, get_first_page(0)));
+        let get_state = |name| list_states(&cluster, name)[0];
+        wait_until_true(|| get_state(&roles.second).prepared > get_state(&roles.first).ballot)
+            .await;
+        drop_requests::<Prepare>(&cluster, &roles.second);
+        let (ballot, promise) = (get_state(&roles.first).ballot, get_state(&roles.second).prepared);
+        assert!(ballot > get_state(&roles.second).ballot);
+
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+
+        let joined = get_state(&roles.joining);
+        assert_eq!(joined.ballot, ballot);
+        assert!(joined.prepared >= promise, "joined={joined:?} promise={promise:?}");
+    });
+}
+
+#[test]
+fn joining_node_takes_fence_and_absence_floor() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportResolved>);
+        drop_requests::<Read>(&cluster, &roles.leaving);
+        cluster.kill_process(WRITER);
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.write(READER, VOLUME, get_first_page(1)).await.unwrap();
+        assert_eq!(read_block(&cluster, READER, 2).await, 0);
+        let volume = cluster.borrow_state().find_volume(VOLUME).unwrap().clone();
+        let get_floor =
+            |name| cluster.get_node(name).unwrap().get_floor(volume.volume_id, GROUP_ID);
+        assert_eq!(get_floor(&roles.joining), AttachEpoch::ZERO);
+
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+
+        assert_eq!(get_floor(&roles.joining), volume.attach_epoch);
+        let joined = cluster.get_node(&roles.joining).unwrap();
+        let fence = joined.cluster().state().get_volume(volume.volume_id).unwrap().attach_epoch;
+        assert_eq!(fence, volume.attach_epoch);
+    });
+}

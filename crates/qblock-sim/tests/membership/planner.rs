@@ -1,0 +1,217 @@
+//! Relocation, rebalancing and replacement (R7, R13).
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_client::ErrorKind;
+use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand, VolumeCommand};
+use qblock_protocol::{BLOCK_BYTES, FailureDomains, Settings};
+use qblock_sim::{Cluster, ClusterOptions, RequestError};
+use qblock_store::SpaceUsage;
+use tokio::time::sleep;
+
+use crate::support::{
+    OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles, drain_node,
+    get_first_page, get_group, get_usage, read_block, set_slot_count, shorten_grace_period,
+    sum_counters, wait_for_reason, wait_until_member, write_block,
+};
+
+/// The smallest capacity at which the percentage limits apply instead of the reserve's floor.
+const SLOT_COUNT: u32 = 600;
+/// Tests write every eighth block, so that few blocks spread over many groups.
+const BLOCK_STRIDE: u64 = 8;
+
+fn create_options(node_slot_counts: Vec<u32>, rack_count: usize) -> ClusterOptions {
+    ClusterOptions { node_slot_counts, rack_count, group_count: 256, ..ClusterOptions::default() }
+}
+
+/// Creates the volume and writes new blocks until they take `fill` of the cluster's slots.
+async fn fill_cluster(cluster: &Cluster, fill: f64) -> Result<(), RequestError> {
+    cluster.create_volume(VOLUME, false).await.unwrap();
+    cluster.administer_volume(VOLUME, VolumeCommand::Resize { size_bytes: 1 << 40 }).await.unwrap();
+    let block_count = (sum_slots(cluster, |usage| usage.capacity_slots) * fill / 3.0) as u64;
+    for indexes in Vec::from_iter(0..block_count).chunks(4) {
+        let pages = indexes.iter().map(|index| get_first_page(index * BLOCK_STRIDE));
+        let results = join_all(pages.map(|pages| cluster.write(WRITER, VOLUME, pages))).await;
+        results.into_iter().try_for_each(|result| result.map(drop))?;
+    }
+    Ok(())
+}
+
+fn sum_slots(cluster: &Cluster, get_slots: fn(SpaceUsage) -> u32) -> f64 {
+    let nodes = cluster.list_running_nodes();
+    nodes.iter().map(|node| f64::from(get_slots(node.store().get_usage()))).sum()
+}
+
+fn get_fill(cluster: &Cluster, name: &str) -> f64 {
+    let usage = get_usage(cluster, name);
+    f64::from(usage.required_slots) / f64::from(usage.capacity_slots)
+}
+
+/// Returns the number of blocks moved so far, once a whole observation period has moved none.
+async fn wait_until_movement_stops(cluster: &Cluster) -> u64 {
+    for _ in 0..4 {
+        let received_bytes = sum_counters(cluster, "received_bytes");
+        sleep(OBSERVATION_PERIOD).await;
+        if received_bytes == sum_counters(cluster, "received_bytes") {
+            return received_bytes / BLOCK_BYTES as u64;
+        }
+    }
+    panic!("groups keep moving");
+}
+
+#[test]
+fn fills_96_percent_of_slots_before_first_refusal_with_equal_and_mixed_quotas() {
+    for slot_counts in [vec![SLOT_COUNT; 6], vec![600, 600, 600, 900, 1200, 1500]] {
+        Cluster::run(create_options(slot_counts, 6), async |cluster| {
+            let error = fill_cluster(&cluster, 1.0).await.unwrap_err();
+
+            assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
+            let fill = sum_slots(&cluster, |usage| usage.required_slots)
+                / sum_slots(&cluster, |usage| usage.capacity_slots);
+            assert!(fill >= 0.96, "fill={fill}");
+            println!("fill={fill} moved_count={}", wait_until_movement_stops(&cluster).await);
+            cluster.wait_until_healed().await;
+        });
+    }
+}
+
+#[test]
+fn moves_little_more_than_excess_when_third_of_nodes_lose_half_their_quota() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 9], 9), async |cluster| {
+        fill_cluster(&cluster, 0.7).await.unwrap();
+        let initial_count = wait_until_movement_stops(&cluster).await;
+        let names = &cluster.list_node_names()[..3];
+        let Settings { low_water, high_water, .. } = Settings::default();
+        let excess_count: f64 = (names.iter())
+            .map(|name| (get_fill(&cluster, name) - low_water / 2.0) * f64::from(SLOT_COUNT))
+            .sum();
+
+        join_all(names.iter().map(|name| set_slot_count(&cluster, name, SLOT_COUNT / 2))).await;
+        cluster.kill_process("controller-0");
+
+        let moved_count = wait_until_movement_stops(&cluster).await - initial_count;
+        println!("moved_count={moved_count} excess_count={excess_count}");
+        assert!(moved_count as f64 <= excess_count * 1.3);
+        for name in cluster.list_node_names() {
+            assert!(
+                get_fill(&cluster, &name) <= high_water,
+                "{name}: {:?}",
+                get_usage(&cluster, &name)
+            );
+        }
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn replacement_stops_at_repair_limit_without_relocation_and_finishes_after_nodes_are_added() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 8], 4), async |cluster| {
+        fill_cluster(&cluster, 0.9).await.unwrap();
+        wait_until_movement_stops(&cluster).await;
+        shorten_grace_period(&cluster).await;
+        let count_relocated_bytes = || {
+            sum_counters(&cluster, "received_bytes")
+                - sum_counters(&cluster, "received_bytes_replacement")
+        };
+
+        ["node-0", "node-4"].iter().for_each(|name| cluster.cut_power(name));
+        let relocated_bytes = count_relocated_bytes();
+        wait_for_reason(&cluster, "cannot replace a lost member").await;
+        wait_until_movement_stops(&cluster).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(count_relocated_bytes(), relocated_bytes);
+        for name in cluster.list_running_nodes().iter().map(|node| &node.name) {
+            let fill = get_fill(&cluster, name);
+            assert!(
+                (0.96..=Settings::default().repair_limit).contains(&fill),
+                "{name}: fill={fill}"
+            );
+        }
+        assert_ne!(read_block(&cluster, READER, 0).await, 0);
+        cluster.add_node(SLOT_COUNT * 2);
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn new_node_receives_groups_in_proportion_to_its_quota() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 6], 7), async |cluster| {
+        fill_cluster(&cluster, 0.4).await.unwrap();
+        let initial_count = wait_until_movement_stops(&cluster).await;
+
+        let name = cluster.add_node(SLOT_COUNT * 2);
+
+        let moved_count = wait_until_movement_stops(&cluster).await - initial_count;
+        let (fill, usage) = (get_fill(&cluster, &name), get_usage(&cluster, &name));
+        assert!((0.25..=0.3).contains(&fill), "fill={fill}");
+        assert!(
+            moved_count as f64 <= f64::from(usage.required_slots) * 1.3,
+            "moved_count={moved_count}"
+        );
+    });
+}
+
+#[test]
+fn separates_members_of_one_rack_after_third_rack_is_added() {
+    let options = ClusterOptions {
+        node_slot_counts: vec![200; 5],
+        rack_count: 3,
+        ..ClusterOptions::default()
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_block(&cluster, 0).await;
+        cluster.administer_node("node-2", NodeCommand::Remove { is_forced: true }).await.unwrap();
+        cluster.wait_until_healed().await;
+        assert!(!FailureDomains::new(&cluster.borrow_state()).are_racks_distinct());
+
+        let name = cluster.add_node(200);
+
+        wait_until_member(&cluster, &name).await;
+    });
+}
+
+#[test]
+fn replaces_member_within_grace_period_only_once_another_member_is_full() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        for block_index in 0..30 {
+            write_block(&cluster, block_index).await;
+        }
+        let group = get_group(&cluster);
+        cluster.cut_power(&roles.leaving);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(get_group(&cluster), group);
+
+        set_slot_count(&cluster, &roles.first, 42).await;
+
+        wait_until_member(&cluster, &roles.joining).await;
+        assert_eq!(get_group(&cluster).members[..2], group.members[..2]);
+    });
+}
+
+#[test]
+fn starts_no_change_while_silent_member_is_under_maintenance_hold() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        shorten_grace_period(&cluster).await;
+        let (scope, duration) = (HoldScope::Host(roles.leaving.clone()), Duration::from_secs(600));
+        cluster
+            .administer(AdminCommand::CreateHold { scope: scope.clone(), duration })
+            .await
+            .unwrap();
+        let group = get_group(&cluster);
+
+        cluster.cut_power(&roles.leaving);
+        drain_node(&cluster, &roles.first).await;
+        wait_for_reason(&cluster, "cannot leave 1 group(s)").await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(get_group(&cluster), group);
+        cluster.administer(AdminCommand::ReleaseHold { scope }).await.unwrap();
+        wait_until_member(&cluster, &roles.joining).await;
+    });
+}

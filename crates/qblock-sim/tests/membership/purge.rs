@@ -1,0 +1,168 @@
+//! Purge of tombstones (R10).
+
+use std::time::Duration;
+
+use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::repair::{ListEntries, ReadEntries};
+use qblock_protocol::message::session::PushState;
+use qblock_protocol::{PAGES_PER_BLOCK, RecordKind};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use tokio::time::sleep;
+
+use crate::support::{
+    GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
+    drain_node, drop_requests, get_first_page, get_group, get_usage, list_states, read_block,
+    sum_counters, wait_until_member, wait_until_true, write_block,
+};
+
+fn create_options() -> ClusterOptions {
+    ClusterOptions {
+        configure_node: |config, _| config.membership.purge_interval = Duration::from_millis(500),
+        ..ClusterOptions::default()
+    }
+}
+
+async fn discard_block(cluster: &Cluster, volume: &str, block_index: u64) {
+    let page_index = get_first_page(block_index).start;
+    cluster.discard(WRITER, volume, page_index..page_index + PAGES_PER_BLOCK as u64).await.unwrap();
+}
+
+fn count_tombstones(cluster: &Cluster) -> usize {
+    let names = cluster.list_member_names(GROUP_ID);
+    let states = names.iter().flat_map(|name| list_states(cluster, name));
+    states.filter(|state| state.record.kind == RecordKind::Tombstone).count()
+}
+
+#[test]
+fn refuses_delayed_write_after_its_tombstone_was_purged() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        let (first, epoch) = (roles.first.clone(), get_group(&cluster).epoch);
+        let held_write = cluster.network().add_rule(RuleAction::Hold, move |message| {
+            let accept = message.decode_request::<Accept>().filter(|_| message.is_to(&first));
+            accept.is_some_and(|accept| accept.proposals[0].record.kind == RecordKind::Payload)
+        });
+        cluster.write(WRITER, VOLUME, 0..PAGES_PER_BLOCK as u64).await.unwrap();
+
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+        cluster.network().remove_rule(held_write);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert!(get_group(&cluster).epoch > epoch);
+        assert_eq!(list_states(&cluster, &roles.first), []);
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
+    });
+}
+
+#[test]
+fn keeps_tombstone_until_all_three_members_hold_it() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.wait_until_healed().await;
+        drop_requests::<Accept>(&cluster, &roles.leaving);
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<ListEntries>() || message.is_request::<ReadEntries>()
+        });
+
+        discard_block(&cluster, VOLUME, 0).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(count_tombstones(&cluster), 2);
+        cluster.network().remove_faults();
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
+    });
+}
+
+#[test]
+fn keeps_tombstone_until_all_three_members_confirm_raised_epoch() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.wait_until_healed().await;
+        let epoch = get_group(&cluster).epoch;
+        drop_requests::<PushState>(&cluster, &roles.leaving);
+
+        discard_block(&cluster, VOLUME, 0).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert!(get_group(&cluster).epoch > epoch);
+        assert_eq!(count_tombstones(&cluster), 3);
+    });
+}
+
+#[test]
+fn keeps_tombstones_that_hide_snapshot_or_parent() {
+    Cluster::run(create_options(), async |cluster| {
+        create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        let snapshot_name = || "base".to_owned();
+        let clone_name = "clone".to_owned();
+        for command in [
+            VolumeCommand::CreateSnapshot { snapshot_name: snapshot_name() },
+            VolumeCommand::Clone {
+                snapshot_name: snapshot_name(),
+                clone_name,
+                is_multi_attach: false,
+            },
+        ] {
+            cluster.administer_volume(VOLUME, command).await.unwrap();
+        }
+
+        discard_block(&cluster, VOLUME, 0).await;
+        discard_block(&cluster, "clone", 0).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(count_tombstones(&cluster), 6);
+        assert_eq!(cluster.read(READER, "clone", 0..1).await.unwrap(), [0]);
+        cluster
+            .administer_volume("clone", VolumeCommand::Delete { is_forced: true })
+            .await
+            .unwrap();
+        let command = VolumeCommand::DeleteSnapshot { snapshot_name: snapshot_name() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
+    });
+}
+
+#[test]
+fn returning_node_discards_surplus_copy_of_purged_block() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+        assert_eq!(get_usage(&cluster, &roles.leaving).surplus_slots, 1);
+
+        cluster.administer_node(&roles.leaving, NodeCommand::CancelDrain).await.unwrap();
+        drain_node(&cluster, &roles.joining).await;
+        wait_until_member(&cluster, &roles.leaving).await;
+
+        assert_eq!(list_states(&cluster, &roles.leaving), []);
+        cluster.cut_power(&roles.first);
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
+    });
+}
+
+#[test]
+fn purges_before_interval_when_tombstones_fill_record_table() {
+    let options = ClusterOptions { node_slot_counts: vec![32; 4], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        let max_row_count = u64::from(get_usage(&cluster, &roles.first).max_row_count);
+
+        for block_index in 0..max_row_count * 2 {
+            write_block(&cluster, block_index).await;
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
+
+        assert!(sum_counters(&cluster, "drops_purged") >= max_row_count * 3);
+    });
+}

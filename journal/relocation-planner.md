@@ -1,0 +1,48 @@
+# Choosing what to move
+
+Nodes plan alone, from reports that are up to a second old. They must fill a cluster almost
+completely, move little more than necessary, and stop.
+
+## Options
+
+These were compared by reasoning; only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Which receiver | The emptiest: 200 senders would pick the same one | Random in proportion to room, among those that stay below the lowest water mark |
+| Partner limit | A hard limit of 32, which can leave free space unusable | A weight of 0.001 for each pair above it |
+| How far a receiver fills | Always to the write limit: it then relocates in turn | Below high water, unless the sender refuses writes and finds no other |
+| Two members leave one group at once | The loser starts again | The join is tied to the leaving member, not the epoch, and keeps its copies |
+| Rebalancing trigger | Only "well above the mean": one new node among 30 would stay empty | Also "some node is well below the mean" |
+| Relocation during repair | Allowed: receivers cross high water at different times and pass copies on | Postponed while replacements progress |
+
+## Measurements
+
+Single runs unless a range is given.
+
+| Scenario | Result |
+| --- | --- |
+| Simulator, 6 nodes of 600 slots; and 600 to 1,500 slots | First `ENOSPC` at 96.8%; 96.9% of slots (limit 97%) |
+| Processes, 6 nodes of 256 MiB | First `ENOSPC` at 92.8% and 93.0% of quota (limit 93.4%) |
+| Processes, 5 nodes of 256 MiB and one of 512 MiB added empty | 93.4% of quota in two runs |
+| Simulator, 3 of 9 nodes lose half their quota at 70% | 1.04 to 1.17 times the bytes needed to reach low water |
+| Simulator, 20 of 100 nodes lose 40% of their quota at 80%, one node paused | 1.06 times; mean partner count 32.1 before and 32.9 after |
+| Simulator, 2 of 8 nodes lost at 90% | Survivors stop between 96% and 98%; no relocation follows |
+
+The 100-node simulation took 150 s and was not kept as a test.
+
+## What failed
+
+- **Relief as yes or no.** Writes proceeded on two members whenever the third could relocate
+  anything. On real processes writes outran relocation, and the cluster ended full with 140 copies
+  that no node had room for. There is now a third answer, wait, given unless the room in prospect
+  covers the missed blocks. It costs latency only in a node's last few hundred slots. Waiting writes
+  are not queued in order, so one can lose to later ones until its timeout.
+- **Judging relief from eligible receivers only.** They can be full now and relocating to a node that
+  this node's groups cannot use. We suspect this in one run that got `ENOSPC` at 76% where the racks
+  allowed 80%. A node now keeps writes waiting while groups move and some node is below high water.
+- **Comparing fill with the configured limits.** On a small node the reserve's minimum size is the
+  real limit. A node lowered to 32 MiB stopped relocating at 94% fill, with 35 MiB of files. The
+  planner now asks the store for its limits.
+- **Testing with 64 MiB quotas.** Metadata and reserve take 11 MiB of each, so a cluster at 70% could
+  not absorb halved quotas at all.
