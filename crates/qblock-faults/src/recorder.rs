@@ -1,0 +1,100 @@
+//! The clock, the history and the event counts of one run.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fmt::{Display, Write};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, ensure};
+use qblock_history::{History, Request};
+
+const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
+
+/// One register array of the history: a snapshot, or a volume from its creation or a revert until
+/// the next revert.
+#[derive(Clone)]
+pub struct Device {
+    pub export_name: String,
+    pub volume_index: u32,
+    pub page_count: u64,
+}
+
+pub struct Recorder {
+    start_time: Instant,
+    last_tick: Cell<u64>,
+    history: RefCell<History>,
+    export_names: RefCell<Vec<String>>,
+    event_counts: RefCell<BTreeMap<String, u64>>,
+    longest_request: Cell<Duration>,
+}
+
+impl Recorder {
+    pub fn new() -> Self {
+        Self {
+            start_time: Instant::now(),
+            last_tick: Cell::default(),
+            history: RefCell::default(),
+            export_names: RefCell::default(),
+            event_counts: RefCell::default(),
+            longest_request: Cell::default(),
+        }
+    }
+
+    /// Returns the nanoseconds since the start of the run, and never the same value twice.
+    pub fn take_tick(&self) -> u64 {
+        let elapsed_nanoseconds = self.start_time.elapsed().as_nanos() as u64;
+        self.last_tick.update(|tick| elapsed_nanoseconds.max(tick + 1));
+        self.last_tick.get()
+    }
+
+    /// Prints `message` with the time of the processes' logs and the time of the history.
+    pub fn log_event(&self, message: impl Display) {
+        let timestamp = humantime::format_rfc3339_millis(SystemTime::now());
+        eprintln!("{timestamp} tick={} {message}", self.take_tick());
+    }
+
+    /// The device starts as zeros, unless [`Self::set_initial_values`] follows.
+    pub fn add_device(&self, export_name: &str, page_count: u64) -> Device {
+        let mut export_names = self.export_names.borrow_mut();
+        let volume_index = export_names.len() as u32;
+        export_names.push(export_name.to_owned());
+        Device { export_name: export_name.to_owned(), volume_index, page_count }
+    }
+
+    pub fn set_initial_values(&self, device: &Device, values: &[u64]) {
+        let values = (0..).zip(values.iter().copied()).collect();
+        self.history.borrow_mut().initial_values.insert(device.volume_index, values);
+    }
+
+    pub fn add_request(&self, request: Request) {
+        self.history.borrow_mut().requests.push(request);
+    }
+
+    pub fn record_latency(&self, latency: Duration) {
+        self.longest_request.update(|longest| longest.max(latency));
+    }
+
+    pub fn get_longest_request(&self) -> Duration {
+        self.longest_request.get()
+    }
+
+    pub fn count_events(&self, name: impl Into<String>, count: u64) {
+        *self.event_counts.borrow_mut().entry(name.into()).or_default() += count;
+    }
+
+    pub fn get_event_counts(&self) -> BTreeMap<String, u64> {
+        self.event_counts.borrow().clone()
+    }
+
+    /// Every write that was sent must have been added.
+    pub fn check_history(&self) -> Result<()> {
+        let violations = self.history.borrow().find_violations();
+        let mut description = String::new();
+        for violation in violations.iter().take(MAX_PRINTED_VIOLATION_COUNT) {
+            let export_name = &self.export_names.borrow()[violation.volume_index as usize];
+            write!(description, "\nexport_name={export_name} {violation}")?;
+        }
+        ensure!(violations.is_empty(), "{} blocks have a violation{description}", violations.len());
+        Ok(())
+    }
+}
