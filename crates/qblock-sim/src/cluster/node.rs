@@ -8,7 +8,7 @@ use std::time::Duration;
 use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig, NodeError};
 use qblock_protocol::message::control::NodeDescription;
-use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member};
+use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member, NodeMode};
 use qblock_rpc::{Listener, Network};
 use qblock_store::{LogSequence, RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
@@ -58,6 +58,21 @@ impl Cluster {
 
     pub fn list_running_nodes(&self) -> Vec<Rc<RunningNode>> {
         self.hosts.borrow().iter().filter_map(|host| host.node.borrow().upgrade()).collect()
+    }
+
+    /// Checks that the controllers know every node whose process is running.
+    pub(crate) fn check_registrations(&self) -> Result<(), String> {
+        let is_unknown = |name: &String| {
+            self.get_host(name).is_running()
+                && self
+                    .borrow_state()
+                    .find_node(name)
+                    .is_none_or(|node| node.mode == NodeMode::Removed)
+        };
+        self.list_node_names()
+            .into_iter()
+            .find(is_unknown)
+            .map_or(Ok(()), |name| Err(format!("{name} has neither registered nor exited")))
     }
 
     /// Returns the quota that gives a node `slot_count` slots.

@@ -8,7 +8,7 @@ use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use tokio::time::{Instant, sleep};
 
 use super::{AMPLE_SLOT_COUNT, Driver};
-use crate::RequestError;
+use crate::{RequestError, wait_until};
 
 /// Time in which a request must succeed once a majority is reachable.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -55,6 +55,7 @@ impl Driver {
             .for_each(|name| cluster.get_disk(name).set_capacity(u64::MAX));
         cluster.controller_log().set_commit_delay(Duration::ZERO);
         cluster.wait_for_commands().await;
+        wait_until(RECOVERY_TIMEOUT, || cluster.check_registrations()).await;
         let quota_bytes = cluster.compute_quota_bytes(AMPLE_SLOT_COUNT);
         let mut commands = Vec::new();
         for node in
