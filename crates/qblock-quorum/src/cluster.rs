@@ -31,7 +31,7 @@ pub struct ClusterConfig {
     pub controller_timeout: Duration,
     /// Lower bound of the delay after which a read also asks the third member.
     pub min_hedge_delay: Duration,
-    /// Time for which commit marks are collected before they are sent.
+    /// Time after which a commit mark is sent even if no request to its node follows it.
     pub commit_delay: Duration,
 }
 
@@ -45,7 +45,7 @@ impl Default for ClusterConfig {
             quorum_timeout: Duration::from_secs(60),
             controller_timeout: Duration::from_secs(15),
             min_hedge_delay: Duration::from_millis(3),
-            commit_delay: Duration::from_millis(2),
+            commit_delay: Duration::from_millis(20),
         }
     }
 }

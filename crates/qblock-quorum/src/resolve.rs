@@ -114,7 +114,10 @@ impl Cluster {
         let get_result =
             |mut reply: WriteReply| reply.results.pop().unwrap_or(Err(BlockError::BlockRequired));
         votes.collect_majority(key, get_result).await?;
-        self.queue_commit_mark(&context.group, CommitMark { key, ballot, missed_by: None });
+        for voter in context.group.iter_voters() {
+            let mark = CommitMark { key, ballot, missed_by: None };
+            self.queue_commit_mark(&context.group, voter.node_id, mark);
+        }
         Ok(Resolution { ballot, record, pages })
     }
 

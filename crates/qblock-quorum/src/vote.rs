@@ -100,6 +100,7 @@ impl Cluster {
         request: &M,
     ) -> Result<M::Value, CallError> {
         let VoteHeader { group_id, volume_id, .. } = request.header();
+        self.send_node_marks(connection);
         let vote = self.call_with_state(connection, request, &[group_id], &[volume_id]).await?;
         self.record_vote(Witness { member, position: vote.position });
         Ok(vote.value)

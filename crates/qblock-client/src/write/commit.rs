@@ -8,7 +8,7 @@ use qblock_protocol::message::block::{Admission, BlockError, CommitMark, Proposa
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 
-use super::plan::StripeWrite;
+use super::plan::{BlockWrite, StripeWrite};
 use super::round::{Round, Voter};
 use super::version_cache::{Base, StripeKey};
 use super::voter_call::Phase;
@@ -51,8 +51,11 @@ impl VolumeState {
             for (index, block) in round.iter_blocks().filter(|&(index, _)| round.has_quorum(index))
             {
                 self.record_commit(&block.proposal);
-                round.queue_commit_mark(index);
+                // A member ignores a mark that overtakes its accept, so the third member's mark
+                // waits for its reply.
+                round.queue_commit_marks(index, |voter| result.is_err() || !voter.is_waiting());
             }
+            round.send_urgent_marks();
             let Err(error) = result else {
                 self.complete_third_member(round, missed_block_permit);
                 return Ok(());
@@ -90,13 +93,25 @@ impl VolumeState {
 }
 
 impl Round {
-    pub fn queue_commit_mark(&self, index: usize) {
+    pub fn queue_commit_marks(&self, index: usize, is_recipient: impl Fn(&Voter) -> bool) {
         let Proposal { key, ballot, .. } = self.blocks[index].proposal;
         let missed_by = (self.voters.iter())
             .find(|voter| !voter.is_waiting() && !voter.has_granted(index))
             .map(|voter| voter.member.node_id);
         self.context.counters.borrow_mut().missed_block_count += u64::from(missed_by.is_some());
-        self.context.cluster.queue_commit_mark(&self.group, CommitMark { key, ballot, missed_by });
+        let mark = CommitMark { key, ballot, missed_by };
+        for voter in self.voters.iter().filter(|voter| is_recipient(voter)) {
+            self.context.cluster.queue_commit_mark(&self.group, voter.member.node_id, mark);
+        }
+    }
+
+    /// Sends the queued marks at once if they may free a slot on a full member, for which other
+    /// clients may be waiting.
+    pub fn send_urgent_marks(&self) {
+        let is_patch = |block: &BlockWrite| matches!(block.proposal.content, Content::Patch { .. });
+        if self.has_full_voter() && !self.blocks.iter().all(is_patch) {
+            self.context.cluster.send_commit_marks();
+        }
     }
 
     /// Returns the proposals to repeat. After a reader's higher promise, a block keeps its version

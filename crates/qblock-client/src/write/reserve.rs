@@ -170,9 +170,11 @@ impl Round {
         });
         let missed_count = missed_blocks.count();
         // The other members stand in for one that this client has never heard from.
-        let is_full = |voter: &Voter| self.context.shares.is_node_full(voter.member.node_id);
-        (missed_count > 0 && self.voters.iter().any(is_full))
-            .then_some((voter.member.node_id, missed_count))
+        (missed_count > 0 && self.has_full_voter()).then_some((voter.member.node_id, missed_count))
+    }
+
+    pub fn has_full_voter(&self) -> bool {
+        self.voters.iter().any(|voter| self.context.shares.is_node_full(voter.member.node_id))
     }
 
     /// Releases now, and again after each late reply, because a node can handle a `Release` while

@@ -1,21 +1,23 @@
 //! The work that remains after a majority has accepted a write.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{Commit, CommitMark, Proposal, SyncCommit};
 use qblock_protocol::{Content, PAGE_BYTES};
-use qblock_quorum::NodeConnection;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::plan::BlockWrite;
-use super::round::{Round, Voter, VoterStatus};
+use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
 
 /// Memory that an unanswered call is assumed to hold in addition to its payload.
 const CALL_OVERHEAD_BYTES: usize = PAGE_BYTES;
+/// Time after the quorum at which a silent member of a full group is assumed to miss the write.
+const MISSED_BLOCK_TIMEOUT: Duration = Duration::from_millis(2);
 
 impl VolumeState {
     /// Continues the call that is still outstanding after the quorum, in the background.
@@ -30,29 +32,23 @@ impl VolumeState {
             }
             return;
         };
-        let Voter { member, ref connection, .. } = round.voters[voter_index];
-        let is_sent = connection.as_ref().is_some_and(NodeConnection::is_ready);
+        let member = round.voters[voter_index].member;
         let call_bytes = CALL_OVERHEAD_BYTES + round.count_payload_bytes();
         *self.context.backlog_bytes.borrow_mut().entry(member.node_id).or_default() += call_bytes;
         let pending_id = self.pending_replicas.begin_operation();
-        let (volume, quorum_time) = (Rc::clone(self), Instant::now());
+        let volume = Rc::clone(self);
         spawn_local(async move {
-            let commit_delay = volume.context.cluster.config().commit_delay;
             if let Some(permit) = missed_block_permit {
-                Box::pin(timeout(commit_delay, round.receive_result())).await.ok();
+                Box::pin(timeout(MISSED_BLOCK_TIMEOUT, round.receive_result())).await.ok();
                 round.release_missed_blocks(permit);
             }
             round.receive_result().await;
-            let voter = &round.voters[voter_index];
-            // A member ignores a mark that overtakes its accept.
-            let is_late = !is_sent
-                || matches!(&voter.status, VoterStatus::Replied(reply) if reply.is_resent)
-                || quorum_time.elapsed() > commit_delay;
-            for index in
-                (0..round.blocks.len()).filter(|&index| is_late || !voter.has_granted(index))
-            {
-                round.queue_commit_mark(index);
+            for index in 0..round.blocks.len() {
+                // The other members get a second mark only to learn that this one missed the block.
+                let is_missed = !round.voters[voter_index].has_granted(index);
+                round.queue_commit_marks(index, |voter| is_missed || voter.member == member);
             }
+            round.send_urgent_marks();
             let mut backlog_bytes = volume.context.backlog_bytes.borrow_mut();
             *backlog_bytes.entry(member.node_id).or_default() -= call_bytes;
             volume.pending_replicas.end_operation(pending_id);

@@ -28,8 +28,6 @@ pub(super) type BlockMask = u16;
 pub(super) struct VoterReply {
     /// One result for each block.
     pub results: Vec<Result<(), BlockError>>,
-    /// Whether a block was sent a second time.
-    pub is_resent: bool,
 }
 
 pub(super) struct VoterCall {
@@ -56,12 +54,11 @@ impl VoterCall {
             }
         });
         let mut results = self.send_proposals(proposals.collect()).await?;
-        let is_resent = results.contains(&Err(BlockError::BlockRequired));
-        if is_resent {
+        if results.contains(&Err(BlockError::BlockRequired)) {
             // Boxed to keep the future of the common case small.
             Box::pin(self.resend_whole_blocks(&mut results)).await?;
         }
-        Ok(VoterReply { results, is_resent })
+        Ok(VoterReply { results })
     }
 
     async fn send_proposals(
