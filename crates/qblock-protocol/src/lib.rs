@@ -7,6 +7,7 @@ mod geometry;
 mod identifier;
 pub mod message;
 mod method;
+mod page_cache;
 mod pages;
 pub mod proposer;
 mod record;
@@ -22,6 +23,7 @@ pub use identifier::{
     Revision, StripeIndex, VolumeId,
 };
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
+pub use page_cache::PageCache;
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{

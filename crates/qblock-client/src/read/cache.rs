@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use hashlink::LruCache;
 use qblock_protocol::{
-    BLOCK_BYTES, BlockIndex, BlockKey, NodeId, PageMask, Pages, Record, RecordKind, VolumeId,
+    BlockIndex, BlockKey, NodeId, PageCache, PageMask, Pages, Record, RecordKind, VolumeId,
 };
 use qblock_quorum::ReadTarget;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 
 use crate::ClientConfig;
 
-/// A head block can be overwritten at any time, so it enters the memory cache only after this
+/// A head block can be overwritten at any time, so only its requested pages are cached until this
 /// multiple of `hot_read_count`. A copy that a node dropped is offered again at the same period.
 const HEAD_READ_FACTOR: u32 = 4;
 
@@ -25,7 +25,7 @@ pub(super) type LocatedRecord = (BlockKey, Record);
 
 pub(crate) struct ReadCache {
     history: LruCache<HistoryKey, BlockHistory, FxBuildHasher>,
-    blocks: LruCache<LocatedRecord, Pages, FxBuildHasher>,
+    blocks: PageCache<LocatedRecord>,
     hot_read_count: u32,
     pub(super) pending_offer_count: usize,
     pub(super) running_reads: FxHashMap<HistoryKey, Rc<Notify>>,
@@ -33,7 +33,7 @@ pub(crate) struct ReadCache {
 
 struct BlockHistory {
     located_record: LocatedRecord,
-    /// Reads of this version that needed a node, since it last entered the memory cache.
+    /// Reads of this version in the current period. Beyond `hot_read_count`, only misses count.
     read_count: u32,
     copy_status: CopyStatus,
 }
@@ -59,7 +59,7 @@ pub(super) struct ReadPlan {
     pub copy_node_id: Option<NodeId>,
     /// A node in the client's rack that is offered a copy afterwards.
     pub offer_node_id: Option<NodeId>,
-    /// Whether the block enters the memory cache afterwards.
+    /// Whether the pages in `mask` enter the memory cache afterwards.
     pub is_retained: bool,
 }
 
@@ -67,7 +67,7 @@ impl ReadCache {
     pub fn new(config: &ClientConfig) -> Self {
         Self {
             history: LruCache::with_hasher(config.read_history_blocks, FxBuildHasher),
-            blocks: LruCache::with_hasher(config.block_cache_bytes / BLOCK_BYTES, FxBuildHasher),
+            blocks: PageCache::new(config.block_cache_bytes as u64),
             hot_read_count: config.hot_read_count.max(2),
             pending_offer_count: 0,
             running_reads: FxHashMap::default(),
@@ -75,7 +75,7 @@ impl ReadCache {
     }
 
     pub(super) fn has_memory(&self) -> bool {
-        self.blocks.capacity() > 0
+        self.blocks.capacity_bytes() > 0
     }
 
     /// Makes the next read of a snapshot block cache it.
@@ -99,12 +99,17 @@ impl ReadCache {
         if record.kind != RecordKind::Payload || mask.is_empty() {
             return plan;
         }
-        plan.pages = self.blocks.get(&history.located_record).cloned();
-        if plan.pages.is_some() {
+        let cached = self.blocks.get_pages(history.located_record);
+        let get_cached_pages = |mask: PageMask| {
+            let (_, pages) = cached.as_ref().filter(|(known, _)| (mask & !*known).is_empty())?;
+            Some(pages.clone())
+        };
+        plan.pages = get_cached_pages(mask);
+        let is_snapshot = key.1 != ReadTarget::Head;
+        if plan.pages.is_some() && (is_snapshot || history.read_count >= self.hot_read_count) {
             return plan;
         }
 
-        let is_snapshot = key.1 != ReadTarget::Head;
         history.read_count += 1;
         plan.copy_node_id = match history.copy_status {
             CopyStatus::Stored(node_id) => Some(node_id),
@@ -117,14 +122,15 @@ impl ReadCache {
             plan.offer_node_id = select_copy_node(block_key);
         }
         let factor = if is_snapshot && has_memory { 1 } else { HEAD_READ_FACTOR };
+        let is_period_over = history.read_count >= self.hot_read_count.saturating_mul(factor);
         // Restarting the count bounds the whole-block reads when the hot blocks exceed the cache.
-        if history.read_count >= self.hot_read_count.saturating_mul(factor) {
+        if is_period_over {
             history.read_count = 0;
-            plan.is_retained = has_memory;
         }
-        if plan.is_retained || plan.offer_node_id.is_some() {
-            plan.mask = PageMask::ALL;
+        if (is_period_over && has_memory) || plan.offer_node_id.is_some() {
+            (plan.mask, plan.pages) = (PageMask::ALL, get_cached_pages(PageMask::ALL));
         }
+        plan.is_retained = plan.pages.is_none() && (is_period_over || !is_snapshot);
         plan
     }
 
@@ -151,8 +157,13 @@ impl ReadCache {
         }
     }
 
-    pub(super) fn insert_block(&mut self, located_record: LocatedRecord, pages: Pages) {
-        self.blocks.insert(located_record, pages);
+    pub(super) fn insert_pages(
+        &mut self,
+        located_record: LocatedRecord,
+        mask: PageMask,
+        pages: &Pages,
+    ) {
+        self.blocks.insert_pages(located_record, mask, pages);
     }
 
     /// Forgets a block that this client has overwritten.
@@ -162,7 +173,7 @@ impl ReadCache {
 
     fn remove_block(&mut self, key: HistoryKey) {
         if let Some(history) = self.history.remove(&key) {
-            self.blocks.remove(&history.located_record);
+            self.blocks.remove_block(history.located_record);
         }
     }
 }

@@ -141,7 +141,7 @@ impl Reader<'_> {
                 self.offer_copy(node_id, located_record, pages);
             }
             if plan.is_retained {
-                self.context.read_cache.borrow_mut().insert_block(located_record, pages.clone());
+                self.context.read_cache.borrow_mut().insert_pages(located_record, plan.mask, pages);
             }
         }
         match located_record.1.kind {

@@ -71,7 +71,7 @@ impl State {
                 DropReason::Cached => &mut drops.cached,
                 DropReason::Purged => unreachable!("purged entry={old:?} has payload"),
             } += 1;
-            self.payload_cache.remove_slot(slot_index);
+            self.payload_cache.remove_block(slot_index);
             self.slots.release_slot(slot_index, self.log.get_last_sequence());
         }
     }
