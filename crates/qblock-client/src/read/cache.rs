@@ -12,7 +12,9 @@ use qblock_protocol::{
 use qblock_quorum::ReadTarget;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
+use super::offer_limit::OfferLimit;
 use crate::ClientConfig;
 
 /// A head block can be overwritten at any time, so only its requested pages are cached until this
@@ -27,6 +29,7 @@ pub(crate) struct ReadCache {
     history: LruCache<HistoryKey, BlockHistory, FxBuildHasher>,
     blocks: PageCache<LocatedRecord>,
     hot_read_count: u32,
+    offer_limit: OfferLimit,
     pub(super) pending_offer_count: usize,
     pub(super) running_reads: FxHashMap<HistoryKey, Rc<Notify>>,
 }
@@ -69,6 +72,7 @@ impl ReadCache {
             history: LruCache::with_hasher(config.read_history_blocks, FxBuildHasher),
             blocks: PageCache::new(config.block_cache_bytes as u64),
             hot_read_count: config.hot_read_count.max(2),
+            offer_limit: OfferLimit::new(Instant::now()),
             pending_offer_count: 0,
             running_reads: FxHashMap::default(),
         }
@@ -119,7 +123,8 @@ impl ReadCache {
         if history.read_count == self.hot_read_count
             && !matches!(history.copy_status, CopyStatus::Stored(_))
         {
-            plan.offer_node_id = select_copy_node(block_key);
+            plan.offer_node_id = select_copy_node(block_key)
+                .filter(|_| is_snapshot || self.offer_limit.admit_offer(Instant::now()));
         }
         let factor = if is_snapshot && has_memory { 1 } else { HEAD_READ_FACTOR };
         let is_period_over = history.read_count >= self.hot_read_count.saturating_mul(factor);

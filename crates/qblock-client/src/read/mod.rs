@@ -8,6 +8,7 @@ mod coalescing;
 mod copies;
 mod extents;
 mod layers;
+mod offer_limit;
 mod segments;
 
 use std::cell::Cell;
