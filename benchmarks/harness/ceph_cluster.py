@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness.cluster import MIB, NODE_COUNT, Layout
+from harness.cluster import MIB, DISK_COUNT, Layout
 from harness.fio import Target
 from harness.processes import (
     LOOPBACK_HOST,
@@ -57,7 +57,7 @@ class CephCluster:
         groups = status["pgmap"]
         states = [state["state_name"] for state in groups["pgs_by_state"]]
         return bool(
-            status["osdmap"]["num_up_osds"] == NODE_COUNT
+            status["osdmap"]["num_up_osds"] == DISK_COUNT
             and groups["num_pgs"] >= PLACEMENT_GROUP_COUNT
             and states == ["active+clean"]
         )
@@ -102,8 +102,8 @@ def start_ceph(directory: Path, layout: Layout) -> Iterator[CephCluster]:
     with ExitStack() as daemons:
         cluster = CephCluster(directory, daemons)
         cluster.create_monitor(config_path, layout)
-        with ThreadPoolExecutor(NODE_COUNT) as pool:
-            creations = [pool.submit(cluster.create_osd, i, layout) for i in range(NODE_COUNT)]
+        with ThreadPoolExecutor(DISK_COUNT) as pool:
+            creations = [pool.submit(cluster.create_osd, i, layout) for i in range(DISK_COUNT)]
             # Rebalancing and scrubbing would add background I/O.
             for key in ("balancer/active", "devicehealth/enable_monitoring", "telemetry/enabled"):
                 run_command("ceph", "config", "set", "mgr", f"mgr/{key}", "false", "--force")

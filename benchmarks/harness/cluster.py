@@ -5,14 +5,14 @@ from typing import Protocol
 
 from harness.fio import Target
 
-NODE_COUNT = 6
+DISK_COUNT = 6
 REPLICA_COUNT = 3
 VOLUME_COUNT = 8
 MIB = 1 << 20
 
 
 class Cluster(Protocol):
-    """A running cluster of `NODE_COUNT` storage processes that keeps three copies."""
+    """A running cluster of `DISK_COUNT` nodes or OSDs that keeps three copies."""
 
     def create_volume(self, name: str, size_bytes: int) -> Target: ...
 
@@ -32,7 +32,7 @@ class Layout:
 
     @property
     def usable_bytes(self) -> int:
-        return self.node_bytes * NODE_COUNT // REPLICA_COUNT
+        return self.node_bytes * DISK_COUNT // REPLICA_COUNT
 
     @property
     def volume_bytes(self) -> int:

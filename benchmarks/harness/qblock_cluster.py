@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from harness.cluster import NODE_COUNT, Layout
+from harness.cluster import DISK_COUNT, Layout
 from harness.fio import Target, create_nbd_target
 from harness.processes import run_command
 
@@ -55,7 +55,7 @@ class QblockCluster:
 @contextmanager
 def start_qblock(program: Path, directory: Path, layout: Layout) -> Iterator[QblockCluster]:
     cluster = QblockCluster(program, directory / "cluster")
-    options = f"--detach --nbd-port 0 --nodes {NODE_COUNT} --quota {layout.node_bytes}"
+    options = f"--detach --nbd-port 0 --nodes {DISK_COUNT} --quota {layout.node_bytes}"
     report = cluster.fetch_report("cluster", "up", *options.split())
     try:
         cluster.gateway_address = report["gateway_addresses"][0]
