@@ -120,6 +120,7 @@ impl Schedule {
                 writer_index: Cell::new(0),
                 victim: RefCell::default(),
                 name_count: Cell::new(0),
+                requests: RefCell::default(),
                 disk_replacement_count: Cell::new(0),
             });
             driver.run_schedule().await;
@@ -167,6 +168,8 @@ struct Driver {
     victim: RefCell<String>,
     /// Number of snapshot and clone names so far.
     name_count: Cell<u32>,
+    /// The requests of all bursts.
+    requests: RefCell<JoinSet<()>>,
     /// Number of wipes and rollbacks so far.
     disk_replacement_count: Cell<u32>,
 }
@@ -188,6 +191,7 @@ impl Driver {
             self.restore_cluster().await;
             self.cluster.wait_until_healed().await;
         }
+        self.requests.take().join_all().await;
         self.check_final_requests().await;
         if self.draw_bool(0.3) {
             self.delete_volumes().await;

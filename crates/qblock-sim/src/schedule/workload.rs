@@ -8,7 +8,6 @@ use futures::{FutureExt, TryFutureExt};
 use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
 use qblock_protocol::{BLOCKS_PER_STRIPE, PAGE_BYTES, PAGES_PER_BLOCK};
 use rand::rngs::SmallRng;
-use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::{Driver, pick_item};
@@ -111,7 +110,7 @@ impl Driver {
         let is_always_available = self.schedule.is_always_available;
         for _ in 0..self.draw_range(1..=7) {
             let Some(request) = self.start_request() else { return };
-            spawn_local(request.map_err(move |error| {
+            self.requests.borrow_mut().spawn_local(request.unwrap_or_else(move |error| {
                 let is_expected =
                     matches!(error.get_kind(), Some(ErrorKind::NotPermitted | ErrorKind::NotFound));
                 assert!(
