@@ -180,7 +180,7 @@ impl VerifiedVolume {
     }
 
     fn get_page_id(&self, page_index: usize) -> u64 {
-        (self.volume_index as u64) << 40 | page_index as u64
+        (self.content_volume_index as u64) << 40 | page_index as u64
     }
 
     fn wrap_error(&self, source: ClientError) -> LoadError {
