@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use qblock_protocol::ClusterState;
+use qblock_protocol::GroupId;
 use qblock_protocol::message::control::ListCandidates;
-use rustc_hash::FxHashSet;
+use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
-use super::receivers::Receivers;
+use super::receivers::{Partners, Receivers};
 use crate::context::NodeContext;
 use crate::membership::health::get_member_health;
 
@@ -19,6 +19,8 @@ const MAX_FETCHES_PER_INTERVAL: u32 = 4;
 const MAX_BACKOFF_FACTOR: u32 = 16;
 /// Heartbeat intervals without progress after which replacements no longer postpone relocation.
 const STALL_INTERVAL_COUNT: u32 = 60;
+/// Groups that are surveyed between two foreground requests.
+const GROUPS_PER_BATCH: u32 = 1024;
 
 #[derive(Default)]
 pub(super) struct CandidateCache {
@@ -68,12 +70,11 @@ impl CandidateCache {
         let reply = timeout(node.membership.config.reply_timeout, call).await;
         self.fetch_time = Some(Instant::now());
         self.fruitless_count = self.fruitless_count.saturating_add(1);
-        let state = node.cluster.state();
+        let (partners, degraded_count) = survey_groups(node).await;
         self.receivers = match reply {
-            Ok(Ok(Ok(candidates))) => Some(Receivers::new(&state, candidates)),
+            Ok(Ok(Ok(candidates))) => Some(Receivers::new(candidates, partners)),
             _ => None,
         };
-        let degraded_count = count_degraded_groups(&state);
         self.degraded_groups.take_if(|(previous_count, _)| *previous_count != degraded_count);
         self.degraded_groups.get_or_insert((degraded_count, Instant::now()));
     }
@@ -87,12 +88,31 @@ impl CandidateCache {
     }
 }
 
-fn count_degraded_groups(state: &ClusterState) -> usize {
-    let retained: FxHashSet<_> = (state.iter_nodes().map(|node| node.to_member()))
-        .filter(|&member| !get_member_health(state, member).needs_replacement())
-        .collect();
-    let groups = state.iter_groups();
-    groups
-        .filter(|(_, group)| !group.members.iter().all(|member| retained.contains(member)))
-        .count()
+/// Returns all nodes' partners and the number of groups that need a replacement. Both only guide the
+/// plan, so the map may change between two batches.
+async fn survey_groups(node: &NodeContext) -> (Partners, usize) {
+    let (mut partners, mut degraded_count) = (Partners::default(), 0);
+    let group_count = node.cluster.state().group_count();
+    for start_index in (0..group_count).step_by(GROUPS_PER_BATCH as usize) {
+        if start_index > 0 {
+            yield_now().await;
+        }
+        let state = node.cluster.state();
+        let replica_sets: Vec<_> = (start_index..start_index + GROUPS_PER_BATCH)
+            .filter_map(|index| Some(state.get_group(GroupId::new(index))?.members))
+            .collect();
+        // The initial placement gives consecutive groups the same members.
+        for equal_sets in replica_sets.chunk_by(PartialEq::eq) {
+            let members = equal_sets[0];
+            if members.iter().any(|&member| get_member_health(&state, member).needs_replacement()) {
+                degraded_count += equal_sets.len();
+            }
+            let node_ids = members.map(|member| member.node_id);
+            for node_id in node_ids {
+                let other_ids = node_ids.into_iter().filter(|&other_id| other_id != node_id);
+                partners.entry(node_id).or_default().extend(other_ids);
+            }
+        }
+    }
+    (partners, degraded_count)
 }

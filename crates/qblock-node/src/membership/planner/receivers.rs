@@ -3,8 +3,7 @@
 use qblock_protocol::message::change::{ChangeReason, Offer};
 use qblock_protocol::message::control::{Candidate, SpaceReport};
 use qblock_protocol::{
-    BLOCK_BYTES, ClusterState, FailureDomains, GroupEntry, GroupId, Member, NodeId,
-    ReplicaSetChange, Settings,
+    BLOCK_BYTES, FailureDomains, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, Settings,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -56,11 +55,13 @@ pub(super) enum Obstacle {
     Busy,
 }
 
+/// For each node, the nodes with which it shares a group.
+pub(super) type Partners = FxHashMap<NodeId, FxHashSet<NodeId>>;
+
 pub(super) struct Receivers {
     receivers: Vec<Receiver>,
     mean_fill: f64,
-    /// Empty in a cluster that is too small to exceed `MAX_PARTNER_COUNT`.
-    partners: FxHashMap<NodeId, FxHashSet<NodeId>>,
+    partners: Partners,
 }
 
 /// One demand with what is needed to evaluate receivers for it.
@@ -119,17 +120,7 @@ impl OfferRequest<'_> {
 }
 
 impl Receivers {
-    pub fn new(state: &ClusterState, candidates: Vec<Candidate>) -> Self {
-        let mut partners = FxHashMap::<NodeId, FxHashSet<NodeId>>::default();
-        if candidates.len() > MAX_PARTNER_COUNT {
-            for (_, group) in state.iter_groups() {
-                let node_ids = group.members.map(|member| member.node_id);
-                for node_id in node_ids {
-                    let others = node_ids.into_iter().filter(|&other_id| other_id != node_id);
-                    partners.entry(node_id).or_default().extend(others);
-                }
-            }
-        }
+    pub fn new(candidates: Vec<Candidate>, partners: Partners) -> Self {
         let sum_bytes = |get_bytes: fn(&SpaceReport) -> f64| {
             candidates.iter().map(|candidate| get_bytes(&candidate.space)).sum::<f64>()
         };
