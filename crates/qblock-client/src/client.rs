@@ -2,22 +2,18 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::control::{ControlError, FetchLatestState};
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::session::Session;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
-
-/// Time after which a catalog lookup does without the controllers' leader.
-const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One session with a cluster. Clones share it, and it ends with the last clone and [`Volume`].
 #[derive(Clone)]
@@ -85,7 +81,7 @@ impl Client {
     /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster
     /// is unreachable.
     pub async fn list_exports(&self) -> Vec<String> {
-        if !self.fetch_leader_state().await
+        if !self.session.fetch_leader_state().await
             && let Err(error) = self.cluster().refresh_state().await
         {
             tracing::warn!(%error, "listing the cached catalog");
@@ -123,7 +119,7 @@ impl Client {
         &self,
         export_name: &str,
     ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), VolumeError> {
-        if !self.fetch_leader_state().await {
+        if !self.session.fetch_leader_state().await {
             let refresh_result = self.cluster().refresh_state().await;
             if !self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete) {
                 let node_result = self.cluster().refresh_state_from_nodes().await;
@@ -131,18 +127,6 @@ impl Client {
             }
         }
         Ok(self.find_export(export_name)?)
-    }
-
-    /// Returns whether the cached state now includes every command that completed before the call.
-    async fn fetch_leader_state(&self) -> bool {
-        if self.session.is_leader_silent() {
-            return false;
-        }
-        let request = FetchLatestState { known_revision: self.cluster().state().revision() };
-        let reply = timeout(LEADER_LOOKUP_TIMEOUT, self.cluster().call_controller(&request)).await;
-        let Ok(Ok(Ok(update))) = reply else { return false };
-        self.cluster().merge_state(update);
-        true
     }
 
     fn find_export(

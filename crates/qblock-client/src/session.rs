@@ -6,17 +6,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply, PollSession,
+    DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
+    PollSession,
 };
 use qblock_protocol::{VolumeEntry, VolumeId};
+use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::VolumeError;
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::volume_state::VolumeState;
 
+/// Time after which a catalog lookup does without the controllers' leader.
+const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Session {
@@ -25,6 +29,9 @@ pub(crate) struct Session {
     pub volumes: RefCell<BTreeMap<VolumeId, Rc<VolumeState>>>,
     last_reply_time: Cell<Instant>,
     running_request_ids: RefCell<BTreeSet<u64>>,
+    started_lookup_count: Cell<u64>,
+    /// Number and result of the latest finished lookup. A running lookup holds the lock.
+    finished_lookup: Mutex<(u64, bool)>,
 }
 
 impl Session {
@@ -34,6 +41,8 @@ impl Session {
             volumes: RefCell::default(),
             last_reply_time: Cell::new(Instant::now()),
             running_request_ids: RefCell::default(),
+            started_lookup_count: Cell::new(0),
+            finished_lookup: Mutex::default(),
         })
     }
 
@@ -43,8 +52,32 @@ impl Session {
         Rc::clone(volumes.entry(entry.volume_id).or_insert_with(create_state))
     }
 
+    /// Returns whether the cached state now includes every command that completed before the call.
+    ///
+    /// Callers that wait together share one lookup. Each guest that reconnects to a restarted
+    /// gateway would otherwise fetch the whole cluster map.
+    pub async fn fetch_leader_state(&self) -> bool {
+        let earlier_count = self.started_lookup_count.get();
+        let (lookup_number, is_current) = &mut *self.finished_lookup.lock().await;
+        if *lookup_number <= earlier_count {
+            self.started_lookup_count.update(|count| count + 1);
+            *is_current = !self.is_leader_silent() && self.send_lookup().await;
+            *lookup_number = self.started_lookup_count.get();
+        }
+        *is_current
+    }
+
+    async fn send_lookup(&self) -> bool {
+        let cluster = &self.context.cluster;
+        let request = FetchLatestState { known_revision: cluster.state().revision() };
+        let reply = timeout(LEADER_LOOKUP_TIMEOUT, cluster.call_controller(&request)).await;
+        let Ok(Ok(Ok(update))) = reply else { return false };
+        cluster.merge_state(update);
+        true
+    }
+
     /// Returns whether the reply to a poll is overdue.
-    pub fn is_leader_silent(&self) -> bool {
+    fn is_leader_silent(&self) -> bool {
         self.last_reply_time.get().elapsed() > 3 * MAX_CONTROL_WAIT
     }
 
