@@ -77,7 +77,7 @@ impl Session {
     }
 
     /// Returns whether the reply to a poll is overdue.
-    fn is_leader_silent(&self) -> bool {
+    pub fn is_leader_silent(&self) -> bool {
         self.last_reply_time.get().elapsed() > 3 * MAX_CONTROL_WAIT
     }
 

@@ -2,6 +2,7 @@
 
 mod copy_tracker;
 pub mod high_water;
+mod injection;
 pub mod rack_loss;
 mod report;
 mod timeline;
@@ -13,15 +14,15 @@ use std::{io, thread};
 
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join;
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
-use qblock_client::admin::{Admin, NodeSummary, Status};
-use qblock_protocol::message::control::{NodeCommand, Setting};
+use qblock_client::admin::Status;
+use qblock_protocol::message::control::Setting;
 use qblock_protocol::{BLOCK_BYTES, ClusterState, REPLICA_COUNT, STRIPE_BYTES};
-use tokio::time::sleep;
 use toml::toml;
 
 use self::copy_tracker::CopyTracker;
+use self::injection::Failure;
 use self::report::Report;
 use self::timeline::Timeline;
 use super::counters::{compute_mean_fill, sum_nodes};
@@ -77,16 +78,6 @@ struct ScenarioArguments {
     /// Number of load threads
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     threads: usize,
-}
-
-#[derive(Default)]
-struct Failure {
-    killed_nodes: Vec<NodeSummary>,
-    /// Whether the killed nodes are replaced at once, instead of after the default grace period.
-    is_replaced: bool,
-    /// Nodes with their lowered quotas, which take effect evenly over `ramp_duration`.
-    lowered_quotas: Vec<(NodeSummary, u64)>,
-    ramp_duration: Duration,
 }
 
 impl ScenarioArguments {
@@ -175,7 +166,7 @@ impl ScenarioArguments {
             &mut generator,
             tracker.track_during(async {
                 kill_nodes(&killed_names)?;
-                let recovery = timeline.record_until(|timeline| failure.is_recovered(timeline));
+                let recovery = failure.wait_for_recovery(&mut timeline, self.high_water);
                 let ((), is_recovered) = try_join(failure.lower_quotas(admin), recovery).await?;
                 Ok(is_recovered.then_some(timeline.get_latest_sample().elapsed_seconds))
             }),
@@ -194,7 +185,8 @@ impl ScenarioArguments {
             pressured_node_count: failure.lowered_quotas.len(),
             recovery_seconds,
             has_movement_stopped,
-            min_moved_bytes: failure.compute_min_moved_bytes(&timeline, settings.low_water),
+            min_moved_bytes: failure
+                .compute_min_moved_bytes(&timeline.latest_status, settings.low_water),
             high_water: settings.high_water,
             repair_limit: settings.repair_limit,
             copies: tracker.into_report(),
@@ -235,48 +227,6 @@ impl ScenarioArguments {
             is_stopped.store(true, Ordering::Relaxed);
             Ok((load.join().expect("the load thread panicked")?, result?))
         })
-    }
-}
-
-impl Failure {
-    async fn lower_quotas(&self, admin: &Admin) -> Result<()> {
-        let interval = self.ramp_duration / self.lowered_quotas.len().max(1) as u32;
-        try_join_all((0..).zip(&self.lowered_quotas).map(async |(index, (node, quota_bytes))| {
-            sleep(interval * index).await;
-            admin.change_node(&node.name, NodeCommand::SetQuota { quota_bytes: *quota_bytes }).await
-        }))
-        .await?;
-        Ok(())
-    }
-
-    fn is_recovered(&self, timeline: &Timeline<'_>) -> bool {
-        let sample = timeline.get_latest_sample();
-        let are_quotas_applied = (self.iter_pressured_nodes(timeline))
-            .all(|(before, after)| after.space.capacity_bytes < before.space.capacity_bytes);
-        let is_relieved = self.lowered_quotas.is_empty()
-            || (are_quotas_applied && sample.above_high_water_count == 0);
-        let is_repaired = !self.is_replaced || sample.degraded_group_count == 0;
-        is_relieved && is_repaired && sample.change_backlog_count == 0
-    }
-
-    /// Returns the copies of the replaced nodes, plus those above the pressured nodes' low water.
-    fn compute_min_moved_bytes(&self, timeline: &Timeline<'_>, low_water: f64) -> u64 {
-        let excess_sizes = self.iter_pressured_nodes(timeline).map(|(before, after)| {
-            let low_water_bytes = after.space.capacity_bytes as f64 * low_water;
-            before.space.required_bytes.saturating_sub(low_water_bytes as u64)
-        });
-        let replaced_nodes = self.killed_nodes.iter().filter(|_| self.is_replaced);
-        excess_sizes.chain(replaced_nodes.map(|node| node.space.required_bytes)).sum()
-    }
-
-    /// Iterates over the nodes with lowered quotas, as they were before the failure and are now.
-    fn iter_pressured_nodes<'a>(
-        &'a self,
-        timeline: &'a Timeline<'_>,
-    ) -> impl Iterator<Item = (&'a NodeSummary, &'a NodeSummary)> {
-        let status = &timeline.latest_status;
-        (self.lowered_quotas.iter())
-            .filter_map(|(before, _)| Some((before, status.find_node(before.node_id)?)))
     }
 }
 

@@ -67,7 +67,7 @@ impl<'a> Timeline<'a> {
     }
 
     /// Takes samples, and returns whether `condition` held before the timeout.
-    pub async fn record_until(&mut self, condition: impl Fn(&Self) -> bool) -> Result<bool> {
+    pub async fn record_until(&mut self, mut condition: impl FnMut(&Self) -> bool) -> Result<bool> {
         while self.start_time.elapsed() < self.timeout {
             sleep(SAMPLE_INTERVAL).await;
             self.add_sample(self.admin.fetch_node_status().await?);
