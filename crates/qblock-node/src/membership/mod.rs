@@ -125,6 +125,7 @@ impl Membership {
 
     fn count_abstaining_groups(&self) -> usize {
         (self.groups.borrow().replica_sets.iter())
+            .filter(|(members, _)| members.iter().any(|member| self.is_own_node(member.node_id)))
             .filter(|(members, _)| !self.identity.is_trusted_member(members))
             .map(|(_, group_ids)| group_ids.len())
             .sum()
