@@ -8,6 +8,8 @@ mod reader;
 mod replay;
 mod resizer;
 mod store_file;
+#[cfg(feature = "synthetic")]
+pub(crate) mod synthetic;
 
 use std::cell::{Ref, RefCell};
 use std::io;

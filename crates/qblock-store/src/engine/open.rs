@@ -94,7 +94,7 @@ pub(crate) async fn open_engine(
 }
 
 /// Opens the files, and formats them if they hold no valid superblock. Returns whether it did.
-async fn open_files(
+pub(super) async fn open_files(
     disk: &dyn Disk,
     config: &StoreConfig,
 ) -> Result<(Files, Superblock, bool), OpenError> {

@@ -5,6 +5,8 @@ mod counters;
 mod distributed;
 mod failure;
 mod footprint;
+#[cfg(feature = "synthetic")]
+mod large_node;
 mod load;
 mod pressure;
 mod report;
@@ -26,6 +28,9 @@ pub enum Command {
     Pressure(pressure::Arguments),
     /// Send verified load to new volumes of a running cluster, and delete them afterwards
     Load(load::Arguments),
+    /// Measure restart, memory and p99 while a node reclaims a sixth of its synthetic copies
+    #[cfg(feature = "synthetic")]
+    LargeNode(large_node::Arguments),
     /// Send one machine's share of a verified load to a cluster on separate machines
     Distributed(distributed::Arguments),
     /// Measure startup, attach time, memory, connections and CPU of temporary clusters
@@ -42,6 +47,8 @@ impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Pressure(arguments) => arguments.run(options.output).await,
+            #[cfg(feature = "synthetic")]
+            Self::LargeNode(arguments) => arguments.run(options.output).await,
             Self::Load(arguments) => arguments.run(options).await,
             Self::Distributed(arguments) => arguments.run(options).await,
             Self::Footprint(arguments) => arguments.run(options.output).await,

@@ -1,0 +1,99 @@
+//! Writes the record table of a large store directly, for benchmarks. The slots remain holes.
+
+use std::io;
+
+use qblock_disk::{AlignedBuffer, Disk, Durability};
+use qblock_protocol::{
+    AttachEpoch, BlockKey, BlockState, PAGE_BYTES, PageMask, Pages, Record, RecordKind, Version,
+    ZERO_PAGE,
+};
+
+use super::open::open_files;
+use crate::format::{Checksums, Layout, ROWS_PER_PAGE, Row, RowHeader, RowIndex, SlotIndex};
+use crate::{LogSequence, OpenError, StoreConfig};
+
+const ROWS_PER_WRITE: u32 = 1024 * ROWS_PER_PAGE;
+/// Primes above any count, so multiplying by one permutes the indexes below the count.
+const ROW_PRIME: u64 = 2_654_435_761;
+const SLOT_PRIME: u64 = 3_266_489_917;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SyntheticCopy {
+    pub key: BlockKey,
+    pub is_cached: bool,
+}
+
+/// Stores `get_copy(0..copy_count)` in a closed store that has never held a block.
+///
+/// The copies get pseudorandom rows and slots. Each is committed, and has one page of zeros with a
+/// valid checksum. For real blocks, `spare_count` rows between them stay free, and so do the first
+/// `spare_count` slots, which are written.
+pub async fn write_synthetic_copies(
+    disk: &dyn Disk,
+    config: &StoreConfig,
+    copy_count: u32,
+    spare_count: u32,
+    get_copy: impl Fn(u32) -> SyntheticCopy,
+) -> Result<(), OpenError> {
+    let (files, mut superblock, _) = open_files(disk, config).await?;
+    let layout = files.layout;
+    let slot_count = layout.compute_slot_count(config.quota_bytes, 0);
+    let (row_count, used_count) = (Layout::compute_row_count(slot_count), copy_count + spare_count);
+    if used_count > slot_count {
+        let message = format!("used_count={used_count} exceeds slot_count={slot_count}");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
+    }
+
+    files.data.set_length(layout.compute_data_bytes(slot_count)).await?;
+    let mut spare_range = layout.compute_data_bytes(0)..layout.compute_data_bytes(spare_count);
+    while !spare_range.is_empty() {
+        files.write_zeros(&mut spare_range).await?;
+    }
+    let permute =
+        |index: u32, prime: u64, count: u32| (u64::from(index) * prime % u64::from(count)) as u32;
+    for first_row in (0..row_count).step_by(ROWS_PER_WRITE as usize) {
+        let rows = first_row..row_count.min(first_row + ROWS_PER_WRITE);
+        let mut buffer =
+            AlignedBuffer::zeroed(Layout::compute_table_bytes(rows.len() as u32) as usize);
+        for row_index in rows {
+            let copy_index = permute(row_index, ROW_PRIME, used_count);
+            let mut row = Row::default();
+            if row_index < used_count && copy_index < copy_count {
+                let slot_index = spare_count + permute(copy_index, SLOT_PRIME, copy_count);
+                row = create_row(get_copy(copy_index), copy_index, SlotIndex(slot_index));
+            }
+            let page =
+                &mut buffer[((row_index - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
+            row.encode(RowIndex(row_index), files.salt, page);
+        }
+        files
+            .table
+            .write(
+                Layout::compute_table_bytes(first_row),
+                buffer.into_bytes(),
+                Durability::Volatile,
+            )
+            .await?;
+    }
+    files.table.sync().await?;
+    (superblock.slot_count, superblock.row_count) = (slot_count, row_count);
+    Ok(files.write_superblock(&mut superblock).await?)
+}
+
+fn create_row(copy: SyntheticCopy, copy_index: u32, slot_index: SlotIndex) -> Row {
+    let SyntheticCopy { key, is_cached } = copy;
+    let version =
+        Version { attach_epoch: AttachEpoch::new(1), sequence: u64::from(copy_index) + 1 };
+    let state = BlockState {
+        ballot: version.to_ballot(),
+        record: Record { version, kind: RecordKind::Payload },
+        is_committed: true,
+        ..BlockState::UNWRITTEN
+    };
+    let pages = Pages::new(key, PageMask::from_index(0), ZERO_PAGE.as_slice().into());
+    Row {
+        sequence: LogSequence::default(),
+        header: Some(RowHeader { key, is_cached, state, slot_index: Some(slot_index) }),
+        checksums: Checksums::from_pages(PageMask::ALL, &pages),
+    }
+}
