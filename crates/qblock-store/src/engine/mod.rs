@@ -5,6 +5,7 @@ mod files;
 mod log_writer;
 mod open;
 mod reader;
+mod recounter;
 mod replay;
 mod resizer;
 mod store_file;
@@ -42,6 +43,7 @@ struct Signals {
     compactor: Notify,
     grower: Notify,
     shrinker: Notify,
+    recounter: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
     progress: Notify,
 }
@@ -81,6 +83,7 @@ impl Engine {
         tasks.spawn_local(Rc::clone(self).run_compactor());
         tasks.spawn_local(Rc::clone(self).run_grower());
         tasks.spawn_local(Rc::clone(self).run_shrinker());
+        tasks.spawn_local(Rc::clone(self).run_recounter());
         tasks
     }
 

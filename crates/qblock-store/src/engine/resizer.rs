@@ -108,9 +108,9 @@ impl Engine {
     }
 
     async fn move_blocks_below(&self, end_slot: SlotIndex) {
-        let group_ids = self.state().index.list_group_ids();
-        for group_id in group_ids.into_iter().map(Some).chain([None]) {
-            let slots = self.state().index.list_slots_from(group_id, end_slot);
+        let mut scan = self.state().index.start_slot_scan();
+        let mut list_next_slots = || self.state().index.continue_slot_scan(&mut scan, end_slot);
+        while let Some(slots) = list_next_slots() {
             stream::iter(slots)
                 .for_each_concurrent(MAX_CONCURRENT_MOVES, async |(copy_key, slot_index)| {
                     self.move_block(copy_key, slot_index).await;

@@ -1,88 +1,132 @@
 //! Builds the index from rows in table order.
 //!
-//! Rows are sorted first, because inserting them one by one would miss the CPU cache at every level
-//! of a tree. They share one allocation, which the allocator can return to the system.
-
-use std::collections::BTreeSet;
+//! Inserting rows one by one would miss the CPU cache at every level of a tree. They are collected
+//! per group instead. Each group is then sorted, converted and freed, so memory holds only one group
+//! in both forms.
 
 use qblock_protocol::{GroupId, StripeIndex, VolumeId};
+use rustc_hash::FxHashMap;
 
-use super::packed::PackedEntry;
+use super::demotion_queue::QueueItem;
+use super::packed::{PackedEntry, PackedRow};
 use super::stripe_map::{StripeLayerKey, StripeMap, to_stripe_layer_key};
-use super::{CopyKey, Entry, Index};
+use super::totals::Contribution;
+use super::{Entry, Index};
 use crate::format::{RowHeader, RowIndex};
 
+/// Its size determines the peak memory of a restart.
 struct LoadedRow {
-    group_id: GroupId,
     layer_key: StripeLayerKey,
-    packed: PackedEntry,
+    row: PackedRow,
 }
 
+const _: () = assert!(size_of::<LoadedRow>() == 28);
+
 impl LoadedRow {
-    fn get_sort_key(&self) -> (GroupId, StripeLayerKey, usize) {
-        (self.group_id, self.layer_key, self.packed.get_stripe_offset())
+    /// One integer compares without branches.
+    fn get_sort_key(&self) -> u128 {
+        let ((volume_id, stripe_index), layer_id) = self.layer_key;
+        u128::from(volume_id.get()) << 96
+            | u128::from(stripe_index.get()) << 64
+            | u128::from(layer_id.get()) << 32
+            | self.row.get_stripe_offset() as u128
+    }
+
+    fn to_packed_entry(&self) -> PackedEntry {
+        PackedEntry { row: self.row, generation: 0 }
     }
 }
 
+#[derive(Default)]
 pub(crate) struct IndexBuilder {
     index: Index,
-    rows: Vec<LoadedRow>,
-    duplicates: Vec<Entry>,
+    group_rows: FxHashMap<GroupId, Vec<LoadedRow>>,
+    cached_rows: FxHashMap<VolumeId, Vec<LoadedRow>>,
 }
 
 impl IndexBuilder {
-    pub fn new(group_count: u32, max_row_count: u32) -> Self {
-        let index = Index { group_count, ..Index::default() };
-        Self { index, rows: Vec::with_capacity(max_row_count as usize), duplicates: Vec::new() }
+    pub fn new(group_count: u32) -> Self {
+        Self { index: Index { group_count, ..Index::default() }, ..Self::default() }
     }
 
     pub fn add_row(&mut self, row_index: RowIndex, header: RowHeader) {
         let RowHeader { key, is_cached, state, slot_index } = header;
-        let entry = Entry { slot_index, ..Entry::new(row_index, state) };
-        if !is_cached {
-            self.rows.push(LoadedRow {
-                group_id: key.compute_group_id(self.index.group_count),
-                layer_key: to_stripe_layer_key(key),
-                packed: self.index.packer.pack_entry(key, &entry),
-            });
-        } else if self.index.cached_copies.get(key).is_some() {
-            self.duplicates.push(entry);
+        let rows = if is_cached {
+            self.cached_rows.entry(key.volume_id).or_default()
         } else {
-            self.index.replace_copy(CopyKey::for_cached_copy(key), None, Some(&entry));
-        }
+            self.group_rows.entry(key.compute_group_id(self.index.group_count)).or_default()
+        };
+        let entry = Entry { slot_index, ..Entry::new(row_index, state) };
+        let row = self.index.packer.pack_row(key, &entry);
+        rows.push(LoadedRow { layer_key: to_stripe_layer_key(key), row });
     }
 
     /// Also returns the entries that were left out because another row has the same key, which only
     /// damage can cause.
     pub fn build_index(self) -> (Index, Vec<Entry>) {
-        let Self { mut index, mut rows, mut duplicates } = self;
+        let Self { mut index, group_rows, cached_rows } = self;
+        let mut duplicates = Vec::new();
+        for (volume_id, rows) in cached_rows {
+            let map = index.build_stripe_map(rows, &mut duplicates);
+            for layer_key in map.iter_layer_keys(..) {
+                index.demotion_queue.insert(0, QueueItem::CachedStripe(layer_key));
+            }
+            index.totals.cached_slots += map.iter_entries(..).count() as u32;
+            index.cached_copies.insert(volume_id, map);
+        }
+        let mut stripes = FxHashMap::<VolumeId, Vec<StripeIndex>>::default();
+        for (group_id, rows) in group_rows {
+            let map = index.build_stripe_map(rows, &mut duplicates);
+            index.count_group(group_id, &map);
+            for (volume_id, stripe_index) in map.iter_stripes(Default::default()) {
+                stripes.entry(volume_id).or_default().push(stripe_index);
+            }
+            index.groups.insert(group_id, map);
+        }
+        index.stripes = (stripes.into_iter())
+            .map(|(volume_id, stripe_indexes)| (volume_id, stripe_indexes.into_iter().collect()))
+            .collect();
+        (index, duplicates)
+    }
+}
+
+impl Index {
+    fn build_stripe_map(
+        &mut self,
+        mut rows: Vec<LoadedRow>,
+        duplicates: &mut Vec<Entry>,
+    ) -> StripeMap {
         rows.sort_unstable_by_key(LoadedRow::get_sort_key);
         rows.dedup_by(|later, earlier| {
             let is_duplicate = later.get_sort_key() == earlier.get_sort_key();
             if is_duplicate {
-                duplicates.push(index.packer.unpack_entry(&later.packed));
-                index.packer.remove_extension(later.packed.row_index);
+                duplicates.push(self.packer.unpack_entry(&later.to_packed_entry()));
+                self.packer.remove_extension(later.row.row_index);
             }
             is_duplicate
         });
-        let mut stripes = Vec::new();
-        while let Some(&LoadedRow { group_id, .. }) = rows.last() {
-            let group_start = rows.partition_point(|row| row.group_id < group_id);
-            let map = StripeMap::from_stripes(
-                (rows[group_start..].chunk_by(|left, right| left.layer_key == right.layer_key))
-                    .map(|run| (run[0].layer_key, run.iter().map(|row| row.packed).collect())),
-            );
-            rows.truncate(group_start);
-            if rows.len() < rows.capacity() / 16 * 15 {
-                rows.shrink_to_fit();
+        StripeMap::from_stripes(
+            (rows.chunk_by(|left, right| left.layer_key == right.layer_key)).map(|run| {
+                (run[0].layer_key, run.iter().map(LoadedRow::to_packed_entry).collect())
+            }),
+        )
+    }
+
+    /// Adds a group's entries to the totals, with one update per layer of a stripe.
+    fn count_group(&mut self, group_id: GroupId, map: &StripeMap) {
+        let mut entries = map.iter_entries(..).peekable();
+        let (zero, mut sum) = (Contribution::default(), Contribution::default());
+        while let Some((key, packed)) = entries.next() {
+            let contribution = Contribution::from_entry(key, &self.packer.unpack_entry(packed));
+            self.update_key_sets(group_id, key, zero.counts, contribution.counts);
+            sum = sum + contribution;
+            if entries
+                .peek()
+                .is_none_or(|next| to_stripe_layer_key(next.0) != to_stripe_layer_key(key))
+            {
+                self.update_totals(group_id, key, zero, sum);
+                sum = zero;
             }
-            for (key, packed) in map.iter_entries(..) {
-                index.update_totals(group_id, key, None, Some(&index.packer.unpack_entry(packed)));
-            }
-            stripes.extend(map.iter_stripes((VolumeId::ZERO, StripeIndex::ZERO)));
-            index.groups.insert(group_id, map);
         }
-        index.stripes = BTreeSet::from_iter(stripes);
-        (index, duplicates)
     }
 }

@@ -1,52 +1,58 @@
 //! Surplus and cached copies in the order of their last renewal.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
-use qblock_protocol::GroupId;
+use qblock_protocol::{BlockKey, GroupId};
 
-use super::CopyKey;
+use super::stripe_map::StripeLayerKey;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum QueueItem {
-    Copy(CopyKey),
     /// The entries of a surplus group that have no item of their own.
     Group(GroupId),
+    /// An entry that was renewed in a surplus group. The group may be required again.
+    Entry(BlockKey),
+    /// The cached copies of one layer of a stripe, under the generation of the oldest.
+    CachedStripe(StripeLayerKey),
 }
 
 /// Issues generations from one wrapping counter, so a generation is also a position in the queue.
-/// An item that outlives 2^32 renewals only appears younger than it is.
+/// An item that outlives 2^32 renewals only appears younger than it is. It takes about 38 bytes.
 #[derive(Default)]
 pub(super) struct DemotionQueue {
     last_generation: u32,
-    items: BTreeMap<u32, QueueItem>,
+    items: BTreeSet<(u32, QueueItem)>,
 }
 
 impl DemotionQueue {
-    /// Returns a new generation, and queues `item` under it.
-    pub fn issue_generation(&mut self, item: Option<QueueItem>) -> u32 {
+    pub fn issue_generation(&mut self) -> u32 {
         self.last_generation = self.last_generation.wrapping_add(1);
-        if let Some(item) = item {
-            while self.items.contains_key(&self.last_generation) {
-                self.last_generation = self.last_generation.wrapping_add(1);
-            }
-            self.items.insert(self.last_generation, item);
-        }
         self.last_generation
     }
 
+    /// Returns the number of generations issued since `generation`.
+    pub fn compute_age(&self, generation: u32) -> u32 {
+        self.last_generation.wrapping_sub(generation)
+    }
+
+    pub fn insert(&mut self, generation: u32, item: QueueItem) {
+        self.items.insert((generation, item));
+    }
+
     pub fn contains(&self, generation: u32, item: QueueItem) -> bool {
-        self.items.get(&generation) == Some(&item)
+        self.items.contains(&(generation, item))
     }
 
-    pub fn remove(&mut self, generation: u32, item: QueueItem) {
-        if self.contains(generation, item) {
-            self.items.remove(&generation);
-        }
+    /// Returns whether `item` was queued under `generation`.
+    pub fn remove(&mut self, generation: u32, item: QueueItem) -> bool {
+        self.items.remove(&(generation, item))
     }
 
-    pub fn iter_oldest_first(&self) -> impl Iterator<Item = QueueItem> {
-        let oldest = self.last_generation.wrapping_add(1);
-        self.items.range(oldest..).chain(self.items.range(..oldest)).map(|(_, &item)| item)
+    /// Iterates over the items with their ages.
+    pub fn iter_oldest_first(&self) -> impl Iterator<Item = (u32, QueueItem)> {
+        let oldest = (self.last_generation.wrapping_add(1), QueueItem::Group(GroupId::ZERO));
+        (self.items.range(oldest..).chain(self.items.range(..oldest)))
+            .map(|&(generation, item)| (self.compute_age(generation), item))
     }
 }
 
@@ -59,10 +65,12 @@ mod tests {
     #[test]
     fn keeps_order_when_generation_wraps() {
         let mut queue = DemotionQueue { last_generation: u32::MAX - 2, ..Default::default() };
-        let items: Vec<_> = (0..5).map(|index| QueueItem::Group(GroupId::new(index))).collect();
+        let items: Vec<_> =
+            (0..5).rev().map(|age| (age, QueueItem::Group(GroupId::new(age)))).collect();
 
-        for &item in &items {
-            queue.issue_generation(Some(item));
+        for &(_, item) in &items {
+            let generation = queue.issue_generation();
+            queue.insert(generation, item);
         }
 
         assert_eq!(queue.iter_oldest_first().collect::<Vec<_>>(), items);

@@ -1,7 +1,7 @@
 //! Resumable listings of the index.
 
-use std::iter::successors;
-use std::ops::Bound::{Excluded, Unbounded};
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use qblock_protocol::{
     BlockIndex, BlockKey, BlockState, GroupId, LayerId, StripeIndex, VolumeId, compute_group_id,
@@ -12,6 +12,9 @@ use super::Index;
 use super::stripe_map::{StripeKey, to_stripe_key};
 use crate::Scope;
 use crate::scope::compute_bucket_index;
+
+const FIRST_KEY: BlockKey =
+    BlockKey { volume_id: VolumeId::ZERO, block_index: BlockIndex::ZERO, layer_id: LayerId::ZERO };
 
 impl Index {
     pub fn get_layers(
@@ -35,34 +38,32 @@ impl Index {
         let iter_group = |group_id, start| {
             self.groups.get(&group_id).into_iter().flat_map(move |map| map.iter_stripes(start))
         };
-        let keys = match *scope {
-            Scope::Pending => &self.pending_keys,
-            Scope::Incomplete => &self.incomplete_keys,
+        match *scope {
+            Scope::Pending => self.list_required_entries(&self.pending_keys, after, limit),
+            Scope::Incomplete => self.list_required_entries(&self.incomplete_keys, after, limit),
             Scope::Group(group_id) => {
-                return self.list_stripe_entries(iter_group(group_id, start), after, limit);
+                self.list_stripe_entries(iter_group(group_id, start), after, limit)
             }
             Scope::GroupBuckets(group_id, mask) => {
                 let stripes = iter_group(group_id, start).filter(|&(volume_id, stripe_index)| {
                     mask >> compute_bucket_index(volume_id, stripe_index) & 1 != 0
                 });
-                return self.list_stripe_entries(stripes, after, limit);
+                self.list_stripe_entries(stripes, after, limit)
             }
             Scope::GroupVolume(group_id, volume_id) => {
                 let stripes = iter_group(group_id, start.max((volume_id, StripeIndex::ZERO)))
                     .take_while(|stripe_key| stripe_key.0 == volume_id);
-                return self.list_stripe_entries(stripes, after, limit);
+                self.list_stripe_entries(stripes, after, limit)
             }
             Scope::Volume(volume_id, ref range) => {
-                let stripes = (self.stripes.range(start.max((volume_id, range.start))..).copied())
-                    .take_while(|&stripe_key| stripe_key < (volume_id, range.end));
-                return self.list_stripe_entries(stripes, after, limit);
+                let (_, first_index) = start.max((volume_id, range.start));
+                let stripes = (self.stripes.get(&volume_id).into_iter())
+                    .flat_map(|stripes| stripes.range(first_index..))
+                    .take_while(|&&stripe_index| stripe_index < range.end)
+                    .map(|&stripe_index| (volume_id, stripe_index));
+                self.list_stripe_entries(stripes, after, limit)
             }
-        };
-        keys.range((after.map_or(Unbounded, Excluded), Unbounded))
-            .filter(|key| !self.is_group_surplus(key.compute_group_id(self.group_count)))
-            .filter_map(|&key| Some((key, self.get_state(key)?)))
-            .take(limit)
-            .collect()
+        }
     }
 
     pub fn list_group_ids(&self) -> Vec<GroupId> {
@@ -72,14 +73,33 @@ impl Index {
     }
 
     pub fn list_volume_ids(&self) -> Vec<VolumeId> {
-        let find_volume_from = |first_id: u32| {
-            let start = (VolumeId::new(first_id), StripeIndex::ZERO);
-            let entry_stripe = self.stripes.range(start..).next().copied();
-            let cached_stripe = self.cached_copies.iter_stripes(start).next();
-            entry_stripe.into_iter().chain(cached_stripe).map(|stripe_key| stripe_key.0).min()
-        };
-        successors(find_volume_from(0), |previous| find_volume_from(previous.get().checked_add(1)?))
-            .collect()
+        let mut volume_ids: Vec<_> =
+            self.stripes.keys().chain(self.cached_copies.keys()).copied().collect();
+        volume_ids.sort();
+        volume_ids.dedup();
+        volume_ids
+    }
+
+    /// Skips each surplus group with one seek.
+    fn list_required_entries(
+        &self,
+        keys: &BTreeSet<(GroupId, BlockKey)>,
+        after: Option<BlockKey>,
+        limit: usize,
+    ) -> Vec<(BlockKey, BlockState)> {
+        let after = after.map(|key| (key.compute_group_id(self.group_count), key));
+        let mut remaining = keys.range((after.map_or(Unbounded, Excluded), Unbounded));
+        let mut entries = Vec::new();
+        while entries.len() < limit
+            && let Some(&(group_id, key)) = remaining.next()
+        {
+            if self.is_group_surplus(group_id) {
+                remaining = keys.range((Included((group_id.next(), FIRST_KEY)), Unbounded));
+            } else {
+                entries.extend(self.get_state(key).map(|state| (key, state)));
+            }
+        }
+        entries
     }
 
     fn list_stripe_entries(

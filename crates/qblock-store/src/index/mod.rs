@@ -7,19 +7,21 @@ mod listing;
 mod packed;
 mod selection;
 mod stripe_map;
+mod surplus;
 mod totals;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::{BlockKey, BlockState, GroupId};
+use qblock_protocol::{BlockKey, BlockState, GroupId, StripeIndex, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::EntryCounts;
 pub(crate) use builder::IndexBuilder;
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
-use packed::EntryPacker;
-use stripe_map::{StripeKey, StripeMap, to_stripe_key};
+use packed::{EntryPacker, PackedEntry};
+use stripe_map::{StripeLayerKey, StripeMap, to_stripe_key, to_stripe_layer_key};
+use surplus::SurplusGroup;
 use totals::{Contribution, Totals};
 
 /// Names a key's entry or its cached copy. A key can have both.
@@ -44,14 +46,16 @@ pub(crate) struct Index {
     group_count: u32,
     /// Groups that have entries.
     groups: FxHashMap<GroupId, StripeMap>,
-    cached_copies: StripeMap,
+    /// Volumes that have cached copies.
+    cached_copies: BTreeMap<VolumeId, StripeMap>,
     packer: EntryPacker,
-    /// The stripes of all groups.
-    stripes: BTreeSet<StripeKey>,
-    pending_keys: BTreeSet<BlockKey>,
-    incomplete_keys: BTreeSet<BlockKey>,
-    /// Generation at which each surplus group became surplus.
-    surplus_generations: FxHashMap<GroupId, u32>,
+    /// The stripes of all groups, for each volume that has entries.
+    stripes: BTreeMap<VolumeId, BTreeSet<StripeIndex>>,
+    pending_keys: BTreeSet<(GroupId, BlockKey)>,
+    incomplete_keys: BTreeSet<(GroupId, BlockKey)>,
+    surplus_groups: FxHashMap<GroupId, SurplusGroup>,
+    /// For each group that is being recounted, the key from which the counts per layer include it.
+    first_counted_keys: BTreeMap<GroupId, StripeLayerKey>,
     demotion_queue: DemotionQueue,
     totals: Totals,
 }
@@ -62,7 +66,11 @@ impl Index {
     }
 
     pub fn get_copy(&self, CopyKey { key, is_cached }: CopyKey) -> Option<Entry> {
-        let map = if is_cached { &self.cached_copies } else { self.get_group_map(key)? };
+        let map = if is_cached {
+            self.cached_copies.get(&key.volume_id)?
+        } else {
+            self.get_group_map(key)?
+        };
         map.get(key).map(|packed| self.packer.unpack_entry(packed))
     }
 
@@ -76,113 +84,142 @@ impl Index {
 
     /// Replaces `old`, the present value of `copy_key`, by `new` under a new generation.
     pub fn replace_copy(&mut self, copy_key: CopyKey, old: Option<&Entry>, new: Option<&Entry>) {
-        let CopyKey { key, is_cached } = copy_key;
-        let group_id = key.compute_group_id(self.group_count);
-        if let Some(old) = old {
-            self.demotion_queue.remove(old.generation, QueueItem::Copy(copy_key));
-        }
-        match (old, new) {
-            (_, Some(new)) => self.insert_packed(group_id, copy_key, new),
-            (Some(old), None) => self.remove_packed(group_id, copy_key, old),
-            (None, None) => {}
-        }
-        if is_cached {
+        self.store_copy(copy_key, old, new);
+        if copy_key.is_cached {
             self.totals.cached_slots += u32::from(new.is_some());
             self.totals.cached_slots -= u32::from(old.is_some());
-        } else {
-            self.update_totals(group_id, key, old, new);
+            return;
         }
+        let (key, group_id) = (copy_key.key, copy_key.key.compute_group_id(self.group_count));
+        let [old, new] = [old, new].map(|entry| {
+            entry.map(|entry| Contribution::from_entry(key, entry)).unwrap_or_default()
+        });
+        self.update_totals(group_id, key, old, new);
+        self.update_key_sets(group_id, key, old.counts, new.counts);
     }
 
     /// Gives `entry`, the present value of `copy_key`, a new generation (R12).
     pub fn renew_copy(&mut self, copy_key: CopyKey, entry: &Entry) {
-        self.demotion_queue.remove(entry.generation, QueueItem::Copy(copy_key));
-        self.insert_packed(copy_key.key.compute_group_id(self.group_count), copy_key, entry);
-    }
-
-    pub fn is_group_surplus(&self, group_id: GroupId) -> bool {
-        self.surplus_generations.contains_key(&group_id)
-    }
-
-    pub fn set_group_surplus(&mut self, group_id: GroupId, is_surplus: bool) {
-        if self.is_group_surplus(group_id) == is_surplus {
-            return;
-        }
-        let map = self.groups.get(&group_id);
-        let item = QueueItem::Group(group_id);
-        if let Some(generation) = self.surplus_generations.remove(&group_id) {
-            self.demotion_queue.remove(generation, item);
-        } else {
-            let generation = self.demotion_queue.issue_generation(map.map(|_| item));
-            self.surplus_generations.insert(group_id, generation);
-        }
-        for (key, packed) in map.into_iter().flat_map(|map| map.iter_entries(..)) {
-            let counts = Contribution::from_entry(key, &self.packer.unpack_entry(packed)).counts;
-            self.totals.update_class(!is_surplus, key, counts, EntryCounts::ZERO);
-            self.totals.update_class(is_surplus, key, EntryCounts::ZERO, counts);
-            if !is_surplus {
-                let item = QueueItem::Copy(CopyKey::for_entry(key));
-                self.demotion_queue.remove(packed.generation, item);
-            }
-        }
+        self.store_copy(copy_key, Some(entry), Some(entry));
     }
 
     fn get_group_map(&self, key: BlockKey) -> Option<&StripeMap> {
         self.groups.get(&key.compute_group_id(self.group_count))
     }
 
-    fn insert_packed(&mut self, group_id: GroupId, copy_key: CopyKey, entry: &Entry) {
+    /// Like [`Self::replace_copy`], but leaves the totals unchanged.
+    fn store_copy(&mut self, copy_key: CopyKey, old: Option<&Entry>, new: Option<&Entry>) {
         let CopyKey { key, is_cached } = copy_key;
-        let is_demotable = is_cached || self.is_group_surplus(group_id);
-        let mut packed = self.packer.pack_entry(key, entry);
-        packed.generation =
-            self.demotion_queue.issue_generation(is_demotable.then_some(QueueItem::Copy(copy_key)));
+        if let (Some(old), None) = (old, new) {
+            self.packer.remove_extension(old.row_index);
+        }
+        let old_generation = old.map(|old| old.generation);
+        let new = new.map(|new| PackedEntry {
+            row: self.packer.pack_row(key, new),
+            generation: self.demotion_queue.issue_generation(),
+        });
         if is_cached {
-            self.cached_copies.insert(key, packed);
-        } else if self.groups.entry(group_id).or_default().insert(key, packed) {
-            self.stripes.insert(to_stripe_key(key));
+            self.store_cached_copy(key, old_generation, new);
+        } else {
+            self.store_entry(key, old_generation, new);
         }
     }
 
-    fn remove_packed(&mut self, group_id: GroupId, copy_key: CopyKey, entry: &Entry) {
-        self.packer.remove_extension(entry.row_index);
-        if copy_key.is_cached {
-            return self.cached_copies.remove(copy_key.key);
+    fn store_cached_copy(
+        &mut self,
+        key: BlockKey,
+        old_generation: Option<u32>,
+        new: Option<PackedEntry>,
+    ) {
+        let (queue, layer_key) = (&mut self.demotion_queue, to_stripe_layer_key(key));
+        let item = QueueItem::CachedStripe(layer_key);
+        let map = self.cached_copies.entry(key.volume_id).or_default();
+        let mut lacks_item =
+            old_generation.is_some_and(|generation| queue.remove(generation, item));
+        match new {
+            Some(new) => lacks_item |= map.insert(key, new),
+            None => map.remove(key),
         }
+        if map.is_empty() {
+            self.cached_copies.remove(&key.volume_id);
+        } else if lacks_item
+            && let Some(oldest) = (map.iter_entries(layer_key..=layer_key))
+                .map(|(_, packed)| packed.generation)
+                .max_by_key(|&generation| queue.compute_age(generation))
+        {
+            queue.insert(oldest, item);
+        }
+    }
+
+    fn store_entry(
+        &mut self,
+        key: BlockKey,
+        old_generation: Option<u32>,
+        new: Option<PackedEntry>,
+    ) {
+        let group_id = key.compute_group_id(self.group_count);
+        if let Some(generation) = old_generation {
+            self.demotion_queue.remove(generation, QueueItem::Entry(key));
+        }
+        let Some(new) = new else { return self.remove_entry(group_id, key) };
+        if self.is_group_surplus(group_id) {
+            self.demotion_queue.insert(new.generation, QueueItem::Entry(key));
+        }
+        if self.groups.entry(group_id).or_default().insert(key, new) {
+            let (volume_id, stripe_index) = to_stripe_key(key);
+            self.stripes.entry(volume_id).or_default().insert(stripe_index);
+        }
+    }
+
+    fn remove_entry(&mut self, group_id: GroupId, key: BlockKey) {
         let map = self.groups.get_mut(&group_id).expect("the group has an entry");
-        map.remove(copy_key.key);
-        let stripe_key = to_stripe_key(copy_key.key);
+        map.remove(key);
+        let stripe_key @ (volume_id, stripe_index) = to_stripe_key(key);
         if map.iter_stripes(stripe_key).next() != Some(stripe_key) {
-            self.stripes.remove(&stripe_key);
+            let stripes = self.stripes.get_mut(&volume_id).expect("the volume has an entry");
+            stripes.remove(&stripe_index);
+            if stripes.is_empty() {
+                self.stripes.remove(&volume_id);
+            }
         }
         if map.is_empty() {
             self.groups.remove(&group_id);
-            if let Some(&generation) = self.surplus_generations.get(&group_id) {
-                self.demotion_queue.remove(generation, QueueItem::Group(group_id));
+            if let Some(group) = self.surplus_groups.get(&group_id) {
+                self.demotion_queue.remove(group.generation, QueueItem::Group(group_id));
             }
         }
     }
 
+    /// `old` and `new` may sum several entries in the stripe and layer of `key`.
     fn update_totals(
         &mut self,
         group_id: GroupId,
         key: BlockKey,
-        old: Option<&Entry>,
-        new: Option<&Entry>,
+        old: Contribution,
+        new: Contribution,
     ) {
-        let [old, new] = [old, new].map(|entry| {
-            entry.map(|entry| Contribution::from_entry(key, entry)).unwrap_or_default()
-        });
         self.totals.update_group(group_id, key, old, new);
-        self.totals.update_class(self.is_group_surplus(group_id), key, old.counts, new.counts);
+        self.totals.update_class(self.is_group_surplus(group_id), old.counts, new.counts);
+        if self.is_in_layer_counts(group_id, key) {
+            self.totals.update_layer(key, old.counts, new.counts);
+        }
+    }
+
+    fn update_key_sets(
+        &mut self,
+        group_id: GroupId,
+        key: BlockKey,
+        old: EntryCounts,
+        new: EntryCounts,
+    ) {
         for (keys, old_count, new_count) in [
-            (&mut self.pending_keys, old.counts.pending_count, new.counts.pending_count),
-            (&mut self.incomplete_keys, old.counts.incomplete_count, new.counts.incomplete_count),
+            (&mut self.pending_keys, old.pending_count, new.pending_count),
+            (&mut self.incomplete_keys, old.incomplete_count, new.incomplete_count),
         ] {
             if new_count > old_count {
-                keys.insert(key);
+                keys.insert((group_id, key));
             } else if new_count < old_count {
-                keys.remove(&key);
+                keys.remove(&(group_id, key));
             }
         }
     }

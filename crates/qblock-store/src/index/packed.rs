@@ -1,9 +1,10 @@
-//! The 25-byte form in which the index keeps an entry. One byte here is 60 MB on a full node.
+//! The 20-byte form in which the index keeps an entry. One byte here is 60 MB on a full node.
+
+use std::collections::BTreeMap;
 
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, PayloadStatus, Record, RecordKind, Version,
 };
-use rustc_hash::FxHashMap;
 
 use super::entry::{Entry, PendingChain};
 use crate::format::{RowIndex, SlotIndex};
@@ -19,22 +20,31 @@ const KIND_DAMAGED_PAYLOAD: u8 = 0x30;
 const IS_COMMITTED: u8 = 0x40;
 const HAS_EXTENSION: u8 = 0x80;
 
+/// A version that exceeds these widths is kept in an extension.
+const SEQUENCE_BITS: u32 = 38;
+const ATTACH_EPOCH_BITS: u32 = u64::BITS - SEQUENCE_BITS - u8::BITS;
+
+/// The part of an entry that the record table stores.
 #[derive(Clone, Copy)]
-#[repr(C, packed)]
-pub(super) struct PackedEntry {
-    version_sequence: u64,
-    version_attach_epoch: AttachEpoch,
+#[repr(C, packed(4))]
+pub(super) struct PackedRow {
+    /// From the highest bit down: attach epoch, sequence, flags.
+    bits: u64,
     slot_index: u32,
     pub row_index: RowIndex,
-    pub generation: u32,
-    flags: u8,
 }
 
-const _: () = assert!(size_of::<PackedEntry>() == 25);
+#[derive(Clone, Copy)]
+pub(super) struct PackedEntry {
+    pub row: PackedRow,
+    pub generation: u32,
+}
 
-impl PackedEntry {
+const _: () = assert!(size_of::<PackedEntry>() == 20);
+
+impl PackedRow {
     pub fn get_stripe_offset(&self) -> usize {
-        usize::from(self.flags & STRIPE_OFFSET_MASK)
+        usize::from(self.bits as u8 & STRIPE_OFFSET_MASK)
     }
 }
 
@@ -42,17 +52,29 @@ impl PackedEntry {
 struct Extension {
     prepared: Ballot,
     ballot: Ballot,
+    version: Version,
     pending: PendingChain,
 }
 
 /// Converts entries to and from their packed form, and keeps the fields that do not fit it.
 #[derive(Default)]
 pub(super) struct EntryPacker {
-    extensions: FxHashMap<RowIndex, Extension>,
+    /// A hash table would stall the node while it grows.
+    extensions: BTreeMap<RowIndex, Box<Extension>>,
+}
+
+fn pack_version(Version { attach_epoch, sequence }: Version) -> Option<u64> {
+    (attach_epoch.get() >> ATTACH_EPOCH_BITS == 0 && sequence >> SEQUENCE_BITS == 0)
+        .then(|| u64::from(attach_epoch.get()) << SEQUENCE_BITS | sequence)
+}
+
+fn unpack_version(bits: u64) -> Version {
+    let attach_epoch = AttachEpoch::new((bits >> SEQUENCE_BITS) as u32);
+    Version { attach_epoch, sequence: bits & ((1 << SEQUENCE_BITS) - 1) }
 }
 
 impl EntryPacker {
-    pub fn pack_entry(&mut self, key: BlockKey, entry: &Entry) -> PackedEntry {
+    pub fn pack_row(&mut self, key: BlockKey, entry: &Entry) -> PackedRow {
         let BlockState { prepared, ballot, record, is_committed, payload_status } = entry.base;
         let mut flags = key.block_index.to_stripe_offset() as u8;
         flags |= match (record.kind, payload_status) {
@@ -64,25 +86,29 @@ impl EntryPacker {
         if is_committed {
             flags |= IS_COMMITTED;
         }
-        if prepared > ballot || ballot != record.version.to_ballot() || !entry.pending.is_empty() {
+        let (version, version_bits) = (record.version, pack_version(record.version));
+        if version_bits.is_none()
+            || prepared > ballot
+            || ballot != version.to_ballot()
+            || !entry.pending.is_empty()
+        {
             flags |= HAS_EXTENSION;
-            let extension = Extension { prepared, ballot, pending: entry.pending.clone() };
-            self.extensions.insert(entry.row_index, extension);
+            let extension = Extension { prepared, ballot, version, pending: entry.pending.clone() };
+            self.extensions.insert(entry.row_index, Box::new(extension));
         } else {
             self.remove_extension(entry.row_index);
         }
-        PackedEntry {
-            version_sequence: record.version.sequence,
-            version_attach_epoch: record.version.attach_epoch,
+        PackedRow {
+            bits: version_bits.unwrap_or(0) << u8::BITS | u64::from(flags),
             slot_index: entry.slot_index.map_or(NO_SLOT, |slot_index| slot_index.0),
             row_index: entry.row_index,
-            generation: entry.generation,
-            flags,
         }
     }
 
+    #[inline]
     pub fn unpack_entry(&self, packed: &PackedEntry) -> Entry {
-        let PackedEntry { row_index, generation, flags, slot_index, .. } = *packed;
+        let PackedEntry { row: PackedRow { bits, slot_index, row_index }, generation } = *packed;
+        let (flags, version) = (bits as u8, unpack_version(bits >> u8::BITS));
         let slot_index = (slot_index != NO_SLOT).then_some(SlotIndex(slot_index));
         let (kind, payload_status) = match flags & KIND_MASK {
             KIND_ABSENT => (RecordKind::Absent, PayloadStatus::Present),
@@ -90,10 +116,6 @@ impl EntryPacker {
             KIND_DAMAGED_PAYLOAD => (RecordKind::Payload, PayloadStatus::Damaged),
             _ if slot_index.is_none() => (RecordKind::Payload, PayloadStatus::Missing),
             _ => (RecordKind::Payload, PayloadStatus::Present),
-        };
-        let version = Version {
-            attach_epoch: packed.version_attach_epoch,
-            sequence: packed.version_sequence,
         };
         let base = BlockState {
             prepared: Ballot::ZERO,
@@ -107,6 +129,7 @@ impl EntryPacker {
             let extension = &self.extensions[&row_index];
             entry.base.prepared = extension.prepared;
             entry.base.ballot = extension.ballot;
+            entry.base.record.version = extension.version;
             entry.pending = extension.pending.clone();
         }
         entry

@@ -1,20 +1,40 @@
 //! Selection of copies to drop or move. Selecting changes nothing (R12).
 
-use qblock_protocol::{BlockKey, GroupId, LayerId, StripeIndex, VolumeId};
+use std::collections::BinaryHeap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use qblock_protocol::{BlockKey, GroupId, StripeIndex, VolumeId};
 
 use super::demotion_queue::QueueItem;
+use super::stripe_map::{StripeLayerKey, to_stripe_layer_key};
 use super::{CopyKey, Index};
 use crate::format::SlotIndex;
 use crate::{CopyClass, DropCandidate, Scope};
+
+/// Layers of stripes that one batch of a [`SlotScan`] examines.
+const SCAN_BATCH_SIZE: usize = 128;
+
+#[derive(Clone, Copy)]
+enum ScannedMap {
+    Group(GroupId),
+    CachedCopies(VolumeId),
+}
+
+/// The position of a resumable scan of all copies.
+pub(crate) struct SlotScan {
+    /// The last one is being scanned, from `start`.
+    maps: Vec<ScannedMap>,
+    start: StripeLayerKey,
+}
 
 impl Index {
     pub fn select_copy(&self, copy_key: CopyKey) -> Option<DropCandidate> {
         let CopyKey { key, is_cached } = copy_key;
         let entry = self.get_copy(copy_key)?;
         let group_id = key.compute_group_id(self.group_count);
-        let (class, surplus_generation) = match self.surplus_generations.get(&group_id) {
+        let (class, surplus_generation) = match self.surplus_groups.get(&group_id) {
             _ if is_cached => (CopyClass::Cached, None),
-            Some(&generation) => (CopyClass::Surplus, Some(generation)),
+            Some(group) => (CopyClass::Surplus, Some(group.generation)),
             None => (CopyClass::Required, None),
         };
         let version = entry.get_state().record.version;
@@ -38,9 +58,8 @@ impl Index {
     pub fn select_volume_copies(&self, volume_id: VolumeId, limit: usize) -> Vec<DropCandidate> {
         let scope = Scope::Volume(volume_id, StripeIndex::ZERO..StripeIndex::MAX);
         let entries = self.list_entries(&scope, None, limit).into_iter();
-        let cached_copies = (self.cached_copies)
-            .iter_entries(((volume_id, StripeIndex::ZERO), LayerId::ZERO)..)
-            .take_while(|(key, _)| key.volume_id == volume_id);
+        let cached_copies =
+            self.cached_copies.get(&volume_id).into_iter().flat_map(|map| map.iter_entries(..));
         (entries.filter_map(|(key, _)| self.select_entry(key)))
             .chain(cached_copies.filter_map(|(key, _)| self.select_cached_copy(key)))
             .take(limit)
@@ -48,36 +67,79 @@ impl Index {
     }
 
     pub fn select_oldest_copies(&self, limit: usize) -> Vec<DropCandidate> {
-        let copy_keys = self.demotion_queue.iter_oldest_first().flat_map(|item| {
-            let (copy_key, map) = match item {
-                QueueItem::Copy(copy_key) => (Some(copy_key), None),
-                QueueItem::Group(group_id) => (None, self.groups.get(&group_id)),
-            };
-            let group_entries = map.into_iter().flat_map(|map| map.iter_entries(..));
-            let unrenewed_keys = group_entries.filter_map(|(key, packed)| {
-                let copy_key = CopyKey::for_entry(key);
-                let own_item = QueueItem::Copy(copy_key);
-                (!self.demotion_queue.contains(packed.generation, own_item)).then_some(copy_key)
-            });
-            unrenewed_keys.chain(copy_key)
-        });
-        copy_keys.filter_map(|copy_key| self.select_copy(copy_key)).take(limit).collect()
+        let mut candidates = Vec::new();
+        let mut items = self.demotion_queue.iter_oldest_first().peekable();
+        // The cached copies of the stripes that `items` has returned, with their ages.
+        let mut cached_copies = BinaryHeap::<(u32, BlockKey)>::new();
+        while candidates.len() < limit {
+            let cached_age = cached_copies.peek().map(|&(age, _)| age);
+            match items.next_if(|&(age, _)| Some(age) > cached_age) {
+                Some((_, QueueItem::Group(group_id))) => {
+                    let keys = self.list_unrenewed_keys(group_id, limit - candidates.len());
+                    candidates.extend(keys.into_iter().filter_map(|key| self.select_entry(key)));
+                }
+                Some((_, QueueItem::Entry(key))) => candidates.extend(
+                    self.select_entry(key).filter(|entry| entry.class == CopyClass::Surplus),
+                ),
+                Some((_, QueueItem::CachedStripe(layer_key @ ((volume_id, _), _)))) => {
+                    let copies = self.cached_copies[&volume_id].iter_entries(layer_key..=layer_key);
+                    cached_copies.extend(copies.map(|(key, packed)| {
+                        (self.demotion_queue.compute_age(packed.generation), key)
+                    }));
+                }
+                None => match cached_copies.pop() {
+                    Some((_, key)) => candidates.extend(self.select_cached_copy(key)),
+                    None => break,
+                },
+            }
+        }
+        candidates
     }
 
-    /// Returns the slots from `first_slot` up that a group uses, or for `None` the cached copies.
-    pub fn list_slots_from(
+    pub fn start_slot_scan(&self) -> SlotScan {
+        let cached_copies = self.cached_copies.keys().copied().map(ScannedMap::CachedCopies);
+        let groups = self.list_group_ids().into_iter().map(ScannedMap::Group);
+        SlotScan { maps: cached_copies.chain(groups).collect(), start: StripeLayerKey::default() }
+    }
+
+    /// Returns the slots from `first_slot` up in the next batch, or `None` at the end of the scan.
+    pub fn continue_slot_scan(
         &self,
-        group_id: Option<GroupId>,
+        scan: &mut SlotScan,
         first_slot: SlotIndex,
-    ) -> Vec<(CopyKey, SlotIndex)> {
-        let map = group_id.map_or(Some(&self.cached_copies), |group_id| self.groups.get(&group_id));
+    ) -> Option<Vec<(CopyKey, SlotIndex)>> {
+        let (map, is_cached) = match scan.maps.last()? {
+            ScannedMap::Group(group_id) => (self.groups.get(group_id), false),
+            ScannedMap::CachedCopies(volume_id) => (self.cached_copies.get(volume_id), true),
+        };
+        let end = map.and_then(|map| map.iter_layer_keys(scan.start..).nth(SCAN_BATCH_SIZE));
+        let range = (Included(scan.start), end.map_or(Unbounded, Excluded));
         let mut slots = Vec::new();
-        for (key, packed) in map.into_iter().flat_map(|map| map.iter_entries(..)) {
-            let copy_key = CopyKey { key, is_cached: group_id.is_none() };
+        for (key, packed) in map.into_iter().flat_map(|map| map.iter_entries(range)) {
             let entry = self.packer.unpack_entry(packed);
             let high_slots = entry.iter_slots().filter(|&slot_index| slot_index >= first_slot);
-            slots.extend(high_slots.map(|slot_index| (copy_key, slot_index)));
+            slots.extend(high_slots.map(|slot_index| (CopyKey { key, is_cached }, slot_index)));
         }
-        slots
+        scan.start = end.unwrap_or_default();
+        scan.maps.pop_if(|_| end.is_none());
+        Some(slots)
+    }
+
+    /// Returns the first keys of a surplus group that have no queue item of their own.
+    fn list_unrenewed_keys(&self, group_id: GroupId, limit: usize) -> Vec<BlockKey> {
+        let first_unrenewed = &self.surplus_groups[&group_id].first_unrenewed;
+        let mut keys = Vec::new();
+        let mut entries = self.groups[&group_id].iter_entries(first_unrenewed.get()..);
+        while keys.len() < limit
+            && let Some((key, packed)) = entries.next()
+        {
+            if keys.is_empty() {
+                first_unrenewed.set(to_stripe_layer_key(key));
+            }
+            if !self.demotion_queue.contains(packed.generation, QueueItem::Entry(key)) {
+                keys.push(key);
+            }
+        }
+        keys
     }
 }

@@ -71,10 +71,17 @@ impl StripeMap {
     ) -> impl Iterator<Item = (BlockKey, &PackedEntry)> {
         self.0.range(range).flat_map(|(&((volume_id, stripe_index), layer_id), entries)| {
             entries.iter().map(move |entry| {
-                let block_index = stripe_index.to_block_index(entry.get_stripe_offset());
+                let block_index = stripe_index.to_block_index(entry.row.get_stripe_offset());
                 (BlockKey { volume_id, block_index, layer_id }, entry)
             })
         })
+    }
+
+    pub fn iter_layer_keys(
+        &self,
+        range: impl RangeBounds<StripeLayerKey>,
+    ) -> impl DoubleEndedIterator<Item = StripeLayerKey> {
+        self.0.range(range).map(|(&layer_key, _)| layer_key)
     }
 
     /// Iterates over the stripes from `start`, once each.
@@ -95,5 +102,5 @@ impl StripeMap {
 
 fn search_block(entries: &[PackedEntry], key: BlockKey) -> Result<usize, usize> {
     let stripe_offset = key.block_index.to_stripe_offset();
-    entries.binary_search_by_key(&stripe_offset, PackedEntry::get_stripe_offset)
+    entries.binary_search_by_key(&stripe_offset, |entry| entry.row.get_stripe_offset())
 }

@@ -18,6 +18,7 @@ pub(super) struct Contribution {
 }
 
 impl Contribution {
+    #[inline]
     pub fn from_entry(key: BlockKey, entry: &Entry) -> Self {
         let state = entry.get_state();
         let counts = EntryCounts {
@@ -30,6 +31,18 @@ impl Contribution {
         };
         let pending_slots = counts.slot_count.saturating_sub(1);
         Self { counts, pending_slots, digest: compute_entry_digest(key, &state) }
+    }
+}
+
+impl Add for Contribution {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            counts: self.counts + other.counts,
+            pending_slots: self.pending_slots + other.pending_slots,
+            digest: self.digest ^ other.digest,
+        }
     }
 }
 
@@ -49,7 +62,7 @@ pub(crate) struct Totals {
     /// Slots of pending versions whose commit will free a predecessor.
     pub pending_slots: u32,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
-    /// Counts required groups only.
+    /// Counts required groups only, apart from a recount in progress.
     layers: FxHashMap<(VolumeId, LayerId), EntryCounts>,
 }
 
@@ -87,18 +100,12 @@ impl Totals {
         }
     }
 
-    pub(super) fn update_class(
-        &mut self,
-        is_surplus: bool,
-        key: BlockKey,
-        old: EntryCounts,
-        new: EntryCounts,
-    ) {
-        if is_surplus {
-            self.surplus = self.surplus + new - old;
-            return;
-        }
-        self.required = self.required + new - old;
+    pub(super) fn update_class(&mut self, is_surplus: bool, old: EntryCounts, new: EntryCounts) {
+        let counts = if is_surplus { &mut self.surplus } else { &mut self.required };
+        *counts = *counts + new - old;
+    }
+
+    pub(super) fn update_layer(&mut self, key: BlockKey, old: EntryCounts, new: EntryCounts) {
         let layer = self.layers.entry((key.volume_id, key.layer_id)).or_default();
         *layer = *layer + new - old;
         if layer.entry_count == 0 {

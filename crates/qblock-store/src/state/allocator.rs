@@ -4,13 +4,16 @@
 use std::collections::BTreeSet;
 
 const WORD_BITS: u32 = u64::BITS;
+/// Words that one element of `open_chunks` stands for, which keeps that set far smaller than them.
+const CHUNK_WORDS: usize = 16;
+const CHUNK_BITS: u32 = CHUNK_WORDS as u32 * WORD_BITS;
 
 #[derive(Default)]
 pub(crate) struct Allocator {
-    /// A set bit is a used index.
+    /// A set bit is a used index. Holds whole chunks.
     words: Vec<u64>,
-    /// Indexes of the words that have a clear bit.
-    open_words: BTreeSet<u32>,
+    /// Indexes of the chunks that have a clear bit.
+    open_chunks: BTreeSet<u32>,
     capacity: u32,
     used_count: u32,
 }
@@ -46,16 +49,15 @@ impl Allocator {
             capacity >= self.capacity || capacity >= self.find_used_end(),
             "capacity={capacity} excludes a used index"
         );
-        let word_count = capacity.div_ceil(WORD_BITS);
-        self.open_words.split_off(&word_count);
-        self.open_words.extend(self.words.len() as u32..word_count);
-        self.words.resize(word_count as usize, 0);
+        let chunk_count = capacity.div_ceil(CHUNK_BITS);
+        self.open_chunks.split_off(&chunk_count);
+        self.open_chunks.extend(self.capacity.div_ceil(CHUNK_BITS)..chunk_count);
+        self.words.resize(chunk_count as usize * CHUNK_WORDS, 0);
         self.capacity = capacity;
     }
 
     pub fn find_lowest_free(&self) -> Option<u32> {
-        let word_index = *self.open_words.first()?;
-        let index = word_index * WORD_BITS + self.words[word_index as usize].trailing_ones();
+        let index = self.find_clear_bit(*self.open_chunks.first()?)?;
         (index < self.capacity).then_some(index)
     }
 
@@ -71,8 +73,8 @@ impl Allocator {
         }
         let word = &mut self.words[word_index as usize];
         *word |= bit;
-        if *word == u64::MAX {
-            self.open_words.remove(&word_index);
+        if *word == u64::MAX && self.find_clear_bit(index / CHUNK_BITS).is_none() {
+            self.open_chunks.remove(&(index / CHUNK_BITS));
         }
         self.used_count += 1;
         true
@@ -83,9 +85,37 @@ impl Allocator {
         let word = &mut self.words[word_index as usize];
         assert!(*word & bit != 0, "index={index} is already free");
         if *word == u64::MAX {
-            self.open_words.insert(word_index);
+            self.open_chunks.insert(index / CHUNK_BITS);
         }
         *word &= !bit;
         self.used_count -= 1;
+    }
+
+    fn find_clear_bit(&self, chunk_index: u32) -> Option<u32> {
+        let chunk = &self.words[chunk_index as usize * CHUNK_WORDS..][..CHUNK_WORDS];
+        let word_offset = chunk.iter().position(|&word| word != u64::MAX)?;
+        Some(
+            chunk_index * CHUNK_BITS
+                + word_offset as u32 * WORD_BITS
+                + chunk[word_offset].trailing_ones(),
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::from_fn;
+
+    use super::Allocator;
+
+    #[test]
+    fn allocates_lowest_free_index_across_chunks_and_growth() {
+        let mut allocator = Allocator::new(3000);
+        assert!(from_fn(|| allocator.allocate()).eq(0..3000));
+
+        [2999, 5, 1024, 1023].into_iter().for_each(|index| allocator.free(index));
+        allocator.set_capacity(5000);
+
+        assert!(from_fn(|| allocator.allocate()).eq([5, 1023, 1024].into_iter().chain(2999..5000)));
     }
 }

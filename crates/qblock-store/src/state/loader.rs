@@ -36,7 +36,7 @@ impl StateLoader {
         Self {
             superblock: superblock.clone(),
             overlay,
-            builder: IndexBuilder::new(superblock.group_count, superblock.row_count),
+            builder: IndexBuilder::new(superblock.group_count),
             slots: Allocator::new(superblock.slot_count),
             rows: Allocator::new(superblock.row_count),
             table_sequence: LogSequence::default(),

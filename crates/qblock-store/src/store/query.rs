@@ -43,6 +43,7 @@ impl Store {
 
     /// Returns the first `limit` entries of `scope` whose keys are above `after`, in key order. A
     /// shorter result ends the scope; otherwise its last key resumes the listing.
+    /// `Scope::Pending` and `Scope::Incomplete` are ordered by group first.
     pub fn list_entries(
         &self,
         scope: &Scope,
@@ -83,6 +84,7 @@ impl Store {
     }
 
     /// Returns the totals of each layer that has entries in required groups, in ascending order.
+    /// They follow [`Self::set_group_surplus`] of a large group in the background.
     pub fn list_layer_counts(&self) -> Vec<(VolumeId, LayerId, EntryCounts)> {
         self.engine.state().index.totals().list_layer_counts()
     }

@@ -67,7 +67,7 @@ impl Store {
     /// Makes all entries of a group surplus, once an activated replica set excludes this node, or
     /// required again. This is not stored: the node repeats it after each open.
     pub fn set_group_surplus(&self, group_id: GroupId, is_surplus: bool) {
-        self.engine.update_state(|state| state.index.set_group_surplus(group_id, is_surplus));
+        self.engine.set_group_surplus(group_id, is_surplus);
     }
 
     pub fn is_group_surplus(&self, group_id: GroupId) -> bool {

@@ -2,10 +2,12 @@
 
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, LayerId, VolumeId};
 use qblock_store::{DropError, DropEvidence, SpaceClass, Store};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::support::{
     GROUP_COUNT, cache_block, create_block, create_key, create_store, create_version, read_block,
-    run_test, write_block, write_content,
+    run_seeded_test, run_test, write_block, write_content,
 };
 
 fn set_surplus(store: &Store, key: BlockKey, is_surplus: bool) {
@@ -106,6 +108,29 @@ fn selects_copies_in_order_of_last_renewal() {
 
         let keys: Vec<_> = store.select_oldest_copies(9).iter().map(|copy| copy.key).collect();
         assert_eq!(keys, [101, 1, 102, 0, 100].map(create_key));
+    });
+}
+
+#[test]
+fn selects_cached_copies_of_shared_stripes_in_order_after_random_renewals_and_drops() {
+    run_seeded_test(5, async |seed| {
+        let ((store, _disk), mut rng) = (create_store(100).await, SmallRng::seed_from_u64(seed));
+        let mut expected = Vec::new();
+        for _ in 0..300 {
+            let key = create_key(rng.random_range(0..20) * 4);
+            expected.retain(|&other| other != key);
+            if rng.random_bool(0.7) {
+                cache_block(&store, key, 1).await;
+                expected.push(key);
+            } else if let Some(candidate) = store.select_cached_copy(key) {
+                store.drop_copy(candidate, DropEvidence::Demotion).unwrap();
+            }
+
+            let limit = rng.random_range(0..=expected.len());
+            let keys: Vec<_> =
+                store.select_oldest_copies(limit).iter().map(|copy| copy.key).collect();
+            assert_eq!(keys, expected[..limit]);
+        }
     });
 }
 

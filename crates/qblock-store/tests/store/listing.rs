@@ -1,11 +1,14 @@
 //! Listings, counters and digests.
 
-use qblock_protocol::{BlockKey, BlockState, GroupId, LayerId, StripeIndex, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, BlockKey, BlockState, GroupId, LayerId, Record, RecordKind, StripeIndex, Version,
+    VolumeId,
+};
 use qblock_store::{Scope, Store, compute_bucket_index};
 
 use crate::support::{
     GROUP_COUNT, accept_content, create_key, create_store, create_version, restart_store, run_test,
-    write_block, write_content,
+    wait_until, write_block, write_content,
 };
 
 /// Accepts tombstones in two volumes and two layers, and returns their keys in ascending order.
@@ -45,7 +48,10 @@ fn lists_each_scope_in_key_order_across_batches() {
         let (group_id, volume_id) = (GroupId::new(1), VolumeId::new(1));
         let is_in_group = |key: &BlockKey| key.compute_group_id(GROUP_COUNT) == group_id;
         let verify_scope = |scope: Scope, is_in_scope: &dyn Fn(&BlockKey) -> bool| {
-            let expected: Vec<_> = keys.iter().copied().filter(is_in_scope).collect();
+            let mut expected: Vec<_> = keys.iter().copied().filter(is_in_scope).collect();
+            if scope == Scope::Pending {
+                expected.sort_by_key(|key| key.compute_group_id(GROUP_COUNT));
+            }
             assert!(expected.len() > 3, "scope={scope:?}");
             assert_eq!(list_keys_in_batches(&store, &scope), expected, "scope={scope:?}");
         };
@@ -61,6 +67,8 @@ fn lists_each_scope_in_key_order_across_batches() {
         verify_scope(Scope::Volume(volume_id, StripeIndex::new(2)..StripeIndex::new(5)), &|key| {
             key.volume_id == volume_id && (32..80).contains(&key.block_index.get())
         });
+        store.set_group_surplus(group_id, true);
+        verify_scope(Scope::Pending, &|key| !is_in_group(key));
     });
 }
 
@@ -116,5 +124,66 @@ fn moves_counts_between_classes_with_group() {
         assert_eq!(store.list_entries(&Scope::Pending, None, 8), []);
         store.set_group_surplus(group_id, false);
         assert_eq!(store.list_layer_counts(), [(VolumeId::new(1), LayerId::ZERO, counts)]);
+    });
+}
+
+#[test]
+fn keeps_layer_counts_exact_when_large_group_changes_during_recount() {
+    run_test(async {
+        let ((store, _disk), group_id) = (create_store(1000).await, GroupId::ZERO);
+        let keys: Vec<_> = ((0..).step_by(16).map(create_key))
+            .filter(|key| key.compute_group_id(GROUP_COUNT) == group_id)
+            .take(500)
+            .collect();
+        for &key in &keys {
+            accept_content(&store, key, 1, None).await.unwrap();
+        }
+        let commit_keys = |first_index| {
+            for &key in keys.iter().skip(first_index).step_by(8) {
+                assert!(store.commit(key, create_version(1).to_ballot()).unwrap());
+            }
+        };
+
+        store.wait_for_log_space(128, 0).await.unwrap();
+        store.set_group_surplus(group_id, true);
+        assert_eq!(store.get_required_counts().entry_count, 0);
+        assert_ne!(store.list_layer_counts(), [], "the call must not walk the whole group");
+        commit_keys(0);
+        wait_until(|| store.list_layer_counts().is_empty()).await;
+        store.wait_for_log_space(128, 0).await.unwrap();
+        for (first_index, is_surplus) in [(1, false), (2, true), (3, false)] {
+            store.set_group_surplus(group_id, is_surplus);
+            commit_keys(first_index);
+        }
+
+        let counts = store.get_group_counts(group_id);
+        assert_eq!(store.get_required_counts(), counts);
+        wait_until(|| store.list_layer_counts() == [(VolumeId::new(1), LayerId::ZERO, counts)])
+            .await;
+    });
+}
+
+#[test]
+fn keeps_versions_of_every_width_across_restart() {
+    run_test(async {
+        let (store, disk) = create_store(100).await;
+        let epochs = (0..32).map(|shift| (u32::MAX >> shift, 1));
+        let versions: Vec<_> = (epochs.chain((0..64).map(|shift| (1, u64::MAX >> shift))))
+            .map(|(epoch, sequence)| Version { attach_epoch: AttachEpoch::new(epoch), sequence })
+            .collect();
+        for (key, &version) in (0..).map(create_key).zip(&versions) {
+            let record = Record { version, kind: RecordKind::Tombstone };
+            store.wait_for_log_space(1, 0).await.unwrap();
+            store.accept_without_payload(key, version.to_ballot(), record).unwrap();
+        }
+        store.flush().await.unwrap();
+        let list_versions = |store: &Store| -> Vec<_> {
+            (0..)
+                .map_while(|index| Some(store.get_state(create_key(index))?.record.version))
+                .collect()
+        };
+
+        assert_eq!(list_versions(&store), versions);
+        assert_eq!(list_versions(&restart_store(store, &disk).await.0), versions);
     });
 }
