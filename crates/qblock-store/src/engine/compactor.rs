@@ -15,7 +15,7 @@ use tokio::task::yield_now;
 use super::Engine;
 use super::files::count_extent_bytes;
 use crate::StoreFailed;
-use crate::format::{LogBoundary, Row, RowIndex};
+use crate::format::{Layout, LogBoundary, Row, RowIndex};
 use crate::state::{PatchWrite, State, TablePageWrite};
 
 /// Slots or table pages that are written at the same time. It bounds the disk queue that a
@@ -35,7 +35,7 @@ impl Engine {
     async fn compact_log(&self) -> Result<(), StoreFailed> {
         let tail = self.update_state(State::start_compaction);
         self.write_patches(tail).await?;
-        self.write_rows(tail).await?;
+        try_join(self.write_rows(tail), self.write_row_map(tail.position)).await?;
         let syncs = try_join(self.files.data.sync(), self.files.table.sync());
         // Whatever was not written depends on later entries, which must be durable instead.
         let sequence = self.state().log.get_last_sequence();
@@ -113,7 +113,7 @@ impl Engine {
             Row { checksums, ..row }.encode(row_index, salt, &mut page);
         }
         let page = page.into_bytes();
-        let offset_bytes = u64::from(page_index) * PAGE_BYTES as u64;
+        let offset_bytes = Layout::get_table_page_offset(page_index);
         let result = self.files.table.write(offset_bytes, page.clone(), Durability::Volatile).await;
         self.check_io("record table write", result)?;
         let mut state = self.state.borrow_mut();

@@ -9,8 +9,10 @@ use qblock_disk::{AlignedBuffer, Durability, IoFuture};
 use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
+use crate::LogSequence;
 use crate::format::{
-    Checksums, Layout, ROWS_PER_PAGE, Row, RowIndex, SUPERBLOCK_OFFSETS, SlotIndex, Superblock,
+    Checksums, Layout, MapSector, ROWS_PER_SEGMENT, Row, RowIndex, SUPERBLOCK_OFFSETS, SlotIndex,
+    Superblock,
 };
 
 /// Upper bound of one merged write, and of each part of a long read or write.
@@ -113,9 +115,16 @@ impl Files {
         let offset_bytes = Layout::compute_table_bytes(row_indexes.start);
         let length_bytes = Layout::compute_table_bytes(row_indexes.end) - offset_bytes;
         let mut buffer = AlignedBuffer::zeroed(length_bytes as usize);
-        for (position, row_index) in row_indexes.enumerate() {
-            let page = &mut buffer[position / ROWS_PER_PAGE as usize * PAGE_BYTES..];
-            Row::default().encode(RowIndex(row_index), self.salt, page);
+        for row_index in row_indexes.map(RowIndex) {
+            if row_index.0.is_multiple_of(ROWS_PER_SEGMENT) {
+                let segment_index = row_index.to_segment_index();
+                let page =
+                    MapSector::encode_page(segment_index, &[], LogSequence::default(), self.salt);
+                let start = (Layout::get_map_page_offset(segment_index) - offset_bytes) as usize;
+                buffer[start..][..PAGE_BYTES].copy_from_slice(&page);
+            }
+            let start = Layout::get_table_page_offset(row_index.to_page_index()) - offset_bytes;
+            Row::default().encode(row_index, self.salt, &mut buffer[start as usize..]);
         }
         self.table.write(offset_bytes, buffer.into_bytes(), Durability::Volatile).await
     }

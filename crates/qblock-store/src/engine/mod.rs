@@ -8,6 +8,7 @@ mod reader;
 mod recounter;
 mod replay;
 mod resizer;
+mod row_map;
 mod store_file;
 #[cfg(feature = "synthetic")]
 pub(crate) mod synthetic;

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use qblock_disk::{Disk, File};
 use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
 use tokio::sync::Mutex;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::Files;
@@ -19,13 +19,13 @@ use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
     DATA_FILE_NAME, Frame, FrameHeader, Layout, LogBoundary, LogEntry, ROWS_PER_PAGE,
-    SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
+    ROWS_PER_SEGMENT, SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME,
+    compute_crc,
 };
 use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
 
-const TABLE_READ_PAGES: u32 = 256;
-const MAX_CONCURRENT_TABLE_READS: usize = 8;
+const MAX_CONCURRENT_TABLE_READS: usize = 16;
 
 pub(crate) async fn open_engine(
     disk: Rc<dyn Disk>,
@@ -33,8 +33,8 @@ pub(crate) async fn open_engine(
 ) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
     let (files, mut superblock, is_new) = open_files(&*disk, &config).await?;
     let mut log = replay_log(&files, &superblock).await?;
-    let mut loader = StateLoader::new(&superblock, log.overlay);
-    load_table(&files, superblock.row_count / ROWS_PER_PAGE, &mut loader).await?;
+    let mut loader = StateLoader::new(&superblock, log.overlay, log.cleared_rows);
+    load_table(&files, superblock.row_count, &mut loader).await?;
 
     // This empty frame proves the replayed frames and skips the sequences of lost ones. Its open
     // count keeps a later recovery from accepting the frames that this one discarded.
@@ -77,6 +77,8 @@ pub(crate) async fn open_engine(
         table_locks: (0..TABLE_LOCK_COUNT).map(|_| Mutex::default()).collect(),
         signals: Signals::default(),
     });
+    engine.write_row_map(u64::MAX).await.map_err(io::Error::other)?;
+    engine.files.table.sync().await?;
     let tasks = engine.spawn_tasks();
     // Journal records are meaningless without the snapshot that they follow.
     let journal_reset = is_snapshot_lost
@@ -178,18 +180,27 @@ async fn restore_length(file: &dyn File, expected_bytes: u64) -> io::Result<()> 
     Ok(())
 }
 
-async fn load_table(files: &Files, page_count: u32, loader: &mut StateLoader) -> io::Result<()> {
-    let mut chunks = stream::iter((0..page_count).step_by(TABLE_READ_PAGES as usize))
-        .map(|first_page| {
-            let length_bytes = TABLE_READ_PAGES.min(page_count - first_page) as usize * PAGE_BYTES;
-            files.table.read(u64::from(first_page) * PAGE_BYTES as u64, length_bytes)
+/// Reads the row map, and then the parts of the table that have rows in use.
+async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> io::Result<()> {
+    let mut map_pages = stream::iter(0..row_count.div_ceil(ROWS_PER_SEGMENT))
+        .map(|index| files.table.read(Layout::get_map_page_offset(index), PAGE_BYTES))
+        .buffered(MAX_CONCURRENT_TABLE_READS)
+        .enumerate();
+    while let Some((segment_index, page)) = map_pages.next().await {
+        loader.load_map_page(segment_index as u32, &page?);
+    }
+    let mut chunks = stream::iter(loader.list_row_ranges())
+        .map(|rows| {
+            let offset_bytes = Layout::get_table_page_offset(rows.start / ROWS_PER_PAGE);
+            let read =
+                files.table.read(offset_bytes, rows.len() / ROWS_PER_PAGE as usize * PAGE_BYTES);
+            async { (rows, read.await) }
         })
         .buffered(MAX_CONCURRENT_TABLE_READS);
-    let mut page_indexes = 0..;
-    while let Some(chunk) = chunks.next().await {
-        for (page, page_index) in chunk?.chunks_exact(PAGE_BYTES).zip(&mut page_indexes) {
-            loader.load_table_page(page_index, page);
-        }
+    while let Some((rows, pages)) = chunks.next().await {
+        // The disk backend submits the latest read now, so that it overlaps the decoding.
+        yield_now().await;
+        loader.load_rows(rows, &pages?);
     }
     Ok(())
 }

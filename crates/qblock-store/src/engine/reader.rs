@@ -5,6 +5,7 @@ use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages, Version};
 use tokio::sync::MutexGuard;
 
 use super::Engine;
+use crate::format::Layout;
 use crate::state::{ReadMode, ReadStep};
 use crate::{ReadError, StoreFailed};
 
@@ -51,7 +52,7 @@ impl Engine {
         if let Some(page) = self.state.borrow_mut().table_cache.get(&page_index) {
             return Ok((guard, page.clone()));
         }
-        let read = self.files.table.read(u64::from(page_index) * PAGE_BYTES as u64, PAGE_BYTES);
+        let read = self.files.table.read(Layout::get_table_page_offset(page_index), PAGE_BYTES);
         let page = self.check_io("record table read", read.await)?.into_bytes();
         let mut state = self.state.borrow_mut();
         state.counters.table_read_count += 1;

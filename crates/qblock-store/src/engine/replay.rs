@@ -7,11 +7,13 @@ use qblock_protocol::PAGE_BYTES;
 
 use super::files::{Files, MAX_TRANSFER_BYTES};
 use crate::LogSequence;
-use crate::format::{Frame, LogBoundary, LogEntry, Superblock};
+use crate::format::{Frame, LogBoundary, LogEntry, RowIndex, Superblock};
 use crate::state::Overlay;
 
 pub(super) struct ReplayedLog {
     pub overlay: Overlay,
+    /// These rows are free unless `overlay` has them.
+    pub cleared_rows: Vec<RowIndex>,
     /// From the tail to `end`.
     pub boundaries: VecDeque<LogBoundary>,
     pub end: LogBoundary,
@@ -43,6 +45,7 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
     }
 
     let mut overlay = Overlay::default();
+    let mut cleared_rows = Vec::new();
     let mut boundaries = VecDeque::from([tail]);
     let (mut end, mut replayed_proof, mut needed_count) = (tail, tail.sequence, 1);
     while let Some(frame) = frames.get(&end.position)
@@ -55,6 +58,9 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
             || frame.header.proven_sequence > replayed_proof;
         replayed_proof = replayed_proof.max(frame.header.proven_sequence);
         for ((entry, encoded_bytes), sequence) in entries.into_iter().zip(end.sequence.0 + 1..) {
+            if let LogEntry::ClearRow { row_index } = entry {
+                cleared_rows.push(row_index);
+            }
             overlay.apply_entry(entry, encoded_bytes, end.position, LogSequence(sequence));
         }
         end = frame.get_end();
@@ -66,7 +72,7 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
     // Overwriting trailing frames that add nothing keeps repeated restarts from filling the log.
     boundaries.truncate(needed_count);
     let end = boundaries[needed_count - 1];
-    Ok(ReplayedLog { overlay, boundaries, end, proven_sequence, open_count })
+    Ok(ReplayedLog { overlay, cleared_rows, boundaries, end, proven_sequence, open_count })
 }
 
 /// Returns the whole ring, rotated so that it starts at `position`.

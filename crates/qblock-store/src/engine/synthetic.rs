@@ -2,6 +2,7 @@
 
 use std::io;
 
+use futures::future::try_join_all;
 use qblock_disk::{AlignedBuffer, Disk, Durability};
 use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, PAGE_BYTES, PageMask, Pages, Record, RecordKind, Version,
@@ -9,10 +10,12 @@ use qblock_protocol::{
 };
 
 use super::open::open_files;
-use crate::format::{Checksums, Layout, ROWS_PER_PAGE, Row, RowHeader, RowIndex, SlotIndex};
+use crate::format::{
+    Checksums, Layout, MapSector, ROWS_PER_PAGE, ROWS_PER_SEGMENT, Row, RowHeader, RowIndex,
+    SlotIndex,
+};
 use crate::{LogSequence, OpenError, StoreConfig};
 
-const ROWS_PER_WRITE: u32 = 1024 * ROWS_PER_PAGE;
 /// Primes above any count, so multiplying by one permutes the indexes below the count.
 const ROW_PRIME: u64 = 2_654_435_761;
 const SLOT_PRIME: u64 = 3_266_489_917;
@@ -27,7 +30,7 @@ pub struct SyntheticCopy {
 ///
 /// The copies get pseudorandom rows and slots. Each is committed, and has one page of zeros with a
 /// valid checksum. For real blocks, `spare_count` rows between them stay free, and so do the first
-/// `spare_count` slots, which are written.
+/// `spare_count` slots, which are written. The rest of the table is a hole, apart from the row map.
 pub async fn write_synthetic_copies(
     disk: &dyn Disk,
     config: &StoreConfig,
@@ -51,30 +54,38 @@ pub async fn write_synthetic_copies(
     }
     let permute =
         |index: u32, prime: u64, count: u32| (u64::from(index) * prime % u64::from(count)) as u32;
-    for first_row in (0..row_count).step_by(ROWS_PER_WRITE as usize) {
-        let rows = first_row..row_count.min(first_row + ROWS_PER_WRITE);
-        let mut buffer =
-            AlignedBuffer::zeroed(Layout::compute_table_bytes(rows.len() as u32) as usize);
+    files.table.set_length(Layout::compute_table_bytes(row_count)).await?;
+    let mut used_rows = vec![0; used_count.div_ceil(u64::BITS) as usize];
+    let mut previous_write = None;
+    for segment_index in 0..row_count.div_ceil(ROWS_PER_SEGMENT) {
+        let first_row = segment_index * ROWS_PER_SEGMENT;
+        let rows = first_row..used_count.min(first_row + ROWS_PER_SEGMENT);
+        let mut segment =
+            AlignedBuffer::zeroed((1 + rows.len().div_ceil(ROWS_PER_PAGE as usize)) * PAGE_BYTES);
+        let (map_page, row_pages) = segment.split_at_mut(PAGE_BYTES);
         for row_index in rows {
             let copy_index = permute(row_index, ROW_PRIME, used_count);
             let mut row = Row::default();
-            if row_index < used_count && copy_index < copy_count {
+            if copy_index < copy_count {
                 let slot_index = spare_count + permute(copy_index, SLOT_PRIME, copy_count);
                 row = create_row(get_copy(copy_index), copy_index, SlotIndex(slot_index));
+                used_rows[(row_index / u64::BITS) as usize] |= 1 << (row_index % u64::BITS);
             }
-            let page =
-                &mut buffer[((row_index - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
-            row.encode(RowIndex(row_index), files.salt, page);
+            let start = ((row_index - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES;
+            row.encode(RowIndex(row_index), files.salt, &mut row_pages[start..]);
         }
-        files
-            .table
-            .write(
-                Layout::compute_table_bytes(first_row),
-                buffer.into_bytes(),
-                Durability::Volatile,
-            )
-            .await?;
+        let sequence = LogSequence::default();
+        map_page.copy_from_slice(&MapSector::encode_page(
+            segment_index,
+            &used_rows,
+            sequence,
+            files.salt,
+        ));
+        let offset_bytes = Layout::get_map_page_offset(segment_index);
+        let write = files.table.write(offset_bytes, segment.into_bytes(), Durability::Volatile);
+        try_join_all(previous_write.replace(write)).await?;
     }
+    try_join_all(previous_write).await?;
     files.table.sync().await?;
     (superblock.slot_count, superblock.row_count) = (slot_count, row_count);
     Ok(files.write_superblock(&mut superblock).await?)

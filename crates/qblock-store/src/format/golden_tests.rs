@@ -9,8 +9,8 @@ use qblock_protocol::{
 };
 
 use super::{
-    Checksums, Frame, FrameHeader, Layout, LogBoundary, LogEntry, PendingPayload, PendingVersion,
-    Row, RowHeader, RowIndex, SlotIndex, SnapshotLocation, Superblock, compute_crc,
+    Checksums, Frame, FrameHeader, Layout, LogBoundary, LogEntry, MapSector, PendingPayload,
+    PendingVersion, Row, RowHeader, RowIndex, SlotIndex, SnapshotLocation, Superblock, compute_crc,
 };
 use crate::{LogSequence, OpenError};
 
@@ -102,6 +102,19 @@ fn encodes_rows_as_in_golden_file() {
     assert_matches_golden_file("rows", &page);
     assert_eq!(Row::decode(RowIndex(28), SALT, &page), Some(row));
     assert_eq!(Row::decode(RowIndex(4), SALT, &page), None, "a misdirected page is damaged");
+}
+
+#[test]
+fn encodes_row_map_as_in_golden_file() {
+    let page = MapSector::encode_page(0, &[1 << 28, 1], LogSequence(8), SALT);
+
+    assert_matches_golden_file("map", &page);
+    let sector = MapSector::decode(0, SALT, &page).unwrap();
+    assert!((0..100).filter(|&row_index| sector.is_row_used(row_index)).eq([28, 64]));
+    assert!(MapSector::decode(8, SALT, &page).is_none(), "a misdirected page is damaged");
+    let offsets = [0, 1279, 1280].map(Layout::get_table_page_offset);
+    assert_eq!(offsets.map(|offset| offset / PAGE_BYTES as u64), [1, 1280, 1282]);
+    assert_eq!(Layout::get_map_page_offset(1), 1281 * PAGE_BYTES as u64);
 }
 
 #[test]

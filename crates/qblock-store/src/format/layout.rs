@@ -1,9 +1,9 @@
-//! Offsets within the data file, and the division of the quota.
+//! Offsets within the files, and the division of the quota.
 
 use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::ROWS_PER_PAGE;
+use super::{ROWS_PER_PAGE, ROWS_PER_SEGMENT};
 use crate::StoreConfig;
 
 const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
@@ -21,6 +21,10 @@ pub(crate) struct RowIndex(pub u32);
 impl RowIndex {
     pub fn to_page_index(self) -> u32 {
         self.0 / ROWS_PER_PAGE
+    }
+
+    pub fn to_segment_index(self) -> u32 {
+        self.0 / ROWS_PER_SEGMENT
     }
 }
 
@@ -59,8 +63,18 @@ impl Layout {
         self.get_log_offset(0) + self.log_bytes + u64::from(slot_count) * BLOCK_BYTES as u64
     }
 
+    pub fn get_map_page_offset(segment_index: u32) -> u64 {
+        Self::compute_table_bytes(segment_index * ROWS_PER_SEGMENT)
+    }
+
+    /// `page_index` counts only the pages that hold rows.
+    pub fn get_table_page_offset(page_index: u32) -> u64 {
+        Self::compute_table_bytes((page_index + 1) * ROWS_PER_PAGE) - PAGE_BYTES as u64
+    }
+
     pub fn compute_table_bytes(row_count: u32) -> u64 {
-        u64::from(row_count.div_ceil(ROWS_PER_PAGE)) * PAGE_BYTES as u64
+        let page_count = row_count.div_ceil(ROWS_PER_PAGE) + row_count.div_ceil(ROWS_PER_SEGMENT);
+        u64::from(page_count) * PAGE_BYTES as u64
     }
 
     /// Returns the number of rows that the quota provides for `slot_count` slots.
@@ -76,11 +90,15 @@ impl Layout {
     /// Returns the number of slots that fit in `quota_bytes` with their rows. The table never
     /// shrinks, so it takes at least its present `row_count`.
     pub fn compute_slot_count(self, quota_bytes: u64, row_count: u32) -> u32 {
-        const SLOTS_PER_TABLE_PAGE: u64 = (ROWS_PER_PAGE / ROWS_PER_SLOT) as u64;
-        let (page_bytes, slot_bytes) = (PAGE_BYTES as u64, BLOCK_BYTES as u64);
-        let shared_bytes = quota_bytes.saturating_sub(self.compute_data_bytes(0));
-        let page_count = shared_bytes.div_ceil(SLOTS_PER_TABLE_PAGE * slot_bytes + page_bytes);
-        let table_bytes = (page_count * page_bytes).max(Self::compute_table_bytes(row_count));
-        (shared_bytes.saturating_sub(table_bytes) / slot_bytes).min(MAX_SLOT_COUNT.into()) as u32
+        let is_within_quota = |slot_count| {
+            let table_bytes =
+                Self::compute_table_bytes(Self::compute_row_count(slot_count).max(row_count));
+            self.compute_data_bytes(slot_count) + table_bytes <= quota_bytes
+        };
+        // A binary search, which decides one bit of the result at a time.
+        (0..MAX_SLOT_COUNT.ilog2()).rev().fold(0, |slot_count, bit_index| {
+            let larger_count = slot_count | 1 << bit_index;
+            if is_within_quota(larger_count) { larger_count } else { slot_count }
+        })
     }
 }

@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 use super::{Checksums, RowIndex, SlotIndex, compute_crc};
 use crate::LogSequence;
 
-const SECTOR_BYTES: usize = 512;
+pub(super) const SECTOR_BYTES: usize = 512;
 const ROWS_PER_SECTOR: usize = SECTOR_BYTES / size_of::<StoredRow>();
 pub(crate) const ROWS_PER_PAGE: u32 = (PAGE_BYTES / SECTOR_BYTES * ROWS_PER_SECTOR) as u32;
 
@@ -33,7 +33,7 @@ pub(crate) struct RowHeader {
 pub(crate) struct Row {
     /// Sequence of the last log entry that changed the row.
     pub sequence: LogSequence,
-    /// `None` in a free row.
+    /// `None` in a row that was never used.
     pub header: Option<RowHeader>,
     pub checksums: Checksums,
 }

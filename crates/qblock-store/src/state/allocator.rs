@@ -33,6 +33,14 @@ impl Allocator {
         self.used_count
     }
 
+    pub fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    pub fn is_used(&self, index: u32) -> bool {
+        self.words[(index / WORD_BITS) as usize] >> (index % WORD_BITS) & 1 != 0
+    }
+
     pub fn count_free(&self) -> u32 {
         self.capacity - self.used_count
     }

@@ -148,7 +148,7 @@ impl State {
     pub fn complete_table_write(&mut self, write: &TablePageWrite) {
         let dirty_rows = &mut self.log.overlay.rows;
         for (row_index, written) in &write.rows {
-            let dirty = dirty_rows.get_mut(row_index).expect("only compaction removes dirty rows");
+            let Some(dirty) = dirty_rows.get_mut(row_index) else { continue };
             dirty.position = dirty.position.max(write.position);
             if dirty.row.sequence == written.sequence {
                 dirty_rows.remove(row_index);

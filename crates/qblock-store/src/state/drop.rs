@@ -43,7 +43,7 @@ impl State {
             self.log.append(LogEntry::RemovePending { key, version: pending.record.version });
         }
         self.log.append(LogEntry::ClearRow { row_index: entry.row_index });
-        self.rows.free(entry.row_index.0);
+        self.free_row(entry.row_index);
         self.index.replace_copy(copy_key, Some(&entry), None);
         self.free_payload(&entry, None, reason);
         if !copy_key.is_cached {

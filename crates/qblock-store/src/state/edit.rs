@@ -95,7 +95,7 @@ impl State {
         self.index.replace_copy(copy_key, old.as_ref(), Some(&new));
         match &old {
             Some(old) => self.free_payload(old, Some(&new), DropReason::Superseded),
-            None => assert!(self.rows.mark_used(new.row_index.0), "new={new:?} has a used row"),
+            None => self.allocate_row(new.row_index),
         }
     }
 

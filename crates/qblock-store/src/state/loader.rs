@@ -1,14 +1,17 @@
 //! Builds the state from the record table and the replayed log, and detects their inconsistencies.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::mem;
+use std::ops::Range;
 
-use qblock_protocol::PageMask;
+use qblock_protocol::{PAGE_BYTES, PageMask};
 
 use super::cache::{PayloadCache, create_table_cache};
 use super::{Allocator, Log, Overlay, Slots, Space, State};
 use crate::format::{
-    LogBoundary, LogEntry, PendingPayload, PendingVersion, ROWS_PER_PAGE, Row, RowHeader, RowIndex,
-    Superblock,
+    LogBoundary, LogEntry, MapSector, PendingPayload, PendingVersion, ROWS_PER_MAP_SECTOR,
+    ROWS_PER_PAGE, Row, RowHeader, RowIndex, SECTORS_PER_MAP_PAGE, Superblock,
 };
 use crate::index::{CopyKey, Entry, IndexBuilder};
 use crate::{LogSequence, StoreConfig, StoreCounters};
@@ -19,7 +22,13 @@ pub(crate) struct StateLoader {
     builder: IndexBuilder,
     slots: Allocator,
     rows: Allocator,
-    /// Highest sequence of any row in the table.
+    /// The row map as it is on disk. `None` is a damaged sector.
+    map_sectors: Vec<Option<MapSector>>,
+    /// The rows that the log sets or frees, whatever the table says.
+    logged_rows: Allocator,
+    /// Rows under a damaged sector of the map. Each is in use, or was before a drop.
+    unmapped_rows: Vec<(LogSequence, RowIndex, RowHeader)>,
+    /// Highest sequence of any row or map sector that was read.
     pub table_sequence: LogSequence,
     discarded_rows: Vec<RowIndex>,
 }
@@ -32,34 +41,64 @@ pub(crate) struct LoadedState {
 }
 
 impl StateLoader {
-    pub fn new(superblock: &Superblock, overlay: Overlay) -> Self {
+    pub fn new(superblock: &Superblock, overlay: Overlay, cleared_rows: Vec<RowIndex>) -> Self {
+        let mut logged_rows = Allocator::new(superblock.row_count);
+        for row_index in cleared_rows.iter().chain(overlay.rows.keys()) {
+            logged_rows.mark_used(row_index.0);
+        }
         Self {
             superblock: superblock.clone(),
             overlay,
             builder: IndexBuilder::new(superblock.group_count),
             slots: Allocator::new(superblock.slot_count),
             rows: Allocator::new(superblock.row_count),
+            map_sectors: Vec::new(),
+            logged_rows,
+            unmapped_rows: Vec::new(),
             table_sequence: LogSequence::default(),
             discarded_rows: Vec::new(),
         }
     }
 
-    pub fn load_table_page(&mut self, page_index: u32, page: &[u8]) {
-        let first_row = page_index * ROWS_PER_PAGE;
-        let dirty_mask = (self.overlay.rows)
-            .range(RowIndex(first_row)..RowIndex(first_row + ROWS_PER_PAGE))
-            .fold(0u32, |mask, (row_index, _)| mask | 1 << (row_index.0 - first_row));
-        for index_in_page in 0..ROWS_PER_PAGE {
-            let row_index = RowIndex(first_row + index_in_page);
-            let row = Row::decode(row_index, self.superblock.salt, page);
-            if let Some(row) = &row {
-                self.table_sequence = self.table_sequence.max(row.sequence);
-            }
-            match row {
-                _ if dirty_mask >> index_in_page & 1 != 0 => {}
-                None => self.discarded_rows.push(row_index),
-                Some(Row { header: None, .. }) => {}
-                Some(Row { header: Some(header), .. }) => self.add_row(row_index, header),
+    /// Call it for each segment in ascending order.
+    pub fn load_map_page(&mut self, segment_index: u32, page: &[u8]) {
+        for sector_index in MapSector::get_segment_sectors(segment_index) {
+            let sector = MapSector::decode(sector_index, self.superblock.salt, page);
+            let sequence = sector.as_ref().map(MapSector::sequence).unwrap_or_default();
+            self.table_sequence = self.table_sequence.max(sequence);
+            self.map_sectors.push(sector);
+        }
+    }
+
+    /// Returns the rows to load after the map: those of each sector that may have one in use.
+    pub fn list_row_ranges(&self) -> Vec<Range<u32>> {
+        let row_count = self.superblock.row_count;
+        ((0..row_count).step_by(ROWS_PER_MAP_SECTOR as usize).zip(&self.map_sectors))
+            .filter_map(|(start, sector)| {
+                let end = row_count.min(start + ROWS_PER_MAP_SECTOR);
+                let is_dirty =
+                    self.overlay.rows.range(RowIndex(start)..RowIndex(end)).next().is_some();
+                (is_dirty || sector.as_ref().is_none_or(MapSector::has_used_rows))
+                    .then_some(start..end)
+            })
+            .collect()
+    }
+
+    /// `pages` holds `rows`, a result of [`Self::list_row_ranges`].
+    pub fn load_rows(&mut self, rows: Range<u32>, pages: &[u8]) {
+        let (first_row, sector_index) = (rows.start, (rows.start / ROWS_PER_MAP_SECTOR) as usize);
+        for row_index in rows.map(RowIndex) {
+            let page = &pages[((row_index.0 - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
+            let Row { sequence, header, .. } =
+                Row::decode(row_index, self.superblock.salt, page).unwrap_or_default();
+            self.table_sequence = self.table_sequence.max(sequence);
+            let sector = self.map_sectors[sector_index].as_ref();
+            match (sector.map(|sector| sector.is_row_used(row_index.0)), header) {
+                _ if self.logged_rows.is_used(row_index.0) => {}
+                (Some(true), Some(header)) => self.add_row(row_index, header),
+                (Some(true), None) => self.discarded_rows.push(row_index),
+                (None, Some(header)) => self.unmapped_rows.push((sequence, row_index, header)),
+                (Some(false), _) | (None, None) => {}
             }
         }
     }
@@ -84,6 +123,11 @@ impl StateLoader {
                 self.add_row(row_index, header);
             }
         }
+        // Of two rows with the same slot, the older one was dropped.
+        self.unmapped_rows.sort_by_key(|&(sequence, ..)| Reverse(sequence));
+        for (_, row_index, header) in mem::take(&mut self.unmapped_rows) {
+            self.add_row(row_index, header);
+        }
         let (index, duplicates) = self.builder.build_index();
         for entry in duplicates {
             entry.iter_slots().for_each(|slot_index| self.slots.free(slot_index.0));
@@ -96,6 +140,13 @@ impl StateLoader {
             self.overlay.slots.remove(row_index);
         }
 
+        let is_map_damaged = self.map_sectors.iter().any(Option::is_none);
+        let dirty_segments = ((0..).zip(self.map_sectors))
+            .filter(|(index, sector)| {
+                !sector.as_ref().is_some_and(|sector| sector.is_current(*index, self.rows.words()))
+            })
+            .map(|(index, _)| (index / SECTORS_PER_MAP_PAGE, self.superblock.log_tail.position))
+            .collect();
         let mut state = State {
             layout: self.superblock.layout,
             salt: self.superblock.salt,
@@ -103,6 +154,7 @@ impl StateLoader {
             log: Log::new(&self.superblock, boundaries, self.overlay),
             slots: Slots::new(self.slots),
             rows: self.rows,
+            dirty_segments,
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),
             payload_cache: PayloadCache::new(config.payload_cache_bytes),
@@ -111,8 +163,10 @@ impl StateLoader {
         };
         state.set_quota(state.config.quota_bytes);
         let removals = load_pending_versions(&mut state);
-        let is_damaged =
-            is_log_incomplete || !self.discarded_rows.is_empty() || !removals.is_empty();
+        let is_damaged = is_log_incomplete
+            || is_map_damaged
+            || !self.discarded_rows.is_empty()
+            || !removals.is_empty();
         let clears =
             self.discarded_rows.into_iter().map(|row_index| LogEntry::ClearRow { row_index });
         LoadedState { state, is_damaged, corrections: Box::new(removals.into_iter().chain(clears)) }

@@ -11,8 +11,11 @@ mod log;
 mod mutation;
 mod overlay;
 mod read;
+mod row_map;
 mod slots;
 mod space;
+
+use std::collections::BTreeMap;
 
 use crate::format::Layout;
 use crate::index::Index;
@@ -37,6 +40,9 @@ pub(crate) struct State {
     pub log: Log,
     pub slots: Slots,
     pub rows: Allocator,
+    /// The segments whose map page differs from `rows`, with the position of the oldest frame that
+    /// recovery needs to correct it.
+    dirty_segments: BTreeMap<u32, u64>,
     pub space: Space,
     pub table_cache: TableCache,
     payload_cache: PayloadCache,

@@ -78,7 +78,10 @@ impl Overlay {
                 return self.update_row(row_index, Some(header), checksums, position, sequence);
             }
             LogEntry::ClearRow { row_index } => {
-                return self.update_row(row_index, None, &Checksums::default(), position, sequence);
+                // Only the row map records that the row is free.
+                self.rows.remove(&row_index);
+                self.slots.remove(&row_index);
+                return;
             }
             LogEntry::RemovePending { key, version } => {
                 return self.set_resident(ResidentKey::Pending(key, version), None);

@@ -8,6 +8,7 @@ mod journal;
 mod listing;
 mod model;
 mod open;
+mod row_map;
 mod slow_write;
 mod space;
 mod support;

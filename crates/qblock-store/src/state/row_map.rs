@@ -1,0 +1,39 @@
+//! Allocation of rows, and the pages of the row map that differ from it.
+
+use bytes::Bytes;
+
+use super::State;
+use crate::format::{MapSector, RowIndex};
+
+/// Pages that one batch encodes, which bounds the delay of foreground requests.
+const BATCH_PAGE_COUNT: usize = 128;
+
+impl State {
+    /// Call it in the step that logs the row's first `PutRow`.
+    pub(super) fn allocate_row(&mut self, row_index: RowIndex) {
+        assert!(self.rows.mark_used(row_index.0), "row_index={row_index:?} is in use");
+        self.mark_segment_dirty(row_index);
+    }
+
+    /// Call it in the step that logs the row's `ClearRow`.
+    pub(super) fn free_row(&mut self, row_index: RowIndex) {
+        self.rows.free(row_index.0);
+        self.mark_segment_dirty(row_index);
+    }
+
+    /// Returns the next map pages that depend on the log before `position`, with their segment
+    /// indexes, and marks them clean. They reflect the log up to its last sequence.
+    pub fn take_map_pages(&mut self, position: u64) -> Vec<(u32, Bytes)> {
+        let (used_rows, sequence) = (self.rows.words(), self.log.get_last_sequence());
+        (self.dirty_segments.extract_if(.., |_, oldest| *oldest < position).take(BATCH_PAGE_COUNT))
+            .map(|(index, _)| {
+                (index, MapSector::encode_page(index, used_rows, sequence, self.salt))
+            })
+            .collect()
+    }
+
+    fn mark_segment_dirty(&mut self, row_index: RowIndex) {
+        let position = self.log.get_head().position;
+        self.dirty_segments.entry(row_index.to_segment_index()).or_insert(position);
+    }
+}
