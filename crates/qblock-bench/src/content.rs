@@ -12,19 +12,19 @@ const POOL_BYTES: usize = 64 << 10;
 
 /// Generates each page as the XOR of two windows of a random pool and a key. All three depend on
 /// the volume, page and write, so pages neither compress nor repeat.
-pub(crate) struct ContentGenerator {
+pub struct ContentGenerator {
     pool: Vec<u8>,
 }
 
 impl ContentGenerator {
-    pub(crate) fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut pool = vec![0; 2 * (POOL_BYTES + PAGE_BYTES)];
         SmallRng::seed_from_u64(seed).fill_bytes(&mut pool);
         Self { pool }
     }
 
     /// `page_id` is unique across all volumes.
-    pub(crate) fn fill_page(&self, page_id: u64, write_id: u32, page: &mut [u8; PAGE_BYTES]) {
+    pub fn fill_page(&self, page_id: u64, write_id: u32, page: &mut [u8; PAGE_BYTES]) {
         if write_id == UNWRITTEN {
             return page.fill(0);
         }
@@ -42,7 +42,7 @@ impl ContentGenerator {
     }
 
     /// Returns the write that produced `page`, or `None` if any byte differs from that write's.
-    pub(crate) fn identify_page(&self, page_id: u64, page: &[u8; PAGE_BYTES]) -> Option<u32> {
+    pub fn identify_page(&self, page_id: u64, page: &[u8; PAGE_BYTES]) -> Option<u32> {
         let write_id = u32::from_le_bytes(*page.first_chunk()?);
         let mut expected = [0; PAGE_BYTES];
         self.fill_page(page_id, write_id, &mut expected);

@@ -13,8 +13,10 @@ mod volume;
 mod worker;
 mod workload;
 
+pub use content::ContentGenerator;
 pub use error::LoadError;
 pub use generator::{LoadGenerator, Target};
 pub use report::{LatencySummary, PhaseReport, SecondReport};
 pub use search::{RateSearch, RateSearchReport};
-pub use workload::{Pacing, Phase, Workload};
+pub use timer::Timer;
+pub use workload::{Pacing, Phase, Workload, sample_pages};

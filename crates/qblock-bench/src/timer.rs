@@ -12,11 +12,11 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-pub(crate) struct Timer(AsyncFd<OwnedFd>);
+pub struct Timer(AsyncFd<OwnedFd>);
 
 impl Timer {
     #[expect(unsafe_code)]
-    pub(crate) fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let descriptor = timerfd_create(
             TimerfdClockId::Monotonic,
             TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC,
@@ -25,7 +25,7 @@ impl Timer {
         Ok(Self(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?))
     }
 
-    pub(crate) fn set_deadline(&self, deadline: Instant) -> io::Result<()> {
+    pub fn set_deadline(&self, deadline: Instant) -> io::Result<()> {
         // A zero delay would disarm the timer.
         let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
         let it_value = Timespec::try_from(delay).map_err(io::Error::other)?;
@@ -38,7 +38,7 @@ impl Timer {
     }
 
     /// Can also complete for an earlier deadline. Cancellation loses no expiry.
-    pub(crate) async fn wait_for_expiry(&self) -> io::Result<()> {
+    pub async fn wait_for_expiry(&self) -> io::Result<()> {
         self.0.readable().await?.clear_ready();
         Ok(())
     }

@@ -52,11 +52,11 @@ pub struct Phase {
 }
 
 impl Workload {
-    pub(crate) fn get_volume_weight(self, volume_index: usize) -> f64 {
+    pub fn get_volume_weight(self, volume_index: usize) -> f64 {
         if self == Self::Workstation && volume_index.is_multiple_of(5) { 16.0 } else { 1.0 }
     }
 
-    pub(crate) fn get_write_probability(self) -> f64 {
+    pub fn get_write_probability(self) -> f64 {
         match self {
             Self::Workstation => 0.75,
             Self::ReadOnly | Self::Boot => 0.0,
@@ -66,7 +66,7 @@ impl Workload {
 }
 
 /// Returns the pages of one request. The popular offsets are scattered over the volume.
-pub(crate) fn sample_pages(random: &mut impl Rng, page_count: usize) -> Range<usize> {
+pub fn sample_pages(random: &mut impl Rng, page_count: usize) -> Range<usize> {
     let length = sample_length(random);
     let rank =
         random.sample(Zipf::new(page_count as f64, ZIPF_EXPONENT).expect("page_count is positive"));
