@@ -9,6 +9,8 @@ use crate::StoreConfig;
 const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
 /// The second row is for keys without payload, mostly tombstones.
 const ROWS_PER_SLOT: u32 = 2;
+/// Part of the quota that is left for the data directory itself and the process's lock file.
+const DIRECTORY_BYTES: u64 = 2 * PAGE_BYTES as u64;
 /// 64 TiB, which keeps sums of row and slot counts within `u32`.
 const MAX_SLOT_COUNT: u32 = 1 << 30;
 
@@ -85,6 +87,7 @@ impl Layout {
     pub fn compute_quota_bytes(self, slot_count: u32) -> u64 {
         self.compute_data_bytes(slot_count)
             + Self::compute_table_bytes(Self::compute_row_count(slot_count))
+            + DIRECTORY_BYTES
     }
 
     /// Returns the number of slots that fit in `quota_bytes` with their rows. The table never
@@ -93,7 +96,7 @@ impl Layout {
         let is_within_quota = |slot_count| {
             let table_bytes =
                 Self::compute_table_bytes(Self::compute_row_count(slot_count).max(row_count));
-            self.compute_data_bytes(slot_count) + table_bytes <= quota_bytes
+            self.compute_data_bytes(slot_count) + table_bytes + DIRECTORY_BYTES <= quota_bytes
         };
         // A binary search, which decides one bit of the result at a time.
         (0..MAX_SLOT_COUNT.ilog2()).rev().fold(0, |slot_count, bit_index| {
