@@ -1,12 +1,9 @@
 //! Totals since the client was created, for metrics and benchmarks.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use qblock_protocol::LatencyHistogram;
 use serde::{Deserialize, Serialize};
-
-const BUCKET_COUNT: usize = 22;
-const FIRST_BUCKET_MICROSECONDS: u64 = 64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ClientCounters {
@@ -82,48 +79,5 @@ impl RequestCounters {
         };
         *count += 1;
         *total_bytes = total_bytes.wrapping_add(length_bytes);
-    }
-}
-
-/// Latencies in buckets whose upper bounds double from 64 µs. The last bucket has no bound.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LatencyHistogram {
-    pub bucket_counts: [u64; BUCKET_COUNT],
-    pub total_microseconds: u64,
-}
-
-impl LatencyHistogram {
-    /// Iterates over the inclusive upper bound and the count of each bucket.
-    pub fn iter_buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
-        self.bucket_counts.iter().enumerate().map(|(index, &count)| {
-            let bound = Duration::from_micros(FIRST_BUCKET_MICROSECONDS << index);
-            ((index + 1 < BUCKET_COUNT).then_some(bound), count)
-        })
-    }
-
-    pub(crate) fn record_latency(&mut self, latency: Duration) {
-        let microseconds = latency.as_micros() as u64;
-        let index = microseconds.div_ceil(FIRST_BUCKET_MICROSECONDS).next_power_of_two().ilog2();
-        self.bucket_counts[(index as usize).min(BUCKET_COUNT - 1)] += 1;
-        self.total_microseconds += microseconds;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Duration, LatencyHistogram};
-
-    #[test]
-    fn counts_latency_in_first_bucket_that_bounds_it() {
-        let mut histogram = LatencyHistogram::default();
-        for microseconds in [0, 64, 65, 128, 129, 3_600_000_000] {
-            histogram.record_latency(Duration::from_micros(microseconds));
-        }
-
-        let buckets: Vec<_> = (histogram.iter_buckets().filter(|&(_, count)| count > 0))
-            .map(|(bound, count)| (bound.map(|bound| bound.as_micros()), count))
-            .collect();
-
-        assert_eq!(buckets, [(Some(64), 2), (Some(128), 2), (Some(256), 1), (None, 1)]);
     }
 }

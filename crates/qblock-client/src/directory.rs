@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::{fs, io};
 
+use qblock_protocol::message::control::ControllerInfo;
 use qblock_protocol::{ClusterState, NodeMode};
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{
@@ -40,8 +41,16 @@ pub struct ClusterDescription {
     pub group_count: u32,
     /// The controllers place the groups once this many nodes have registered.
     pub initial_node_count: u32,
+    /// `host:port` of `qblock authority run`, which enrolls processes and renews certificates.
+    pub authority: Option<String>,
     /// Maps each controller's name to its `host:port`.
     pub controllers: BTreeMap<String, String>,
+}
+
+impl ClusterDescription {
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a description has a TOML encoding")
+    }
 }
 
 /// An opened cluster directory. Each thread clones it and calls [`Self::connect`].
@@ -77,8 +86,7 @@ impl ClusterDirectory {
         credentials: &Credentials,
     ) -> Result<Self, DirectoryError> {
         credentials.save(path)?;
-        let text = toml::to_string(description).expect("a description has a TOML encoding");
-        write_file(path.join(DESCRIPTION_FILE), &text)?;
+        write_file(path.join(DESCRIPTION_FILE), &description.to_toml())?;
         Self::open(path)
     }
 
@@ -111,6 +119,21 @@ impl ClusterDirectory {
             return Ok(());
         }
         write_file(self.path.join(NODE_ADDRESSES_FILE), &(addresses.join("\n") + "\n"))
+    }
+
+    /// Makes `cluster` and `cluster.toml` list `controllers`, which must be the leader's list.
+    pub async fn update_controllers(&mut self, cluster: &Cluster, controllers: &[ControllerInfo]) {
+        let entries = controllers.iter().map(|info| (info.name.clone(), info.address.clone()));
+        let controllers: BTreeMap<_, _> = entries.collect();
+        cluster.set_controller_addresses(&Vec::from_iter(controllers.values().cloned()));
+        if controllers == self.description.controllers {
+            return;
+        }
+        self.description.controllers = controllers;
+        let (path, text) = (self.path.join(DESCRIPTION_FILE), self.description.to_toml());
+        if let Ok(Err(error)) = spawn_blocking(move || write_file(path, &text)).await {
+            tracing::warn!(%error, "cannot record the current controllers");
+        }
     }
 
     pub fn open_network(&self) -> Result<Rc<dyn Network>, DirectoryError> {

@@ -36,8 +36,9 @@ mod write;
 
 pub use client::Client;
 pub use config::{ClientConfig, WritePath};
-pub use counters::{ClientCounters, LatencyHistogram, RequestCounters};
+pub use counters::{ClientCounters, RequestCounters};
 pub use directory::{ClusterDescription, ClusterDirectory, DirectoryError};
 pub use error::{ErrorKind, VolumeError};
+pub use qblock_protocol::LatencyHistogram;
 pub use read::{Extent, Segment};
 pub use volume::{MAX_REQUEST_BYTES, Volume};

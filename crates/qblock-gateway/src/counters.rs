@@ -1,6 +1,7 @@
 //! Totals since the gateway started.
 
 use qblock_client::ClientCounters;
+use qblock_protocol::message::control::GatewayReport;
 use serde::Serialize;
 
 #[derive(Clone, Debug, Serialize)]
@@ -9,6 +10,40 @@ pub struct GatewayCounters {
     /// Includes the clients that TLS refused.
     pub failed_negotiation_count: u64,
     pub workers: Vec<WorkerCounters>,
+}
+
+impl GatewayCounters {
+    /// Sums the workers' counters that operators monitor.
+    pub fn to_report(&self) -> GatewayReport {
+        let mut report = GatewayReport::default();
+        report.counters.extend([
+            ("accepted_connections".into(), self.accepted_connection_count),
+            ("failed_negotiations".into(), self.failed_negotiation_count),
+        ]);
+        for WorkerCounters { nbd, client } in &self.workers {
+            report.open_connection_count += nbd.open_connection_count;
+            report.read_latency.merge(&client.read_latency);
+            report.write_latency.merge(&client.write_latency);
+            for (name, value) in [
+                ("reads", client.requests.read_count),
+                ("read_bytes", client.requests.read_bytes),
+                ("writes", client.requests.write_count),
+                ("written_bytes", client.requests.write_bytes),
+                ("discards", client.requests.discard_count),
+                ("memory_read_bytes", client.memory_read_bytes),
+                ("copy_read_bytes", client.copy_read_bytes),
+                ("cross_rack_read_bytes", client.cross_rack_read_bytes),
+                ("write_retries", client.write_retry_count),
+                ("space_waits", client.space_wait_count),
+                ("errors_out_of_space", nbd.out_of_space_error_count),
+                ("errors_permission", nbd.permission_error_count),
+                ("errors_other", nbd.other_error_count),
+            ] {
+                *report.counters.entry(name.into()).or_default() += value;
+            }
+        }
+        report
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -22,6 +22,7 @@ use crate::membership::{Membership, MetadataChange};
 use crate::pacer::Pacer;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
+use crate::report::SpaceRefusal;
 use crate::service::SessionRegistry;
 use crate::{NodeConfig, NodeCounters};
 
@@ -42,6 +43,9 @@ pub(crate) struct NodeContext {
     /// Clear only if no volume has an unclean mark, so an idle node need not search the catalog.
     pub may_have_unclean_volume: Cell<bool>,
     pub counters: RefCell<NodeCounters>,
+    pub space_refusal: Cell<Option<SpaceRefusal>>,
+    /// Sends the next heartbeat at once.
+    pub report_changed: Notify,
     pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
 }
 
@@ -66,6 +70,8 @@ impl NodeContext {
             resolution_needed: Notify::new(),
             may_have_unclean_volume: Cell::new(true),
             counters: RefCell::default(),
+            space_refusal: Cell::default(),
+            report_changed: Notify::new(),
             volume_activity: RefCell::default(),
         });
         let observer = Rc::downgrade(&node);

@@ -18,7 +18,7 @@ pub enum NodeError {
     MalformedJournal(#[from] postcard::Error),
     #[error("cannot write the cluster state to the metadata journal")]
     Journal(#[from] JournalError),
-    #[error("this node was removed; it can return only with an empty data directory")]
+    #[error("this node was removed; it can return only under a new name, with no data")]
     Removed,
     #[error("the controllers refused this node's configuration: {0}")]
     InvalidDescription(String),

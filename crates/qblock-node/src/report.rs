@@ -1,14 +1,26 @@
 //! Counters, and the report that heartbeats and operators receive.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
 use qblock_protocol::{BLOCK_BYTES, VolumeId};
 use qblock_store::SpaceClass;
 use serde::Serialize;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::context::NodeContext;
+
+/// Time for which a node reports a refusal. Nodes added meanwhile can have changed its prospects.
+const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
+
+/// The latest write that the node refused with no relief in prospect.
+#[derive(Clone, Copy)]
+pub(crate) struct SpaceRefusal {
+    time: Instant,
+    free_slots: u32,
+}
 
 /// Activity since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -74,6 +86,26 @@ impl NodeContext {
         activity.written_bytes += written_bytes as u64;
     }
 
+    pub fn record_space_refusal(&self) {
+        if !self.is_out_of_space() {
+            self.report_changed.notify_waiters();
+        }
+        let refusal = SpaceRefusal { time: Instant::now(), free_slots: self.count_free_slots() };
+        self.space_refusal.set(Some(refusal));
+    }
+
+    fn is_out_of_space(&self) -> bool {
+        self.space_refusal.get().is_some_and(|refusal| {
+            refusal.time.elapsed() < REFUSAL_REPORT_DURATION
+                && self.count_free_slots() <= refusal.free_slots
+        })
+    }
+
+    fn count_free_slots(&self) -> u32 {
+        let usage = self.store.get_usage();
+        usage.capacity_slots.saturating_sub(usage.required_slots)
+    }
+
     /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
         let mut counters = BTreeMap::new();
@@ -82,6 +114,7 @@ impl NodeContext {
         let mut report = NodeReport {
             space: self.create_space_report(),
             repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
+            is_out_of_space: self.is_out_of_space(),
             wait_reasons: self.describe_repair_wait().into_iter().collect(),
             counters,
             ..NodeReport::default()

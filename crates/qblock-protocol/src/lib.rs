@@ -5,6 +5,7 @@
 mod acceptor;
 mod geometry;
 mod identifier;
+mod latency;
 pub mod message;
 mod method;
 mod page_cache;
@@ -22,6 +23,7 @@ pub use identifier::{
     AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,
     Revision, StripeIndex, VolumeId,
 };
+pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
 pub use page_cache::PageCache;
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
@@ -29,5 +31,5 @@ pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, FailureDomains, GroupEntry, Holder, Liveness,
     Member, NodeEntry, NodeMode, Parent, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised,
-    Settings, Snapshot, StateUpdate, VolumeEntry,
+    Revocations, Settings, Snapshot, StateUpdate, VolumeEntry,
 };

@@ -1,6 +1,9 @@
 //! The contract between a request type, its reply type and the roles that may send it.
 
+use std::fmt;
+
 use serde::de::DeserializeOwned;
+use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
 /// Version of the frame layout and of all messages. Peers with different versions refuse each other.
@@ -14,6 +17,23 @@ pub enum Role {
     Controller,
     Node,
     Gateway,
+    /// Reads status and counters, but no block.
+    Monitor,
+    /// An enrollment token. Only the certificate authority serves it.
+    Token,
+}
+
+impl Role {
+    /// Parses the lower-case name that `Display` writes.
+    pub fn from_name(name: &str) -> Option<Self> {
+        Self::deserialize(StrDeserializer::<value::Error>::new(name)).ok()
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// A request type. Requests and replies are encoded with postcard.

@@ -32,9 +32,16 @@ impl ControllerPool {
 }
 
 impl Cluster {
-    /// Adds a controller that the configuration does not list.
-    pub fn add_controller_address(&self, address: &str) {
-        self.controllers.borrow_mut().add_address(address);
+    /// Replaces the known controllers, and keeps the connections to those that remain.
+    pub fn set_controller_addresses(&self, addresses: &[String]) {
+        let pool = &mut *self.controllers.borrow_mut();
+        let leader = pool.controllers.get(pool.leader_index).map(|(address, _)| address.clone());
+        pool.controllers.retain(|(address, _)| addresses.contains(address));
+        for address in addresses {
+            pool.add_address(address);
+        }
+        let leader = leader.filter(|address| addresses.contains(address));
+        pool.leader_index = leader.map_or(0, |address| pool.add_address(&address));
     }
 
     /// Sends `request` to the leader, repeating it for up to `controller_timeout`.
@@ -68,7 +75,8 @@ impl Cluster {
                     leader_address = address;
                 }
                 Err(CallError::Rpc(RpcError::Refused(
-                    refusal @ Refusal::PermissionDenied { .. },
+                    refusal @ (Refusal::PermissionDenied { .. }
+                    | Refusal::CertificateRevoked { .. }),
                 ))) => {
                     let (reason, refusal) = (refusal.to_string(), Some(refusal));
                     return Err(ControllersUnavailable { timeout: total_timeout, reason, refusal });
@@ -87,6 +95,13 @@ impl Cluster {
     pub fn connect_controllers(&self) -> Vec<Connection> {
         let controller_count = self.controllers.borrow().controllers.len();
         (0..controller_count).map(|index| self.connect_controller(index)).collect()
+    }
+
+    /// Returns whether a controller accepts a new connection at `address`.
+    pub async fn probe_controller(&self, address: &str) -> bool {
+        let connection = Connection::connect(&self.network, address, Role::Controller);
+        let result = timeout(self.config.call_timeout, connection.wait_until_connected()).await;
+        matches!(result, Ok(Ok(_)))
     }
 
     fn connect_controller(&self, index: usize) -> Connection {

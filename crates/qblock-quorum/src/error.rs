@@ -27,7 +27,7 @@ pub enum CallError {
 pub struct ControllersUnavailable {
     pub timeout: Duration,
     pub reason: String,
-    /// Set if the call ended early, because this process's role may not make it.
+    /// Set if the call ended early, because this process's certificate may not make it.
     pub refusal: Option<Refusal>,
 }
 

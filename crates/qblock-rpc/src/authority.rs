@@ -6,21 +6,20 @@ use std::time::{Duration, SystemTime};
 use qblock_protocol::{ClusterId, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::credentials::{
-    AUTHORITY_CERTIFICATE_FILE, format_server_name, get_role_name, parse_cluster_id, read_pem_file,
-    write_pem_file,
+    AUTHORITY_CERTIFICATE_FILE, format_server_name, parse_cluster_id, read_pem_file, write_pem_file,
 };
 use crate::{Credentials, CredentialsError};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 const AUTHORITY_LIFETIME: Duration = Duration::from_hours(30 * 365 * 24);
 /// Certificates are valid from this long ago, so that a machine with a slow clock accepts them.
-const MAX_CLOCK_SKEW: Duration = Duration::from_hours(7 * 24);
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(7 * 24);
 
 /// Issues the certificates of one cluster.
 pub struct CertificateAuthority {
@@ -62,22 +61,52 @@ impl CertificateAuthority {
         write_pem_file(directory.join(AUTHORITY_CERTIFICATE_FILE), &self.certificate_pem)
     }
 
-    /// Generates a key, and a certificate for it with a random serial number.
+    /// Generates a key and a certificate for it.
     pub fn issue_credentials(
         &self,
         role: Role,
         name: &str,
         expiry_time: SystemTime,
     ) -> Result<Credentials, CredentialsError> {
-        let key = KeyPair::generate()?;
+        let key = PrivateKey::generate()?;
+        let certificate_pem = self.sign_key(role, name, &key.to_public_pem(), expiry_time)?;
+        Ok(key.into_credentials(&self.certificate_pem, &certificate_pem))
+    }
+
+    /// Returns a certificate for `public_key_pem` with a random serial number, as PEM.
+    pub fn sign_key(
+        &self,
+        role: Role,
+        name: &str,
+        public_key_pem: &str,
+        expiry_time: SystemTime,
+    ) -> Result<String, CredentialsError> {
+        let key = SubjectPublicKeyInfo::from_pem(public_key_pem)?;
         let mut parameters = CertificateParams::new([format_server_name(role)])?;
         set_common_fields(&mut parameters, self.cluster_id, name, expiry_time);
-        parameters.distinguished_name.push(DnType::OrganizationalUnitName, get_role_name(role));
+        parameters.distinguished_name.push(DnType::OrganizationalUnitName, role.to_string());
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
-        let identity_pem = parameters.signed_by(&key, &self.issuer)?.pem() + &key.serialize_pem();
-        Ok(Credentials { authority_pem: self.certificate_pem.clone(), identity_pem })
+        Ok(parameters.signed_by(&key, &self.issuer)?.pem())
+    }
+}
+
+/// A new key that has no certificate yet.
+pub struct PrivateKey(KeyPair);
+
+impl PrivateKey {
+    pub fn generate() -> Result<Self, CredentialsError> {
+        Ok(Self(KeyPair::generate()?))
+    }
+
+    pub fn to_public_pem(&self) -> String {
+        self.0.public_key_pem()
+    }
+
+    pub fn into_credentials(self, authority_pem: &str, certificate_pem: &str) -> Credentials {
+        let identity_pem = format!("{certificate_pem}{}", self.0.serialize_pem());
+        Credentials { authority_pem: authority_pem.into(), identity_pem }
     }
 }
 

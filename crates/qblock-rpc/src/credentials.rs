@@ -13,6 +13,7 @@ use x509_parser::parse_x509_certificate;
 use x509_parser::x509::X509Name;
 
 use crate::PeerIdentity;
+use crate::authority::MAX_CLOCK_SKEW;
 
 pub(crate) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
 /// Holds both the certificate and its key, so that one rename replaces them together.
@@ -37,6 +38,7 @@ pub enum CredentialsError {
 pub struct CertificateInfo {
     pub cluster_id: ClusterId,
     pub identity: PeerIdentity,
+    pub issue_time: SystemTime,
     pub expiry_time: SystemTime,
 }
 
@@ -46,14 +48,15 @@ impl CertificateInfo {
         let (_, certificate) = parse_x509_certificate(der).ok()?;
         let subject = certificate.subject();
         let role_name = subject.iter_organizational_unit().next()?.as_str().ok()?;
-        let roles = [Role::Admin, Role::Controller, Role::Node, Role::Gateway];
         let identity = PeerIdentity {
-            role: roles.into_iter().find(|&role| get_role_name(role) == role_name)?,
+            role: Role::from_name(role_name)?,
             name: subject.iter_common_name().next()?.as_str().ok()?.into(),
             certificate_serial: u64::try_from(&certificate.serial).ok()?,
         };
+        let start_time = SystemTime::from(certificate.validity().not_before.to_datetime());
+        let issue_time = start_time + MAX_CLOCK_SKEW;
         let expiry_time = certificate.validity().not_after.to_datetime().into();
-        Some(Self { cluster_id: parse_cluster_id(subject)?, identity, expiry_time })
+        Some(Self { cluster_id: parse_cluster_id(subject)?, identity, issue_time, expiry_time })
     }
 }
 
@@ -61,18 +64,9 @@ pub(crate) fn parse_cluster_id(subject: &X509Name<'_>) -> Option<ClusterId> {
     subject.iter_organization().next()?.as_str().ok()?.parse().ok().map(ClusterId::new)
 }
 
-pub(crate) fn get_role_name(role: Role) -> &'static str {
-    match role {
-        Role::Admin => "admin",
-        Role::Controller => "controller",
-        Role::Node => "node",
-        Role::Gateway => "gateway",
-    }
-}
-
 /// Returns the TLS server name of every process with `role`. It is never resolved.
 pub(crate) fn format_server_name(role: Role) -> String {
-    format!("{}.qblock.invalid", get_role_name(role))
+    format!("{role}.qblock.invalid")
 }
 
 /// Everything that a process needs to authenticate itself and its peers.

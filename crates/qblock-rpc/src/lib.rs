@@ -13,7 +13,7 @@ mod network;
 mod router;
 mod tcp;
 
-pub use authority::CertificateAuthority;
+pub use authority::{CertificateAuthority, PrivateKey};
 pub use connection::{Call, Connection, MAX_QUEUED_BYTES};
 pub use credentials::{CertificateInfo, Credentials, CredentialsError, write_private_file};
 pub use error::{Refusal, RpcError};

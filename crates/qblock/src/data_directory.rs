@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use qblock_protocol::Role;
-use qblock_rpc::{CertificateInfo, write_private_file};
+use qblock_rpc::{CertificateInfo, PeerIdentity, write_private_file};
 use serde::{Deserialize, Serialize};
 
 use crate::provisioning::create_private_directory;
@@ -19,6 +19,19 @@ struct Owner {
     cluster_id: String,
     role: Role,
     name: String,
+    /// Distinguishes a damaged file from that of another owner.
+    checksum: u32,
+}
+
+impl Owner {
+    fn new(cluster_id: &str, role: Role, name: &str) -> Self {
+        let checksum = crc_fast::crc32_iscsi(format!("{cluster_id} {role} {name}").as_bytes());
+        Self { cluster_id: cluster_id.into(), role, name: name.into(), checksum }
+    }
+
+    fn is_intact(&self) -> bool {
+        *self == Self::new(&self.cluster_id, self.role, &self.name)
+    }
 }
 
 /// Holds the lock on a data directory until it is dropped.
@@ -46,20 +59,20 @@ impl DataDirectoryLock {
 }
 
 fn check_owner(path: &Path, certificate: &CertificateInfo) -> Result<()> {
-    let expected = Owner {
-        cluster_id: certificate.cluster_id.to_string(),
-        role: certificate.identity.role,
-        name: certificate.identity.name.clone(),
-    };
+    let PeerIdentity { role, name, .. } = &certificate.identity;
+    let expected = Owner::new(&certificate.cluster_id.to_string(), *role, name);
     let owner_path = path.join(OWNER_FILE);
-    let actual: Owner = match fs::read_to_string(&owner_path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            return Ok(write_private_file(&owner_path, toml::to_string(&expected)?.as_bytes())?);
-        }
-        Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
-        text => text.ok().and_then(|text| toml::from_str(&text).ok()).with_context(|| {
-            format!("{OWNER_FILE} is damaged; delete it if the data belongs to {:?}", expected.name)
-        })?,
+    let record_owner =
+        || Ok(write_private_file(&owner_path, toml::to_string(&expected)?.as_bytes())?);
+    let bytes = match fs::read(&owner_path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return record_owner(),
+        result => result?,
+    };
+    let Some(actual) = toml::from_slice(&bytes).ok().filter(Owner::is_intact) else {
+        // A node's store and the controllers still refuse the data of another cluster or node.
+        let result = record_owner();
+        tracing::warn!(?owner_path, ?result, "replacing a damaged file");
+        return Ok(());
     };
     ensure!(
         actual.cluster_id == expected.cluster_id,

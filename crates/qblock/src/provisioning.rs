@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use qblock_client::{ClusterDescription, ClusterDirectory};
 use qblock_controller::choose_group_count;
 use qblock_protocol::{ClusterId, Role};
-use qblock_rpc::CertificateAuthority;
+use qblock_rpc::{CertificateAuthority, Credentials};
+
+use crate::units::parse_duration;
 
 /// Lifetime of the first admin certificate and of all certificates of a local cluster.
 pub const MAX_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 366 * 24);
@@ -29,6 +31,7 @@ impl Provisioner {
         controller_addresses: &[String],
         initial_node_count: u32,
         group_count: Option<u32>,
+        authority_address: Option<String>,
     ) -> Result<Self> {
         create_private_directory(path)?;
         let entries = fs::read_dir(path).with_context(|| format!("cannot read {path:?}"))?;
@@ -40,6 +43,7 @@ impl Provisioner {
         let description = ClusterDescription {
             group_count: group_count.unwrap_or(choose_group_count(initial_node_count as usize)),
             initial_node_count,
+            authority: authority_address,
             controllers: (controller_addresses.iter().enumerate())
                 .map(|(index, address)| (format!("controller-{index}"), address.clone()))
                 .collect(),
@@ -64,6 +68,26 @@ impl Provisioner {
         &self.directory
     }
 
+    pub fn issue_credentials(
+        &self,
+        role: Role,
+        name: &str,
+        lifetime: Duration,
+    ) -> Result<Credentials> {
+        Ok(self.authority.issue_credentials(role, name, SystemTime::now() + lifetime)?)
+    }
+
+    /// Returns a certificate for `public_key_pem`, as PEM.
+    pub fn sign_key(
+        &self,
+        role: Role,
+        name: &str,
+        public_key_pem: &str,
+        lifetime: Duration,
+    ) -> Result<String> {
+        Ok(self.authority.sign_key(role, name, public_key_pem, SystemTime::now() + lifetime)?)
+    }
+
     /// Writes a cluster directory with new credentials. An existing one must have the same owner.
     pub fn issue_directory(
         &self,
@@ -72,24 +96,14 @@ impl Provisioner {
         lifetime: Duration,
         output_directory: &Path,
     ) -> Result<ClusterDirectory> {
-        ensure!(
-            !lifetime.is_zero() && lifetime <= MAX_CERTIFICATE_LIFETIME,
-            "a certificate's lifetime must be above zero and at most 10 years"
-        );
-        if ClusterDirectory::exists(output_directory) {
-            let existing = ClusterDirectory::open(output_directory)?;
-            let certificate = existing.certificate();
-            ensure!(
-                certificate.cluster_id == self.directory.certificate().cluster_id
-                    && (certificate.identity.role, existing.name()) == (role, name),
-                "{output_directory:?} holds the credentials of another process or cluster ({:?}); \
-                 choose another directory",
-                existing.name(),
-            );
-        }
+        open_owned_directory(
+            output_directory,
+            self.directory.certificate().cluster_id,
+            role,
+            name,
+        )?;
         create_private_directory(output_directory)?;
-        let credentials =
-            self.authority.issue_credentials(role, name, SystemTime::now() + lifetime)?;
+        let credentials = self.issue_credentials(role, name, lifetime)?;
         let issued =
             ClusterDirectory::create(output_directory, self.directory.description(), &credentials)?;
         // Nodes and controllers store the cluster map themselves.
@@ -98,6 +112,36 @@ impl Provisioner {
         }
         Ok(issued)
     }
+}
+
+pub fn parse_lifetime(text: &str) -> Result<Duration, String> {
+    let lifetime = parse_duration(text)?;
+    if lifetime.is_zero() || lifetime > MAX_CERTIFICATE_LIFETIME {
+        return Err("a certificate's lifetime must be above zero and at most 10 years".into());
+    }
+    Ok(lifetime)
+}
+
+/// Returns the cluster directory at `path`, if there is one. Fails if it has another owner.
+pub fn open_owned_directory(
+    path: &Path,
+    cluster_id: ClusterId,
+    role: Role,
+    name: &str,
+) -> Result<Option<ClusterDirectory>> {
+    if !ClusterDirectory::exists(path) {
+        return Ok(None);
+    }
+    let directory = ClusterDirectory::open(path)?;
+    let certificate = directory.certificate();
+    ensure!(
+        (certificate.cluster_id, certificate.identity.role, directory.name())
+            == (cluster_id, role, name),
+        "{path:?} holds the credentials of another process or cluster ({:?}); choose another \
+         directory",
+        directory.name(),
+    );
+    Ok(Some(directory))
 }
 
 /// Durably creates `path` and its missing ancestors, accessible only to their owner.

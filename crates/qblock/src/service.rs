@@ -1,9 +1,9 @@
 //! What the long-running commands share: credentials, listening and termination.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use qblock_client::ClusterDirectory;
 use qblock_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
@@ -18,6 +18,21 @@ pub fn open_service_directory(path: &Path, expected_role: Role) -> Result<Cluste
          a directory for this process with `qblock credentials issue` and pass it as --cluster"
     );
     Ok(directory)
+}
+
+/// Like [`open_service_directory`], but also accepts an admin certificate.
+pub fn open_client_directory(path: &Path, expected_role: Role) -> Result<ClusterDirectory> {
+    open_service_directory(path, Role::Admin)
+        .or_else(|_| open_service_directory(path, expected_role))
+}
+
+pub fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let address = text.trim().to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    address.context("expected a host that resolves and a port, such as 127.0.0.1:10809")
+}
+
+pub fn read_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 /// Returns whether `address` has a host, such as 0.0.0.0, to which peers cannot connect.

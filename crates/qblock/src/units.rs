@@ -1,6 +1,6 @@
 //! Parsers and formatters for the values that users type.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytesize::ByteSize;
 
@@ -41,6 +41,16 @@ pub fn format_fraction(fraction: f64) -> String {
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
     humantime::parse_duration(&text.trim().to_lowercase())
         .map_err(|_| "expected a duration with a unit, such as 30s, 5min or 2h".into())
+}
+
+pub fn convert_to_unix_seconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+/// Formats an estimate in its two largest units, such as `3h 20m`.
+pub fn format_estimate(seconds: u64) -> String {
+    let text = humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    text.split(' ').take(2).collect::<Vec<_>>().join(" ")
 }
 
 pub fn parse_switch(text: &str) -> Result<bool, String> {

@@ -16,8 +16,12 @@ pub struct Availability {
     /// Groups that have a majority, but a member that is down or has lost its data.
     pub degraded_group_count: usize,
     pub unavailable_group_count: usize,
+    /// Members of all groups that are down or have lost their data.
+    pub missing_member_count: usize,
     /// Volumes with a stripe, written or not, in an unavailable group, and their clones.
     pub unavailable_volumes: Vec<String>,
+    /// The same for the degraded groups.
+    pub degraded_volumes: Vec<String>,
 }
 
 impl Availability {
@@ -28,24 +32,27 @@ impl Availability {
             node.is_some_and(|node| node.to_member() == *member && is_serving(node))
         };
         let mut availability = Self::default();
-        let mut is_group_unavailable = Vec::new();
+        let (mut is_group_unavailable, mut is_group_degraded) = (Vec::new(), Vec::new());
         for (_, group) in state.iter_groups() {
             let is_unavailable = group.iter_voters().filter(is_available).count() < QUORUM_SIZE;
-            if is_unavailable {
-                availability.unavailable_group_count += 1;
-            } else if !group.members.iter().all(is_available) {
-                availability.degraded_group_count += 1;
-            }
+            let missing_count = group.members.iter().filter(|member| !is_available(member)).count();
+            let is_degraded = missing_count > 0 && !is_unavailable;
+            availability.missing_member_count += missing_count;
+            availability.unavailable_group_count += usize::from(is_unavailable);
+            availability.degraded_group_count += usize::from(is_degraded);
             is_group_unavailable.push(is_unavailable);
+            is_group_degraded.push(is_degraded);
         }
-        if availability.unavailable_group_count > 0 {
-            availability.unavailable_volumes = list_affected_volumes(state, &is_group_unavailable);
-        }
+        availability.unavailable_volumes = list_affected_volumes(state, &is_group_unavailable);
+        availability.degraded_volumes = list_affected_volumes(state, &is_group_degraded);
         availability
     }
 }
 
 fn list_affected_volumes(state: &ClusterState, is_group_affected: &[bool]) -> Vec<String> {
+    if !is_group_affected.contains(&true) {
+        return Vec::new();
+    }
     let group_count = state.group_count();
     let has_affected_stripe = |volume: &VolumeEntry| {
         let stripe_count = (volume.size_bytes.div_ceil(STRIPE_BYTES as u64))

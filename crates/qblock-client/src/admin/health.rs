@@ -73,9 +73,12 @@ fn explain_unavailability(status: &Status) -> Option<String> {
 }
 
 /// A node refuses new blocks for good when it is full and cannot relocate any of its groups.
+/// It reports an actual refusal; without recent writes, the refusal is predicted.
 fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
     let mut replica_sets = BTreeMap::<_, BTreeSet<_>>::new();
-    for node in iter_running_nodes(status).filter(|node| is_full(&node.space)) {
+    for node in
+        iter_running_nodes(status).filter(|node| node.is_out_of_space || is_full(&node.space))
+    {
         replica_sets.insert(node.node_id, BTreeSet::new());
     }
     for (_, group) in state.iter_groups() {
@@ -86,7 +89,7 @@ fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
     }
     let blocked_nodes = replica_sets.iter().filter_map(|(&node_id, sets)| {
         let node = status.find_node(node_id).filter(|_| !sets.is_empty())?;
-        (!can_relocate(status, state, node, sets)).then_some(node)
+        (node.is_out_of_space || !can_relocate(status, state, node, sets)).then_some(node)
     });
     Some(format!(
         "new blocks are refused, because no other node has room for copies from these full nodes: \
@@ -163,7 +166,12 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
 
     let degraded_count = status.availability.degraded_group_count;
     if degraded_count > 0 {
-        reasons.push(format!("{degraded_count} of {} groups lack a member", status.group_count));
+        let volumes = format_names(&status.availability.degraded_volumes);
+        reasons.push(format!(
+            "{degraded_count} of {} groups lack a member; affected volumes: {}",
+            status.group_count,
+            volumes.as_deref().unwrap_or("none")
+        ));
     }
     let backlog_count: u64 = iter_running_nodes(status).map(|node| node.repair_backlog_count).sum();
     if backlog_count > 0 {

@@ -2,6 +2,7 @@
 
 mod availability;
 mod copies;
+mod forecast;
 mod fsck;
 mod health;
 mod locate;
@@ -17,8 +18,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, NodeCommand,
-    VolumeCommand,
+    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, ListProcesses,
+    NodeCommand, ProcessStatus, VolumeCommand,
 };
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
@@ -28,6 +29,7 @@ use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
 
 pub use self::availability::Availability;
+pub use self::forecast::Forecast;
 pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
@@ -42,7 +44,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 pub enum AdminError {
     #[error(transparent)]
     Refused(#[from] ControlError),
-    #[error("{0}; pass a directory with an admin certificate as --cluster")]
+    #[error("{0}; pass a directory with a valid admin certificate as --cluster")]
     PermissionDenied(Refusal),
     #[error(
         "the controllers are unavailable: {reason}; check that a majority of them is running \
@@ -116,6 +118,7 @@ impl Admin {
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
         match self.query_leader(&request).await {
             Ok(update) => drop(self.cluster.merge_state(update)),
+            Err(error @ AdminError::PermissionDenied(_)) => return Err(error),
             Err(error) if !self.fetch_state_without_leader().await => return Err(error),
             Err(error) => tracing::warn!("using the nodes' copy of the catalog, because {error}"),
         }
@@ -125,6 +128,11 @@ impl Admin {
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
         let volume = self.fetch_state().await?.find_volume(name).cloned();
         volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
+    }
+
+    /// Lists the running and recently stopped processes. A new leader learns them within seconds.
+    pub async fn fetch_processes(&self) -> Result<Vec<ProcessStatus>, AdminError> {
+        self.query_leader(&ListProcesses).await
     }
 
     /// Lists the nodes of the cached state that have not been removed.

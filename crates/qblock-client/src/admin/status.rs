@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use futures::future::join_all;
-use qblock_protocol::message::control::{ControllerInfo, GetStatus, Hold, NodeReport, SpaceReport};
+use qblock_protocol::message::control::{
+    ControllerInfo, GetStatus, Hold, NodeReport, SpaceRates, SpaceReport,
+};
 use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 
 use super::health::assess_health;
-use super::{Admin, AdminError, Availability, Health};
+use super::{Admin, AdminError, Availability, Forecast, Health};
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -23,6 +25,11 @@ pub struct Status {
     pub group_count: u32,
     #[serde(flatten)]
     pub availability: Availability,
+    /// Zero if the controllers have no leader.
+    #[serde(flatten)]
+    pub rates: SpaceRates,
+    #[serde(flatten)]
+    pub forecast: Forecast,
     /// Whether the other nodes have room to restore three copies after the loss of any one host.
     pub can_absorb_host_loss: bool,
     pub can_absorb_rack_loss: bool,
@@ -94,6 +101,8 @@ pub struct NodeSummary {
     pub group_count: u32,
     pub repair_backlog_count: u64,
     pub change_backlog_count: u64,
+    /// Whether the node has recently refused a write for good, and freed no space since.
+    pub is_out_of_space: bool,
     pub wait_reasons: Vec<String>,
     pub counters: BTreeMap<String, u64>,
 }
@@ -117,6 +126,7 @@ impl Admin {
     /// Asks the nodes directly if the controllers have no leader.
     pub async fn fetch_status(&self) -> Result<Status, AdminError> {
         match self.fetch_leader_status().await {
+            Err(error @ AdminError::PermissionDenied(_)) => Err(error),
             Err(error) if self.fetch_state_without_leader().await => {
                 let controller_error = Some(error.to_string());
                 Ok(self.poll_nodes(Status { controller_error, ..Status::default() }).await)
@@ -140,6 +150,7 @@ impl Admin {
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
             holds: reply.holds,
+            rates: reply.rates,
             failed_racks: reply.failed_racks,
             placement_wait_reason: reply.placement_wait_reason,
             ..Status::default()
@@ -196,11 +207,16 @@ impl Status {
             (prefix.to_owned(), node.name.len(), node.name.clone())
         });
         self.node_indexes = self.nodes.iter().map(|node| node.node_id).zip(0..).collect();
+        // The leader lists a rack up to one tick before it commits that the rack's nodes are down.
+        self.failed_racks.retain(|rack| {
+            self.nodes.iter().any(|node| node.rack == *rack && !node.state.is_running())
+        });
         self.group_count = state.group_count();
         self.volume_count = state.iter_volumes().count();
         self.availability = Availability::compute(state, |node| {
             self.find_node(node.node_id).is_some_and(|summary| summary.state.is_running())
         });
+        self.forecast = Forecast::compute(&self);
         assess_health(&mut self, state);
         self
     }
@@ -255,6 +271,7 @@ fn summarize_node(
         group_count: memberships.group_count,
         repair_backlog_count: report.repair_backlog_count,
         change_backlog_count: report.change_backlog_count,
+        is_out_of_space: report.is_out_of_space,
         wait_reasons: report.wait_reasons,
         counters: report.counters,
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
 use qblock_protocol::{ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId};
 use qblock_quorum::CallError;
@@ -46,7 +47,7 @@ struct Totals {
 }
 
 struct NodeSamples {
-    earlier: Vec<VolumeUsage>,
+    earlier: Vec<(VolumeId, [u64; 3])>,
     later: Vec<VolumeUsage>,
     interval: Duration,
 }
@@ -67,15 +68,18 @@ impl Admin {
         let is_clone = selected_volume.is_some_and(|volume| volume.parent.is_some());
         let request = GetVolumeUsage { volume_id: volume_id.filter(|_| !is_clone) };
         let node_ids = self.list_node_ids();
-        let samplers =
-            node_ids.iter().map(|&node_id| self.sample_node(node_id, &request, interval));
+        let request = &request;
+        let mut samplers: FuturesUnordered<_> = (node_ids.into_iter())
+            .map(async |node_id| (node_id, self.sample_node(node_id, request, interval).await))
+            .collect();
         let (mut totals, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());
-        for (samples, &node_id) in join_all(samplers).await.into_iter().zip(&node_ids) {
+        while let Some((node_id, samples)) = samplers.next().await {
             match samples {
                 Ok(samples) => add_samples(&mut totals, &samples),
                 Err(_) => unreachable_nodes.push(self.get_node_name(node_id)),
             }
         }
+        unreachable_nodes.sort();
         let state = self.cluster.state();
         let volumes = (state.iter_volumes())
             .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
@@ -89,7 +93,8 @@ impl Admin {
         request: &GetVolumeUsage,
         interval: Duration,
     ) -> Result<NodeSamples, CallError> {
-        let earlier = self.cluster.call_node(node_id, request).await?;
+        let earlier =
+            self.cluster.call_node(node_id, request).await?.iter().map(extract_counters).collect();
         let start_time = Instant::now();
         sleep(interval).await;
         let later = self.cluster.call_node(node_id, request).await?;
@@ -97,17 +102,19 @@ impl Admin {
     }
 }
 
+/// Returns the required bytes, reads and writes.
+fn extract_counters(usage: &VolumeUsage) -> (VolumeId, [u64; 3]) {
+    let required_bytes = usage.layers.iter().map(|layer| layer.required_bytes).sum();
+    (usage.volume_id, [required_bytes, usage.activity.read_count, usage.activity.write_count])
+}
+
 fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
     let mut differences = BTreeMap::<_, [i128; 3]>::new();
-    for (usages, sign) in [(&samples.earlier, -1), (&samples.later, 1)] {
-        for usage in usages {
-            let required_bytes = usage.layers.iter().map(|layer| layer.required_bytes).sum();
-            let values = [required_bytes, usage.activity.read_count, usage.activity.write_count];
-            for (sum, value) in
-                differences.entry(usage.volume_id).or_default().iter_mut().zip(values)
-            {
-                *sum += sign * i128::from(value);
-            }
+    let earlier = samples.earlier.iter().map(|&counters| (counters, -1));
+    let later = samples.later.iter().map(|usage| (extract_counters(usage), 1));
+    for ((volume_id, values), sign) in earlier.chain(later) {
+        for (sum, value) in differences.entry(volume_id).or_default().iter_mut().zip(values) {
+            *sum += sign * i128::from(value);
         }
     }
     for (volume_id, differences) in differences {

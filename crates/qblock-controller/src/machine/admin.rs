@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use qblock_protocol::VolumeEntry;
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, Hold, HoldScope, VolumeCommand,
 };
+use qblock_protocol::{Role, VolumeEntry};
 
 use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
-use crate::validation::ensure_argument;
+use crate::validation::{ensure_argument, validate_label};
 
 /// A duplicate is recognized until this many later commands have run.
 const RESULT_COUNT: usize = 16_384;
@@ -54,6 +54,7 @@ impl StateMachine {
                 machine.state.publish_settings(settings);
                 Ok(Output::Settings)
             }
+            AdminCommand::Revoke { role, name } => machine.revoke_identity(role, &name),
             AdminCommand::CreateHold { scope, duration } => {
                 machine.create_hold(scope, duration, unix_seconds)
             }
@@ -86,6 +87,16 @@ impl StateMachine {
             }
         }
         result
+    }
+
+    fn revoke_identity(&mut self, role: Role, name: &str) -> CommandResult {
+        validate_label("name", name)?;
+        ensure_argument!(
+            role != Role::Node || self.find_current_node(name).is_err(),
+            "node {name:?} belongs to the cluster; `qblock node remove` also revokes it"
+        );
+        self.state.publish_revocation(role, name);
+        Ok(Output::Done)
     }
 
     fn create_hold(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qblock_protocol::{
     ClusterState, DeletedVolumes, GroupEntry, GroupId, NodeEntry, NodeId, Revised, Revision,
-    Settings, StateUpdate, VolumeEntry, VolumeId,
+    Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -71,6 +71,11 @@ impl IndexedState {
                 merged.revision = deleted.revision;
                 merged.value.merge(&deleted.value);
             }
+            if let Some(revocations) = &update.revocations {
+                let merged = result.revocations.get_or_insert_default();
+                merged.revision = revocations.revision;
+                merged.value.merge(&revocations.value);
+            }
         }
         Some(result)
     }
@@ -110,6 +115,13 @@ impl IndexedState {
         value.insert(volume_id);
         let deleted_volumes = Some(Revised { revision: self.get_next_revision(), value });
         self.publish_update(StateUpdate { deleted_volumes, ..StateUpdate::default() });
+    }
+
+    pub(super) fn publish_revocation(&mut self, role: Role, name: &str) {
+        let mut value = Revocations::default();
+        value.insert(role, name);
+        let revocations = Some(Revised { revision: self.get_next_revision(), value });
+        self.publish_update(StateUpdate { revocations, ..StateUpdate::default() });
     }
 
     pub(super) fn get_next_revision(&self) -> Revision {

@@ -2,7 +2,7 @@
 
 use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription, RegisterNode};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, Revision};
+use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, Revision, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{CommandResult, Output, StateMachine};
@@ -83,15 +83,13 @@ impl StateMachine {
                 }
                 node.clone()
             }
-            Some(_) if is_repeated || replaces.is_some() => {
-                return Err(ControlError::NodeRemoved { name });
-            }
+            Some(_) => return Err(ControlError::NodeRemoved { name }),
             // The identifier that this node would get can belong to another node in its stored map.
             None if replaces.is_some() && !self.are_groups_placed() => {
                 let evidence = format!("node {name:?} has an incarnation that they did not issue");
                 return Err(ControlError::StateLost { evidence });
             }
-            _ => self.allocate_node(name, description.clone()),
+            None => self.allocate_node(name, description.clone()),
         };
         node.incarnation = node.incarnation.max(self.incarnation_floor).next();
         node.liveness = Liveness::Up;
@@ -139,8 +137,11 @@ impl StateMachine {
                 (node.mode, node.liveness) = (NodeMode::Removed, Liveness::Dead);
             }
         }
-        let member = node.to_member();
+        let (member, mode) = (node.to_member(), node.mode);
         self.state.publish_nodes(vec![node]);
+        if mode == NodeMode::Removed {
+            self.state.publish_revocation(Role::Node, name);
+        }
         Ok(Output::Node(member))
     }
 

@@ -154,7 +154,7 @@ impl Membership {
         match leader_view.iter().find(|own| own.raft_id == raft_id) {
             Some(own) if own.is_voter && own.address == address => Ok(()),
             None if has_joined => {
-                Err("it was removed; stop it, or empty its data directory to rejoin".into())
+                Err("it was removed, and can return only under a new name".into())
             }
             _ => match self
                 .peers

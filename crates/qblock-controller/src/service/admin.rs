@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, HolderAction, MAX_CONTROL_WAIT,
     PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{Revision, StateUpdate};
+use qblock_protocol::{Revision, Role, StateUpdate};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -12,6 +12,7 @@ use super::leader::Leader;
 use super::session::{HolderOutcome, HolderWait};
 use super::{HandlerError, HandlerResult, wait_for_majority};
 use crate::machine::{AdminRequest, Command, Output};
+use crate::validation::ensure_argument;
 
 impl Leader {
     pub async fn handle_administer(
@@ -103,6 +104,14 @@ impl Leader {
                 if let Some(reason) = self.explain_placement_wait() {
                     return Err(ControlError::NotReady { reason }.into());
                 }
+            }
+            AdminCommand::Revoke { role: Role::Controller, name } => {
+                let controllers = self.replica.log.list_controllers().controllers;
+                ensure_argument!(
+                    controllers.iter().all(|controller| controller.name != *name),
+                    "controller {name:?} belongs to the cluster; `qblock controller remove` also \
+                     revokes it"
+                );
             }
             AdminCommand::Volume { command: VolumeCommand::Transfer { gateway_name }, .. }
                 if !self.wait_until(|| self.list_gateway_names().contains(gateway_name)).await =>

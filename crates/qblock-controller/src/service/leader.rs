@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::liveness::NodeMonitor;
+use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
 use super::session::Sessions;
 use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
@@ -30,6 +31,7 @@ pub(super) struct Leader {
     pub term: u64,
     pub nodes: RefCell<NodeMonitor>,
     pub sessions: RefCell<Sessions>,
+    pub processes: RefCell<ProcessReports>,
     pub resolution: RefCell<ResolutionTracker>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
@@ -50,6 +52,7 @@ impl Leader {
             term,
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
+            processes: RefCell::default(),
             resolution: RefCell::default(),
             refused_addresses: RefCell::default(),
             changed: Notify::new(),

@@ -8,6 +8,7 @@ use qblock_protocol::{Liveness, Member, NodeEntry, NodeId, NodeMode, STRIPE_BYTE
 use tokio::time::Instant;
 
 use super::leader::Leader;
+use super::rates::RateEstimator;
 
 #[derive(Default)]
 pub(super) struct NodeMonitor {
@@ -17,6 +18,7 @@ pub(super) struct NodeMonitor {
     held_at: BTreeMap<NodeId, Instant>,
     /// Computed at most once per tick, because every heartbeat's reply includes it.
     space_summary: Option<SpaceSummary>,
+    pub rates: RateEstimator,
 }
 
 impl NodeMonitor {
@@ -26,6 +28,9 @@ impl NodeMonitor {
 
     pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
         self.record_contact(node_id);
+        if let Some(earlier) = self.reports.get(&node_id) {
+            self.rates.record_difference(earlier, &report);
+        }
         self.reports.insert(node_id, report);
     }
 

@@ -6,6 +6,8 @@ mod group;
 mod leader;
 mod liveness;
 mod node;
+mod process;
+mod rates;
 mod resolution;
 mod session;
 mod status;
@@ -97,6 +99,10 @@ impl Service {
         router: Router<ServerConnection>,
         listener: Box<dyn Listener>,
     ) {
+        let replica = self.replica.clone();
+        let router = router.refuse_revoked_peers(move |peer| {
+            replica.borrow_machine().cluster().revocations().contains(peer.role, &peer.name)
+        });
         let Routes { router, .. } = Routes { service: &self, router }
             .add_replica_route(async |replica, request: FetchState| {
                 replica.create_update(request.known_revision).await
@@ -111,6 +117,8 @@ impl Service {
             .add_leader_route(Leader::handle_fetch_latest_state)
             .add_leader_route(Leader::handle_get_status)
             .add_leader_route(Leader::handle_administer)
+            .add_leader_route(Leader::handle_report_process)
+            .add_leader_route(Leader::handle_list_processes)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)

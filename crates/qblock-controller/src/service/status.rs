@@ -35,11 +35,13 @@ impl Leader {
                 report: self.nodes.borrow().get_report(node_id).cloned(),
             })
         });
+        let rates = self.nodes.borrow().rates.compute_rates();
         Ok(ClusterStatus {
             update,
             placement_wait_reason: self.explain_placement_wait(),
             nodes: nodes.collect(),
             space: self.get_space_summary(),
+            rates,
             holds: machine.iter_holds(self.replica.get_unix_seconds()).collect(),
             failed_racks: self.list_failed_racks(),
             transfers: machine.list_transfers(),

@@ -9,6 +9,7 @@ impl Leader {
     pub async fn run_tick(&self) -> HandlerResult<()> {
         self.borrow_machine().check_not_lost()?;
         self.nodes.borrow_mut().expire_space_summary();
+        self.nodes.borrow_mut().rates.take_sample();
         self.remove_silent_sessions();
         for plan_command in [
             Self::plan_placement,

@@ -183,11 +183,10 @@ async fn removes_member_only_when_it_is_silent_and_its_partners_are_up() {
 
         cluster.change_node("node-0", removal).await.unwrap();
 
-        let node = &cluster.nodes[0];
-        let result = node.peer.call_leader(&node.create_heartbeat(LogPosition::default())).await;
-        assert_eq!(result.unwrap_err(), ControlError::NodeRemoved { name: "node-0".into() });
         let request = RegisterNode { request_id: 2, replaces: None, description: describe_node(0) };
-        assert_ne!(node.peer.call_leader(&request).await.unwrap().node_id, node.member.node_id);
+        let result = cluster.nodes[0].peer.cluster.call_controller(&request).await;
+        let expected = qblock_rpc::Refusal::CertificateRevoked { name: "node-0".into() };
+        assert_eq!(result.unwrap_err().refusal, Some(expected));
     })
     .await;
 }

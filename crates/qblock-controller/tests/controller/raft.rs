@@ -211,7 +211,8 @@ async fn keeps_command_that_only_leader_and_rolled_back_follower_had() {
 async fn replaces_leader_with_new_controller_and_refuses_removal_that_loses_majority() {
     run_test(async {
         let mut cluster = RaftCluster::start().await;
-        cluster.admin.0.cluster.add_controller_address("controller-3");
+        let addresses = [0, 1, 2, 3].map(|index| format!("controller-{index}"));
+        cluster.admin.0.cluster.set_controller_addresses(&addresses);
         cluster.start_controller("controller-3");
         wait_until("the new controller is a voter", async || {
             let list = cluster.call_controller("controller-3", &ListControllers).await.unwrap();

@@ -7,7 +7,9 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Member, NodeMode};
-use tokio::time::sleep;
+use qblock_quorum::ControllersUnavailable;
+use qblock_rpc::Refusal;
+use tokio::time::{sleep, timeout};
 
 use super::identity::{check_incarnation, check_witness, request_incarnation};
 use super::metadata::{MetadataChange, Registration};
@@ -55,7 +57,7 @@ async fn register_node(node: &NodeContext) -> Result<(), NodeError> {
             node.append_metadata(MetadataChange::SetRegistration(registration));
         }
         Ok(Err(error)) => wait_after_failure(node, &check_refusal(error)?).await,
-        Err(error) => wait_after_failure(node, &error).await,
+        Err(error) => wait_after_failure(node, &check_revocation(error)?).await,
     }
     Ok(())
 }
@@ -66,6 +68,13 @@ fn check_refusal(error: ControlError) -> Result<ControlError, NodeError> {
         ControlError::NodeRemoved { .. } => Err(NodeError::Removed),
         ControlError::InvalidArgument(message) => Err(NodeError::InvalidDescription(message)),
         error => Ok(error),
+    }
+}
+
+fn check_revocation(error: ControllersUnavailable) -> Result<ControllersUnavailable, NodeError> {
+    match error.refusal {
+        Some(Refusal::CertificateRevoked { .. }) => Err(NodeError::Removed),
+        _ => Ok(error),
     }
 }
 
@@ -100,13 +109,13 @@ async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallibl
                 None
             }
             Ok(Err(error)) => Some(handle_refusal(node, member, error)?),
-            Err(error) => Some(error.to_string()),
+            Err(error) => Some(check_revocation(error)?.to_string()),
         };
         if let Some(error) = failure.as_ref().filter(|_| last_failure.is_none()) {
             tracing::warn!(%error, "heartbeat failed; serving from the stored cluster map");
         }
         last_failure = failure;
-        sleep(membership.config.heartbeat_interval).await;
+        timeout(membership.config.heartbeat_interval, node.report_changed.notified()).await.ok();
     }
 }
 

@@ -100,7 +100,12 @@ impl NodeContext {
                 BlockError::Rejected(_) | BlockError::Unreachable => {
                     counters.rejected_ballot_count += 1;
                 }
-                BlockError::OutOfSpace { .. } => counters.out_of_space_count += 1,
+                BlockError::OutOfSpace { is_relief_expected, .. } => {
+                    counters.out_of_space_count += 1;
+                    if !is_relief_expected {
+                        self.record_space_refusal();
+                    }
+                }
                 BlockError::BlockRequired => counters.block_required_count += 1,
             }
         }

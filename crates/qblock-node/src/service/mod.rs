@@ -22,8 +22,11 @@ use crate::context::NodeContext;
 use crate::{membership, repair};
 
 pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
-    let node = node.clone();
+    let (node, cluster) = (node.clone(), node.cluster.clone());
     let router = Router::new(move |connection| Session::new(&node, connection))
+        .refuse_revoked_peers(move |peer| {
+            cluster.state().revocations().contains(peer.role, &peer.name)
+        })
         .route(handle_fetch_state)
         .route(handle_push_state)
         .route(read::handle_read)
@@ -53,10 +56,11 @@ async fn handle_push_state(session: Rc<Session>, mut request: PushState) {
     let node = &session.node;
     // A node without a map takes the first complete one, which must have this cluster's size.
     request.update.group_count = node.config.store.group_count;
-    // No request depends on a deletion or a setting, so only their authors may push them.
+    // No request depends on a deletion, setting or revocation, so only their authors may push them.
     if !matches!(session.connection.peer().role, Role::Controller | Role::Admin) {
         let update = &mut request.update;
         (update.deleted_volumes, update.settings, update.revision) = (None, None, Revision::ZERO);
+        update.revocations = None;
     }
     node.cluster.merge_state(request.update);
     node.wait_until_metadata_durable().await;

@@ -8,8 +8,8 @@ use crate::{BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeId
 define_methods! {
     220: ListCopies => CopyPage, [Admin, Node];
     221: LocateBlock => Vec<CopyReport>, [Admin];
-    222: GetNodeReport => NodeReport, [Admin, Controller];
-    223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller];
+    222: GetNodeReport => NodeReport, [Admin, Controller, Monitor];
+    223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller, Monitor];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

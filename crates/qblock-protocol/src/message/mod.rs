@@ -1,5 +1,6 @@
 //! Requests and replies, one module per subject.
 
+pub mod authority;
 pub mod block;
 pub mod change;
 pub mod control;

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Member, Revision, StateUpdate, define_methods};
 
 define_methods! {
-    1: Hello => HelloReply, [Admin, Controller, Node, Gateway];
-    2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway];
+    1: Hello => HelloReply, [Admin, Controller, Node, Gateway, Monitor];
+    2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway, Monitor];
     3: PushState => (), [Admin, Controller, Node, Gateway];
     4: ReportWitnesses => (), [Admin, Node, Gateway];
 }

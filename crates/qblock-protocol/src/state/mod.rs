@@ -7,6 +7,7 @@ mod deleted;
 mod failure_domain;
 mod group;
 mod node;
+mod revocations;
 mod settings;
 mod volume;
 
@@ -21,6 +22,7 @@ pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };
 pub use self::node::{Liveness, NodeEntry, NodeMode};
+pub use self::revocations::Revocations;
 pub use self::settings::Settings;
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry};
 use crate::{GroupId, NodeId, Revision, VolumeId};
@@ -49,6 +51,7 @@ pub struct StateUpdate {
     pub groups: Vec<(GroupId, GroupEntry)>,
     pub volumes: Vec<Arc<VolumeEntry>>,
     pub deleted_volumes: Option<Revised<DeletedVolumes>>,
+    pub revocations: Option<Revised<Revocations>>,
 }
 
 impl StateUpdate {
@@ -60,6 +63,7 @@ impl StateUpdate {
             && self.groups.is_empty()
             && self.volumes.is_empty()
             && self.deleted_volumes.is_none()
+            && self.revocations.is_none()
     }
 }
 
@@ -75,6 +79,7 @@ pub struct ClusterState {
     chunk_revisions: Vec<Revision>,
     volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
     deleted_volumes: Revised<DeletedVolumes>,
+    revocations: Revised<Revocations>,
 }
 
 impl ClusterState {
@@ -85,6 +90,10 @@ impl ClusterState {
 
     pub fn settings(&self) -> &Settings {
         &self.settings.value
+    }
+
+    pub fn revocations(&self) -> &Revocations {
+        &self.revocations.value
     }
 
     /// Zero until the controllers have placed the groups.
@@ -104,7 +113,7 @@ impl ClusterState {
         self.volumes.get(&volume_id)
     }
 
-    /// Returns the newest node called `name`. A removed node's name can be reused.
+    /// Returns the newest node called `name`.
     pub fn find_node(&self, name: &str) -> Option<&NodeEntry> {
         self.nodes.values().rfind(|node| node.name == name)
     }
@@ -167,6 +176,7 @@ impl ClusterState {
                 .collect(),
             deleted_volumes: is_changed(self.deleted_volumes.revision)
                 .then(|| self.deleted_volumes.clone()),
+            revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
         }
     }
 
@@ -217,6 +227,7 @@ impl ClusterState {
         });
         self.merge_groups(&mut update);
         self.merge_volumes(&mut update);
+        self.merge_revocations(&mut update);
         let previous_revision = self.revision;
         if update.base_revision <= self.revision {
             self.revision = self.revision.max(update.revision);
@@ -247,6 +258,15 @@ impl ClusterState {
             let revision = &mut self.chunk_revisions[group_id.get() as usize / GROUPS_PER_CHUNK];
             *revision = group.revision.max(*revision);
         }
+    }
+
+    fn merge_revocations(&mut self, update: &mut StateUpdate) {
+        update.revocations.take_if(|revocations| {
+            let previous_revision = self.revocations.revision;
+            self.revocations.revision = previous_revision.max(revocations.revision);
+            !self.revocations.value.merge(&revocations.value)
+                && revocations.revision <= previous_revision
+        });
     }
 
     fn merge_volumes(&mut self, update: &mut StateUpdate) {

@@ -141,7 +141,7 @@ impl Cluster {
         match host.role {
             Role::Controller => process.spawn(self.controller_log.clone().serve(listen())),
             Role::Node => process.spawn(cluster.run_node(host.clone(), listen(), network)),
-            Role::Gateway | Role::Admin => {
+            Role::Gateway | Role::Admin | Role::Monitor | Role::Token => {
                 process.spawn(cluster.run_gateway(host.clone(), network))
             }
         };

@@ -11,7 +11,7 @@ use clap::{Args, Subcommand, value_parser};
 use qblock_client::ClusterDirectory;
 use qblock_controller::MAX_GROUP_COUNT;
 use qblock_nbd::{Address, NbdClient};
-use qblock_protocol::{PAGE_BYTES, REPLICA_COUNT, Role};
+use qblock_protocol::{ClusterState, PAGE_BYTES, REPLICA_COUNT, Role, VolumeId};
 use serde::Serialize;
 
 use super::GlobalOptions;
@@ -86,6 +86,9 @@ pub struct InitArguments {
     /// The cluster starts serving once this many nodes have registered
     #[arg(long, value_name = "COUNT", value_parser = create_node_count_parser())]
     nodes: u32,
+    /// Address of `qblock authority run`, which enrolls machines and renews certificates
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
+    authority: Option<String>,
     #[command(flatten)]
     placement: PlacementArguments,
 }
@@ -138,16 +141,16 @@ impl Command {
 }
 
 fn initialize_cluster(path: &Path, arguments: &InitArguments) -> Result<String> {
-    let InitArguments { controllers, nodes, placement } = arguments;
+    let InitArguments { controllers, nodes, authority, placement } = arguments;
     let mut distinct_addresses = BTreeSet::new();
-    for address in controllers {
-        ensure!(distinct_addresses.insert(address), "--controllers lists {address} twice");
+    for address in controllers.iter().chain(authority) {
+        ensure!(distinct_addresses.insert(address), "the command line lists {address} twice");
         ensure!(
             !is_wildcard_address(address) && !address.ends_with(":0"),
-            "--controllers needs addresses to which other machines can connect, not {address}"
+            "the cluster needs addresses to which other machines can connect, not {address}"
         );
     }
-    Provisioner::initialize(path, controllers, *nodes, placement.groups)?;
+    Provisioner::initialize(path, controllers, *nodes, placement.groups, authority.clone())?;
     Ok(format!(
         "Initialized a cluster in {path:?}. Keep that directory private: it can issue \
          certificates.\nNext, create a directory for each process and copy it to its machine:\n  \
@@ -161,14 +164,13 @@ async fn run_cluster(options: &GlobalOptions, arguments: &UpArguments) -> Result
     let mut stop_requested = pin!(listen_for_termination()?);
     let spinner = start_spinner("Starting the cluster");
     let path = options.get_cluster_path()?;
-    let is_new = !ClusterDirectory::exists(&path);
-    let cluster = if is_new {
-        create_cluster(&path, arguments)?
-    } else {
+    let cluster = if ClusterDirectory::exists(&path) {
         reopen_cluster(&path, arguments).await?
+    } else {
+        create_cluster(&path, arguments)?
     };
     let report = tokio::select! {
-        report = start_cluster(&cluster, is_new) => report?,
+        report = start_cluster(&cluster) => report?,
         () = &mut stop_requested => {
             cluster.stop_all().await?;
             bail!("interrupted while starting; the cluster is stopped");
@@ -226,11 +228,12 @@ fn read_nbd_port(cluster: &LocalCluster) -> Result<u16> {
     Ok(cluster.read_nbd_port()?.unwrap_or(ClusterLayout::default().nbd_port))
 }
 
-async fn start_cluster(cluster: &LocalCluster, is_new: bool) -> Result<ReadyReport> {
+async fn start_cluster(cluster: &LocalCluster) -> Result<ReadyReport> {
+    let monitor = cluster.find_or_create_monitor()?;
     cluster.start_all().await?;
     let admin = cluster.connect_admin()?;
     let gateway_addresses = cluster.list_gateway_addresses()?;
-    if is_new {
+    if has_never_had_volume(&*admin.fetch_state().await?) {
         admin.create_volume(FIRST_VOLUME_NAME, FIRST_VOLUME_BYTES, false).await?;
         for &address in &gateway_addresses {
             let result = read_first_volume(address).await;
@@ -243,8 +246,13 @@ async fn start_cluster(cluster: &LocalCluster, is_new: bool) -> Result<ReadyRepo
         directory: cluster.directory().path().into(),
         node_count: cluster.list_processes(Role::Node)?.len(),
         volume_uri: first_address.map(|address| format!("nbd://{address}/{FIRST_VOLUME_NAME}")),
+        dashboard_url: format!("http://{}/", monitor.read_address()?),
         gateway_addresses,
     })
+}
+
+fn has_never_had_volume(state: &ClusterState) -> bool {
+    state.iter_volumes().next().is_none() && !state.is_volume_deleted(VolumeId::ZERO.next())
 }
 
 async fn read_first_volume(address: SocketAddr) -> Result<()> {
@@ -260,16 +268,18 @@ struct ReadyReport {
     node_count: usize,
     gateway_addresses: Vec<SocketAddr>,
     volume_uri: Option<String>,
+    dashboard_url: String,
 }
 
 impl ReadyReport {
     fn format(&self, is_default_directory: bool, is_detached: bool) -> String {
-        let Self { directory, node_count, gateway_addresses, volume_uri } = self;
+        let Self { directory, node_count, gateway_addresses, volume_uri, dashboard_url } = self;
         let mut lines = vec![format!("Cluster ready: {node_count} nodes in {directory:?}")];
         lines.extend(volume_uri.iter().map(|uri| format!("First volume: {uri}")));
         for (index, address) in gateway_addresses.iter().enumerate() {
             lines.push(format!("gateway-{index} exports each volume as nbd://{address}/NAME"));
         }
+        lines.push(format!("Dashboard: {dashboard_url}"));
         lines.push("\nTry next:".into());
         if !is_default_directory {
             let quoted_directory = directory.to_string_lossy().replace('\'', r"'\''");

@@ -8,7 +8,9 @@ use clap::{Args, Subcommand};
 use qblock_controller::{
     Backup, ControllerConfig, RebuildOptions, rebuild_controllers, run_controller,
 };
-use qblock_protocol::message::control::{ControllerInfo, GetStatus, RemoveController};
+use qblock_protocol::message::control::{
+    AdminCommand, ControllerInfo, GetStatus, RemoveController,
+};
 use qblock_protocol::{Revision, Role};
 use qblock_quorum::Cluster;
 use qblock_rpc::write_private_file;
@@ -17,7 +19,9 @@ use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::output::{format_table, start_spinner};
+use crate::process_report::ProcessReporter;
 use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
+use crate::units::{parse_address, parse_label, parse_name};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -25,8 +29,11 @@ pub enum Command {
     Run(RunOptions),
     /// List the controllers and their leader
     List,
-    /// Remove a controller, after its replacement has joined
-    Remove { name: String },
+    /// Remove a controller and revoke its certificate, after its replacement has joined
+    Remove {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
     /// Save the cluster map, the volume catalog and the settings. It contains no volume data
     Backup { file: PathBuf },
     /// Like `rebuild`, and also take from a backup whatever is newer in it than on the nodes
@@ -45,11 +52,17 @@ pub struct RunOptions {
     #[arg(long, value_name = "DIRECTORY")]
     data: PathBuf,
     /// Address to listen on [default: the advertised address]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     listen: Option<String>,
     /// Address at which others reach this controller [default: its entry in cluster.toml]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     advertise: Option<String>,
+    /// Host label, for `maintenance check` [default: the machine's host name]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
+    host: Option<String>,
+    /// Rack label, for `maintenance check` [default: that of a node with the same host label]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
+    rack: Option<String>,
     #[command(flatten)]
     _config: ConfigFileOption,
 }
@@ -78,7 +91,7 @@ impl Command {
 }
 
 async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
-    let RunOptions { data, listen, advertise, .. } = run_options;
+    let RunOptions { data, listen, advertise, host, rack, .. } = run_options;
     let termination = listen_for_termination()?;
     let directory = open_service_directory(&options.get_cluster_path()?, Role::Controller)?;
     let (name, description) = (directory.name(), directory.description());
@@ -102,20 +115,27 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
         expected_node_count: description.initial_node_count as usize,
         group_count: description.group_count,
     };
+    let reporter = ProcessReporter::new(&directory, directory.connect(rack)?).with_host(host);
     tokio::select! {
         biased;
         () = termination => Ok(()),
         result = run_controller(network, listener, config) => Ok(result?),
+        error = reporter.run() => Err(error),
     }
 }
 
-async fn fetch_controllers(cluster: &Cluster) -> Result<Vec<ControllerInfo>> {
+/// Also records the controllers in the cluster directory.
+async fn fetch_controllers(
+    cluster: &Cluster,
+    options: &GlobalOptions,
+) -> Result<Vec<ControllerInfo>> {
     let status = cluster.call_controller(&GetStatus { known_revision: Revision::MAX }).await??;
+    options.open_directory()?.update_controllers(cluster, &status.controllers.controllers).await;
     Ok(status.controllers.controllers)
 }
 
 async fn print_controllers(options: &GlobalOptions) -> Result<()> {
-    let controllers = fetch_controllers(options.connect_admin()?.cluster()).await?;
+    let controllers = fetch_controllers(options.connect_admin()?.cluster(), options).await?;
     options.output.print_report(&controllers, |controllers| {
         let rows = controllers.iter().map(|controller| {
             let role = match controller {
@@ -131,8 +151,9 @@ async fn print_controllers(options: &GlobalOptions) -> Result<()> {
 }
 
 async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
-    let cluster = options.open_directory()?.connect(None)?;
-    let mut controllers = fetch_controllers(&cluster).await?;
+    let admin = options.connect_admin()?;
+    let cluster = admin.cluster();
+    let mut controllers = fetch_controllers(cluster, options).await?;
     controllers.retain(|controller| controller.name == name);
     ensure!(
         !controllers.is_empty(),
@@ -141,9 +162,11 @@ async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
     for ControllerInfo { raft_id, .. } in controllers {
         cluster.call_controller(&RemoveController { raft_id }).await??;
     }
-    options.output.print_confirmation(format!(
-        "Removed controller {name:?}. Stop its process, and update the controllers in each cluster.toml."
-    ))
+    admin.run_command(AdminCommand::Revoke { role: Role::Controller, name: name.into() }).await?;
+    fetch_controllers(cluster, options).await?;
+    options
+        .output
+        .print_confirmation(format!("Removed controller {name:?} and revoked its certificate."))
 }
 
 async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {

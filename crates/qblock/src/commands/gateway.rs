@@ -1,11 +1,11 @@
 //! `qblock gateway`.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread::available_parallelism;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
 use qblock_client::{Client, ClientConfig, WritePath};
@@ -14,8 +14,10 @@ use qblock_nbd::Address;
 use qblock_protocol::Role;
 
 use super::GlobalOptions;
+use super::credentials::revoke_name;
 use crate::config_file::ConfigFileOption;
-use crate::service::{listen_for_termination, open_service_directory};
+use crate::process_report::ProcessReporter;
+use crate::service::{listen_for_termination, open_client_directory, resolve_address};
 use crate::units::{parse_label, parse_size};
 
 const DEFAULT_SOCKET_NAME: &str = "nbd.sock";
@@ -26,6 +28,14 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 pub enum Command {
     /// Serve every volume and snapshot over NBD, in the foreground
     Run(RunOptions),
+    /// Revoke a gateway's certificate. Other gateways can then take over its volumes
+    Remove {
+        #[arg(value_parser = parse_label)]
+        name: String,
+        /// Confirm that the gateway stops, and that its name can never be used again
+        #[arg(long)]
+        yes: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -59,17 +69,16 @@ pub struct RunOptions {
 
 impl Command {
     pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
-        let Self::Run(run_options) = self;
-        run_gateway(run_options, options).await
+        match self {
+            Self::Run(run_options) => run_gateway(run_options, options).await,
+            Self::Remove { name, yes } => revoke_name(options, Role::Gateway, name, yes).await,
+        }
     }
 }
 
 async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result<()> {
     let RunOptions { socket, listen, tls_directory, rack, threads, cache_size, .. } = run_options;
-    let mut directory = options.open_directory()?;
-    if directory.certificate().identity.role != Role::Admin {
-        directory = open_service_directory(directory.path(), Role::Gateway)?;
-    }
+    let directory = open_client_directory(&options.get_cluster_path()?, Role::Gateway)?;
     let mut addresses: Vec<_> =
         listen.into_iter().map(Address::Tcp).chain(socket.map(Address::Unix)).collect();
     if addresses.is_empty() {
@@ -91,8 +100,10 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         block_cache_bytes: usize::try_from(cache_size)? / worker_count,
         ..ClientConfig::default()
     };
+    let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?);
+    let worker_directory = directory.clone();
     let create_client =
-        move || directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
+        move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
 
     let termination = listen_for_termination()?;
     let config = GatewayConfig { addresses, tls_directory, worker_count };
@@ -103,10 +114,8 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         let counters = serde_json::json!(gateway.collect_counters().await.ok());
         tracing::info!(%counters, "stopping");
     };
-    Ok(gateway.serve(stop).await?)
-}
-
-fn resolve_address(text: &str) -> Result<SocketAddr> {
-    let address = text.trim().to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
-    address.context("expected a host that resolves and a port, such as 127.0.0.1:10809")
+    tokio::select! {
+        result = gateway.serve(stop) => Ok(result?),
+        error = reporter.with_gateway(&gateway).run() => Err(error),
+    }
 }

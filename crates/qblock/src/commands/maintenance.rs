@@ -6,14 +6,20 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use humantime::format_duration;
 use qblock_client::admin::Admin;
-use qblock_protocol::message::control::{AdminCommand, HoldScope};
+use qblock_protocol::Role;
+use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
+use tokio::time::{sleep, timeout};
 
 use super::GlobalOptions;
 use crate::units::{parse_duration, parse_name};
 
+/// Time within which a new leader receives the reports of the running controllers.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
 #[derive(Subcommand)]
 pub enum Command {
-    /// Succeed only if every block stays available when the nodes of a host or rack stop
+    /// Succeed only if all blocks and the controllers stay available when a host or rack stops
     Check(Scope),
     /// Keep the stopped nodes of a host or rack from being replaced, for a limited time
     Hold {
@@ -71,7 +77,11 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
     let status = admin.fetch_node_status().await?;
     let node_count =
         admin.cluster().state().iter_nodes().filter(|node| scope.contains(node)).count();
-    ensure!(node_count > 0, "no node is in {scope}; see `qblock node list --json`");
+    let controller_count = check_controllers(admin, scope).await?;
+    ensure!(
+        node_count + controller_count > 0,
+        "no node is in {scope}, and no controller; see `qblock node list --json`"
+    );
     let availability = admin.compute_availability_without(&status, |node| scope.contains(node));
     ensure!(
         availability.unavailable_group_count == 0,
@@ -80,5 +90,49 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
         availability.unavailable_group_count,
         availability.unavailable_volumes.len(),
     );
-    Ok(format!("It is safe to stop {scope}: every group keeps a majority."))
+    Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
+}
+
+/// Checks that the controllers keep a majority, and returns how many running ones are in `scope`.
+async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<usize> {
+    let (voter_count, reports) = (timeout(REPORT_TIMEOUT, fetch_controller_reports(admin)).await)
+        .context("the controllers have not all reported their host; repeat the command")??;
+    let state = admin.cluster().state();
+    let is_in_scope = |report: &&ProcessReport| match (scope, &report.rack) {
+        (HoldScope::Host(host), _) => report.host == *host,
+        (HoldScope::Rack(rack), Some(own_rack)) => own_rack == rack,
+        (HoldScope::Rack(_), None) => {
+            state.iter_nodes().any(|node| node.host == report.host && scope.contains(node))
+        }
+    };
+    let stopped_count = reports.iter().filter(is_in_scope).count();
+    let remaining_count = reports.len() - stopped_count;
+    ensure!(
+        2 * remaining_count > voter_count,
+        "stopping {scope} would leave {remaining_count} of {voter_count} controllers running, \
+         without a majority; see `qblock controller list`"
+    );
+    Ok(stopped_count)
+}
+
+/// Returns the number of voting controllers, and the report of each one that answers now.
+async fn fetch_controller_reports(admin: &Admin) -> Result<(usize, Vec<ProcessReport>)> {
+    loop {
+        let mut voters = admin.fetch_leader_status().await?.controllers;
+        voters.retain(|controller| controller.is_voter);
+        let mut processes = admin.fetch_processes().await?;
+        processes.retain(|process| process.role == Role::Controller);
+        let mut reports = Vec::new();
+        for voter in voters.iter().filter(|voter| voter.is_reachable == Some(true)) {
+            // The leader takes a few seconds to notice that a follower has stopped.
+            if admin.cluster().probe_controller(&voter.address).await {
+                let process = processes.iter().find(|process| process.name == voter.name);
+                reports.push(process.map(|process| process.report.clone()));
+            }
+        }
+        if let Some(reports) = reports.into_iter().collect() {
+            return Ok((voters.len(), reports));
+        }
+        sleep(REPORT_POLL_INTERVAL).await;
+    }
 }

@@ -1,5 +1,6 @@
 //! The command line: one module for each noun.
 
+mod authority;
 mod bench;
 mod block;
 mod cluster;
@@ -10,6 +11,7 @@ mod fsck;
 mod gateway;
 mod group;
 mod maintenance;
+mod monitor;
 mod node;
 mod node_service;
 mod snapshot;
@@ -76,7 +78,7 @@ enum Command {
     /// Run, list, drain and remove storage nodes
     #[command(subcommand)]
     Node(node::Command),
-    /// Run an NBD gateway
+    /// Run or remove an NBD gateway
     #[command(subcommand)]
     Gateway(gateway::Command),
     /// Run, list, remove, back up and rebuild controllers
@@ -88,9 +90,15 @@ enum Command {
     /// Prepare to stop a host or rack
     #[command(subcommand)]
     Maintenance(maintenance::Command),
-    /// Issue and inspect certificates
+    /// Issue, renew, revoke and list certificates, and enroll machines
     #[command(subcommand)]
     Credentials(credentials::Command),
+    /// Run the service that enrolls machines and renews certificates
+    #[command(subcommand)]
+    Authority(authority::Command),
+    /// Run the dashboard and the Prometheus exporter
+    #[command(subcommand)]
+    Monitor(monitor::Command),
     /// Measure throughput and latency through NBD
     #[command(subcommand)]
     Bench(bench::Command),
@@ -116,7 +124,9 @@ impl Command {
             Self::Controller(command) => command.run(options).await,
             Self::Config(command) => command.run(options).await,
             Self::Maintenance(command) => command.run(options).await,
-            Self::Credentials(command) => command.run(options),
+            Self::Credentials(command) => command.run(options).await,
+            Self::Authority(command) => command.run(options).await,
+            Self::Monitor(command) => command.run(options).await,
             Self::Bench(command) => command.run(options).await,
             Self::Completions { shell } => print_completions(shell),
         }

@@ -34,7 +34,7 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         node: String,
     },
-    /// Remove a drained or failed node from the cluster
+    /// Remove a drained or failed node for good, and revoke its certificate
     Remove {
         #[arg(value_parser = parse_name)]
         node: String,
@@ -65,9 +65,11 @@ impl Command {
             Self::CancelDrain { node } => {
                 (NodeCommand::CancelDrain, format!("Returned {node:?} to service."), node)
             }
-            Self::Remove { node, force } => {
-                (NodeCommand::Remove { is_forced: force }, format!("Removed {node:?}."), node)
-            }
+            Self::Remove { node, force } => (
+                NodeCommand::Remove { is_forced: force },
+                format!("Removed {node:?} and revoked its certificate."),
+                node,
+            ),
         };
         options.connect_admin()?.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)

@@ -16,7 +16,10 @@ use super::GlobalOptions;
 use super::node::parse_quota;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
-use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
+use crate::process_report::ProcessReporter;
+use crate::service::{
+    is_wildcard_address, listen_for_termination, open_service_directory, read_host_name,
+};
 use crate::units::{parse_address, parse_label};
 
 #[derive(Args)]
@@ -58,8 +61,10 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
     };
     let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
+    let reporter = ProcessReporter::new(&directory, node.cluster().clone());
     tokio::select! {
         error = node.run(listener) => Err(error.into()),
+        error = reporter.with_host(arguments.host).run() => Err(error),
         () = listen_for_termination()? => Ok(node.flush().await?),
     }
 }
@@ -74,7 +79,6 @@ fn create_config(
         !is_wildcard_address(address),
         "other machines cannot connect to {address}; pass --advertise HOST:PORT"
     );
-    let read_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
     let description = NodeDescription {
         address: address.into(),
         host: arguments.host.clone().unwrap_or_else(read_host_name),

@@ -5,13 +5,17 @@ use qblock_client::admin::{NodeSummary, Status};
 
 use super::GlobalOptions;
 use crate::output::{format_fields, format_table, format_timestamp};
-use crate::units::format_size;
+use crate::units::{format_estimate, format_size};
 
 /// `status` shows this many nodes of a larger cluster: those that are not up, then the fullest.
 const MAX_LISTED_NODES: usize = 40;
 
 pub(super) async fn print_status(options: &GlobalOptions) -> Result<()> {
-    let status = options.connect_admin()?.fetch_status().await?;
+    let admin = options.connect_admin()?;
+    let status = admin.fetch_status().await?;
+    if !status.controllers.is_empty() {
+        options.open_directory()?.update_controllers(admin.cluster(), &status.controllers).await;
+    }
     options.output.print_report(&status, |status| {
         format!("{}\n\n{}", format_summary(status), format_notable_nodes(&status.nodes))
     })
@@ -24,6 +28,7 @@ fn format_summary(status: &Status) -> String {
     let mut fields = vec![("Health", status.health.to_string())];
     fields.extend(status.reasons.iter().map(|reason| ("Reason", reason.clone())));
     fields.extend(status.activities.iter().map(|activity| ("Activity", activity.clone())));
+    fields.extend(format_repair(status).map(|repair| ("Repair", repair)));
     fields.extend(status.holds.iter().map(|hold| {
         ("Hold", format!("{} until {}", hold.scope, format_timestamp(hold.expires_unix_seconds)))
     }));
@@ -45,11 +50,32 @@ fn format_summary(status: &Status) -> String {
     fields.extend([
         ("Controllers", controllers),
         ("Nodes", format!("{} of {} running", running_nodes().count(), status.nodes.len())),
+        ("Gateways", status.gateways.len().to_string()),
         ("Volumes", status.volume_count.to_string()),
         ("Space", space),
+        ("Growth", format_growth(status)),
         ("Headroom", headroom.into()),
     ]);
     format_fields(fields)
+}
+
+fn format_repair(status: &Status) -> Option<String> {
+    let remaining_bytes = status.forecast.repair_remaining_bytes;
+    let rate = format_size(status.rates.repair_bytes_per_second as u64);
+    let progress = match status.forecast.seconds_until_repaired {
+        Some(seconds) => format!("restoring {rate}/s, done in {}", format_estimate(seconds)),
+        None => "none restored in the last minute".into(),
+    };
+    (remaining_bytes > 0)
+        .then(|| format!("about {} of copies missing; {progress}", format_size(remaining_bytes)))
+}
+
+fn format_growth(status: &Status) -> String {
+    let rate = format_size(status.rates.growth_bytes_per_second as u64);
+    match status.forecast.seconds_until_full {
+        Some(seconds) => format!("{rate}/s; full in {} at this rate", format_estimate(seconds)),
+        None => "none in the last minute".into(),
+    }
 }
 
 fn format_notable_nodes(nodes: &[NodeSummary]) -> String {

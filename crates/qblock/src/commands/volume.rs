@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use clap::Subcommand;
 use qblock_client::admin::Admin;
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_protocol::{AttachEpoch, ClusterState, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId};
 use serde::Serialize;
 
 use super::GlobalOptions;
@@ -139,7 +139,8 @@ impl Command {
 struct VolumeReport {
     name: String,
     volume_id: VolumeId,
-    size_bytes: u64,
+    /// `None` while an import from a pipe has yet to learn it.
+    size_bytes: Option<u64>,
     multi_attach: bool,
     /// Whether an import is unfinished.
     incomplete: bool,
@@ -162,7 +163,8 @@ impl VolumeReport {
         Self {
             name: volume.name.clone(),
             volume_id: volume.volume_id,
-            size_bytes: volume.size_bytes,
+            size_bytes: (!volume.is_incomplete || volume.size_bytes != MAX_VOLUME_BYTES)
+                .then_some(volume.size_bytes),
             multi_attach: volume.is_multi_attach,
             incomplete: volume.is_incomplete,
             holder: volume.holder.as_ref().map(|holder| holder.name.clone()),
@@ -194,7 +196,7 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
         let rows = volumes.iter().map(|volume| {
             [
                 volume.name.clone(),
-                format_size(volume.size_bytes),
+                volume.size_bytes.map_or("unknown".into(), format_size),
                 volume.describe_state(),
                 volume.snapshots.len().to_string(),
                 volume.describe_parent(),
@@ -207,11 +209,13 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
 async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
     let volume = admin.fetch_volume(name).await?;
     let report = VolumeReport::new(&admin.cluster().state(), &volume);
+    let format_exact_size =
+        |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
     options.output.print_report(&report, |volume| {
         format_fields([
             ("Name", volume.name.clone()),
             ("Identifier", volume.volume_id.to_string()),
-            ("Size", format!("{} ({} bytes)", format_size(volume.size_bytes), volume.size_bytes)),
+            ("Size", volume.size_bytes.map_or("unknown".into(), format_exact_size)),
             ("State", volume.describe_state()),
             ("Multi-attach", volume.multi_attach.to_string()),
             ("Parent", volume.describe_parent()),

@@ -68,6 +68,7 @@ impl LocalCluster {
             &controller_addresses,
             layout.node_count,
             layout.group_count,
+            None,
         )?;
         provisioner.directory().write_node_addresses(&node_addresses)?;
         let get_rack = |index: u32| Value::from(format!("rack-{}", index % layout.rack_count));
@@ -118,6 +119,17 @@ impl LocalCluster {
         self.create_process(describe_gateway(self.directory.path(), index, address, rack))
     }
 
+    /// Returns the monitor, and creates its directory if the cluster has none.
+    pub fn find_or_create_monitor(&self) -> Result<LocalProcess> {
+        let _lock = self.lock_layout()?;
+        if let Some(monitor) = self.list_processes(Role::Monitor)?.pop() {
+            return Ok(monitor);
+        }
+        let address = self.find_free_addresses()?.take_address()?;
+        let monitor = LocalProcess::new(self.directory.path(), Role::Monitor, 0);
+        self.create_process((monitor, toml! { cluster = "." listen = address }))
+    }
+
     /// Returns the [`ClusterLayout::nbd_port`] that gives the first gateway its address.
     pub fn read_nbd_port(&self) -> Result<Option<u16>> {
         let addresses = self.list_gateway_addresses()?;
@@ -156,7 +168,7 @@ impl LocalCluster {
     /// Returns the ports of the cluster's own address above those of all its processes.
     fn find_free_addresses(&self) -> Result<FreeAddresses> {
         let mut addresses = Vec::new();
-        for role in [Role::Controller, Role::Node, Role::Gateway] {
+        for role in [Role::Controller, Role::Node, Role::Gateway, Role::Monitor] {
             for process in self.list_processes(role)? {
                 addresses.push(process.read_address()?);
             }

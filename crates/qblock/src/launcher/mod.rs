@@ -96,7 +96,7 @@ impl LocalCluster {
     pub async fn stop_all(&self) -> Result<usize> {
         let mut stopped_count = 0;
         // Gateways need the others to detach cleanly, and controllers must not see nodes fail.
-        for role in [Role::Gateway, Role::Controller, Role::Node] {
+        for role in [Role::Monitor, Role::Gateway, Role::Controller, Role::Node] {
             stopped_count += stop_processes(self.list_processes(role)?).await?;
         }
         Ok(stopped_count)

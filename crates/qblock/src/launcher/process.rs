@@ -21,8 +21,12 @@ use super::wait_until;
 
 const CONFIG_FILE: &str = "config.toml";
 /// Each role with the subcommand that runs it, which is also the prefix of its processes' names.
-const SUBCOMMANDS: [(Role, &str); 3] =
-    [(Role::Controller, "controller"), (Role::Node, "node"), (Role::Gateway, "gateway")];
+const SUBCOMMANDS: [(Role, &str); 4] = [
+    (Role::Controller, "controller"),
+    (Role::Node, "node"),
+    (Role::Gateway, "gateway"),
+    (Role::Monitor, "monitor"),
+];
 /// Time that a process which was just killed can take to release its lock.
 pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const QUOTED_LOG_LINE_COUNT: usize = 5;
@@ -39,7 +43,7 @@ pub struct LocalProcess {
 impl LocalProcess {
     pub(super) fn new(cluster_path: &Path, role: Role, index: u32) -> Self {
         let (_, subcommand) = (SUBCOMMANDS.into_iter().find(|&(known, _)| known == role))
-            .expect("no process has the admin role");
+            .expect("no local process has this role");
         let name = format!("{subcommand}-{index}");
         Self { role, index, subcommand, directory: cluster_path.join(&name), name }
     }

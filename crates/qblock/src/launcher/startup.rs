@@ -22,7 +22,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 impl LocalCluster {
     /// Returns whether every process is running, and none is about to exit after being killed.
     pub async fn is_fully_running(&self) -> Result<bool> {
-        let processes = [self.list_storage_processes()?, self.list_processes(Role::Gateway)?];
+        let processes = [self.list_storage_processes()?, self.list_client_processes()?];
         let has_stopped_process = || !processes.iter().flatten().all(LocalProcess::is_running);
         Ok(!wait_until(has_stopped_process, EXIT_TIMEOUT).await)
     }
@@ -32,7 +32,7 @@ impl LocalCluster {
         let mut started = BTreeSet::new();
         let result = async {
             self.start_storage(&mut started).await?;
-            self.start_gateways(&mut started).await
+            self.start_clients(&mut started).await
         }
         .await;
         if result.is_err() {
@@ -63,6 +63,10 @@ impl LocalCluster {
 
     fn list_storage_processes(&self) -> Result<Vec<LocalProcess>> {
         Ok([self.list_processes(Role::Controller)?, self.list_processes(Role::Node)?].concat())
+    }
+
+    fn list_client_processes(&self) -> Result<Vec<LocalProcess>> {
+        Ok([self.list_processes(Role::Gateway)?, self.list_processes(Role::Monitor)?].concat())
     }
 
     /// Starts those of `processes` that are stopped, each at most once. Returns those that have
@@ -111,11 +115,11 @@ impl LocalCluster {
         .await
     }
 
-    async fn start_gateways(&self, started: &mut BTreeSet<LocalProcess>) -> Result<()> {
-        let gateways = self.list_processes(Role::Gateway)?;
-        self.spawn_stopped(&gateways, started).await?;
-        for gateway in &gateways {
-            self.wait_until_listening(gateway).await?;
+    async fn start_clients(&self, started: &mut BTreeSet<LocalProcess>) -> Result<()> {
+        let processes = self.list_client_processes()?;
+        self.spawn_stopped(&processes, started).await?;
+        for process in &processes {
+            self.wait_until_listening(process).await?;
         }
         Ok(())
     }
@@ -130,11 +134,13 @@ impl LocalCluster {
         }
     }
 
-    /// Succeeds if `process` completes a TLS handshake or starts an NBD handshake.
+    /// Succeeds if `process` starts an NBD handshake, accepts HTTP, or completes a TLS handshake.
     async fn probe_process(&self, process: &LocalProcess) -> Result<()> {
         let address = process.read_address()?;
         if process.role() == Role::Gateway {
             TcpStream::connect(address).await?.read_u8().await?;
+        } else if process.role() == Role::Monitor {
+            TcpStream::connect(address).await?;
         } else {
             let network = self.directory.open_network()?;
             let connection = Connection::connect(&network, &address.to_string(), process.role());

@@ -66,7 +66,8 @@ fn reports_degraded_and_then_unavailable_as_nodes_stop() {
     let report = cluster.run_json("fsck");
     assert_eq!([&report["under_replicated_count"], &report["below_quorum_count"]], [32, 0]);
     assert_eq!(report["unreachable_nodes"], json!(["node-2"]));
-    assert!(cluster.wait_for_health("degraded")["reasons"].to_string().contains("node-2"));
+    let reasons = cluster.wait_for_health("degraded")["reasons"].to_string();
+    assert!(reasons.contains("node-2"), "{reasons}");
 
     cluster.kill_process("node-1");
     cluster.assert_fails("fsck", "32 blocks have fewer than two current copies");

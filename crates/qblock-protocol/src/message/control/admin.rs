@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeEntry, StateUpdate, VolumeId};
+use crate::{NodeEntry, Role, StateUpdate, VolumeId};
 
 /// Runs `command` at most once. A repetition gets the first result.
 ///
@@ -60,6 +60,12 @@ pub enum AdminCommand {
     },
     ReleaseHold {
         scope: HoldScope,
+    },
+    /// Permanently refuses every certificate with `role` and `name`. Refused for a node or
+    /// controller that belongs to the cluster; removing a node revokes it.
+    Revoke {
+        role: Role,
+        name: String,
     },
 }
 

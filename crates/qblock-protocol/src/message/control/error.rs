@@ -23,7 +23,7 @@ pub enum ControlError {
 
     #[error("no node is named {name:?}; see `qblock node list`")]
     NodeNotFound { name: String },
-    #[error("node {name:?} was removed; it can return only with an empty data directory")]
+    #[error("node {name:?} was removed; it can return only under a new name")]
     NodeRemoved { name: String },
     #[error(
         "node_id={} is at incarnation={}", current.node_id, current.incarnation

@@ -7,6 +7,7 @@ mod attachment;
 mod error;
 mod group;
 mod node;
+mod process;
 mod recovery;
 mod status;
 
@@ -30,18 +31,24 @@ pub use self::node::{
     FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
     SpaceReport, SpaceSummary,
 };
+pub use self::process::{
+    GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess,
+};
 pub use self::recovery::{PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
+    SpaceRates,
 };
 use super::session::{LeaderReply, Witness};
 use crate::{Member, Revision, StateUpdate, define_methods};
 
 define_methods! {
-    100: FetchLatestState => ControlReply<StateUpdate>, [Admin, Node, Gateway];
+    100: FetchLatestState => ControlReply<StateUpdate>, [Admin, Node, Gateway, Monitor];
     101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway];
-    102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway];
+    102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
     103: Administer => ControlReply<AdminReply>, [Admin];
+    104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
+    105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
 
     110: RegisterNode => ControlReply<Member>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];

@@ -69,10 +69,23 @@ pub struct NodeReport {
     pub change_backlog_count: u64,
     /// Groups of which the node is a member and in which it does not vote at present.
     pub abstaining_group_count: u64,
+    /// Whether the node has refused a write with no relief in prospect, and freed no space since.
+    pub is_out_of_space: bool,
     /// Sentences for the operator that say what the node is waiting for.
     pub wait_reasons: Vec<String>,
     /// Totals since the node started, by name.
     pub counters: BTreeMap<String, u64>,
+}
+
+impl NodeReport {
+    /// The counters whose sum is the size of the missing copies that the node has restored.
+    pub const REPAIR_COUNTERS: [&str; 3] =
+        ["repaired_bytes", "received_bytes_replacement", "received_bytes_early_replacement"];
+
+    pub fn sum_repaired_bytes(&self) -> u64 {
+        let values = Self::REPAIR_COUNTERS.iter().filter_map(|&name| self.counters.get(name));
+        values.copied().fold(0, u64::saturating_add)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

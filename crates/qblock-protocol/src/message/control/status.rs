@@ -18,6 +18,7 @@ pub struct ClusterStatus {
     /// All nodes except removed ones that belong to no group, in the order of their identifiers.
     pub nodes: Vec<NodeStatus>,
     pub space: SpaceSummary,
+    pub rates: SpaceRates,
     pub holds: Vec<Hold>,
     /// Racks in which most nodes are silent. Two or more pause replacement.
     pub failed_racks: Vec<String>,
@@ -26,6 +27,14 @@ pub struct ClusterStatus {
     /// Gateways that have polled in the last few seconds.
     pub gateway_names: Vec<String>,
     pub controllers: ControllerList,
+}
+
+/// Averages over the last minute, or since this leader's election. They count every copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpaceRates {
+    /// Net change of the required copies.
+    pub growth_bytes_per_second: f64,
+    pub repair_bytes_per_second: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

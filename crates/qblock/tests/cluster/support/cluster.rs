@@ -112,7 +112,7 @@ impl TestCluster {
 
     fn list_processes(&self) -> Vec<LocalProcess> {
         let Ok(launcher) = LocalCluster::open(self.path()) else { return Vec::new() };
-        let roles = [Role::Gateway, Role::Controller, Role::Node];
+        let roles = [Role::Gateway, Role::Controller, Role::Node, Role::Monitor];
         roles.into_iter().flat_map(|role| launcher.list_processes(role).unwrap()).collect()
     }
 }

@@ -1,0 +1,47 @@
+//! Estimates of the remaining repair work and of the time until the cluster is full.
+
+use qblock_protocol::BLOCK_BYTES;
+use serde::Serialize;
+
+use super::{NodeState, NodeSummary, Status};
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Forecast {
+    /// Size of the missing copies. A missing member counts with the mean size of a group.
+    pub repair_remaining_bytes: u64,
+    /// `None` unless repair is under way.
+    pub seconds_until_repaired: Option<u64>,
+    /// `None` unless the required copies grow.
+    pub seconds_until_full: Option<u64>,
+}
+
+impl Forecast {
+    pub(super) fn compute(status: &Status) -> Self {
+        let sum_over_voters = |get_value: fn(&NodeSummary) -> u64| -> u64 {
+            status.nodes.iter().filter(|node| node.state.is_voting()).map(get_value).sum()
+        };
+        let group_bytes = sum_over_voters(|node| node.space.required_bytes)
+            / sum_over_voters(|node| node.group_count.into()).max(1);
+        let repair_remaining_bytes = status.availability.missing_member_count as u64 * group_bytes
+            + sum_over_voters(|node| node.repair_backlog_count) * BLOCK_BYTES as u64;
+        let receivers = status.nodes.iter().filter(|node| node.state == NodeState::Up);
+        let available_bytes =
+            receivers.map(|node| node.space.available_bytes + node.space.reserved_bytes).sum();
+        Self {
+            repair_remaining_bytes,
+            seconds_until_repaired: compute_seconds(
+                repair_remaining_bytes,
+                status.rates.repair_bytes_per_second,
+            )
+            .filter(|_| repair_remaining_bytes > 0),
+            seconds_until_full: compute_seconds(
+                available_bytes,
+                status.rates.growth_bytes_per_second,
+            ),
+        }
+    }
+}
+
+fn compute_seconds(size_bytes: u64, bytes_per_second: f64) -> Option<u64> {
+    (bytes_per_second > 0.0).then(|| (size_bytes as f64 / bytes_per_second).ceil() as u64)
+}

@@ -1,0 +1,44 @@
+//! What each running process tells the leader about itself, for operators.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LatencyHistogram, Role};
+
+/// Sent every few seconds. The reply lets the process follow replaced controllers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportProcess {
+    pub report: ProcessReport,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessReport {
+    pub version: String,
+    pub host: String,
+    pub rack: Option<String>,
+    pub certificate_expires_unix_seconds: u64,
+    pub gateway: Option<Box<GatewayReport>>,
+}
+
+/// Totals since the gateway started, over all its threads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GatewayReport {
+    pub open_connection_count: u64,
+    pub counters: BTreeMap<String, u64>,
+    pub read_latency: LatencyHistogram,
+    pub write_latency: LatencyHistogram,
+}
+
+/// Lists the processes that have reported to this leader in the last hour, by role and name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListProcesses;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProcessStatus {
+    pub role: Role,
+    pub name: String,
+    /// False once several reports in a row are missing.
+    pub is_running: bool,
+    pub report: ProcessReport,
+}

@@ -1,0 +1,9 @@
+//! Enrollment and certificate renewal over the network. Private keys never leave their machine.
+
+mod client;
+mod server;
+mod token;
+
+pub use self::client::{enroll_process, renew_certificate, run_renewal};
+pub use self::server::serve_authority;
+pub use self::token::EnrollmentToken;

@@ -1,0 +1,106 @@
+//! Decides who receives a certificate.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use qblock_client::ClusterDirectory;
+use qblock_client::admin::Admin;
+use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
+use qblock_protocol::{Liveness, Role};
+use qblock_rpc::{PeerIdentity, Router};
+use tokio::time::Instant;
+
+use super::client::get_authority_address;
+use super::token::parse_enrolled_role;
+use crate::process_report::ProcessReporter;
+use crate::provisioning::Provisioner;
+use crate::units::parse_label;
+
+/// Only the handshake checks a token's expiry time, so an open connection must not outlast it.
+const MAX_CONNECTION_AGE: Duration = Duration::from_secs(30);
+
+struct Authority {
+    provisioner: Provisioner,
+    admin: Admin,
+    lifetime: Duration,
+}
+
+/// Serves until the authority's own certificate is revoked. New certificates last for `lifetime`.
+pub async fn serve_authority(
+    provisioner: Provisioner,
+    listen_address: Option<&str>,
+    lifetime: Duration,
+) -> Result<()> {
+    let directory = provisioner.directory().clone();
+    let address = listen_address.unwrap_or(get_authority_address(&directory)?);
+    let listener = directory.open_network()?.listen(address)?;
+    tracing::info!(address = listener.local_address(), "the authority is listening");
+    let cluster = directory.connect(None)?;
+    let authority = Authority { provisioner, admin: Admin::new(cluster.clone()), lifetime };
+    let router = Router::new(|connection| (connection.peer().clone(), Instant::now())).route(
+        async move |session: Rc<(PeerIdentity, Instant)>, request: RequestCertificate| {
+            let (peer, connect_time) = &*session;
+            let result = authority.grant_certificate(peer, *connect_time, &request).await;
+            let result = result.map_err(|error| format!("{error:#}"));
+            let (RequestCertificate { role, name, .. }, refusal) = (request, result.as_ref().err());
+            tracing::info!(%role, ?name, requester = ?peer.name, refusal, "certificate request");
+            result
+        },
+    );
+    tokio::select! {
+        () = router.serve(listener) => Ok(()),
+        error = ProcessReporter::new(&directory, cluster).run() => Err(error),
+    }
+}
+
+impl Authority {
+    async fn grant_certificate(
+        &self,
+        peer: &PeerIdentity,
+        connect_time: Instant,
+        request: &RequestCertificate,
+    ) -> Result<CertificateGrant> {
+        let RequestCertificate { role, ref name, ref public_key_pem } = *request;
+        ensure!(connect_time.elapsed() < MAX_CONNECTION_AGE, "the connection is too old");
+        self.check_permission(peer, role, name).await?;
+        let directory = ClusterDirectory::open(self.provisioner.directory().path())?;
+        Ok(CertificateGrant {
+            certificate_pem: self.provisioner.sign_key(
+                role,
+                name,
+                public_key_pem,
+                self.lifetime,
+            )?,
+            description_toml: directory.description().to_toml(),
+            node_addresses: directory.read_node_addresses(),
+        })
+    }
+
+    /// Fails without a leader, because only the leader knows the latest revocations.
+    async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
+        let processes = self.admin.fetch_processes().await?;
+        let state = self.admin.fetch_state().await?;
+        for (role, name) in [(peer.role, peer.name.as_str()), (role, name)] {
+            ensure!(
+                !state.revocations().contains(role, name),
+                "{role} {name:?} has been revoked, and its name cannot be used again"
+            );
+        }
+        if peer.role != Role::Token {
+            ensure!((peer.role, &*peer.name) == (role, name), "a process can renew only its own");
+            return Ok(());
+        }
+        ensure!(parse_enrolled_role(&peer.name) == Some(role), "the token is for another role");
+        ensure!(parse_label(name).as_deref() == Ok(name), "invalid name {name:?}");
+        let is_running = (processes.iter())
+            .any(|process| (process.role, &*process.name) == (role, name) && process.is_running);
+        let is_node_up = role == Role::Node
+            && state.find_node(name).is_some_and(|node| node.liveness == Liveness::Up);
+        ensure!(
+            !is_running && !is_node_up,
+            "a {role} named {name:?} is running; choose another name"
+        );
+        Ok(())
+    }
+}

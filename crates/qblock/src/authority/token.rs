@@ -1,0 +1,60 @@
+//! An enrollment token: a short-lived certificate with which a machine can only request its own.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use qblock_protocol::Role;
+use qblock_rpc::{Credentials, write_private_file};
+use serde::{Deserialize, Serialize};
+
+use super::client::get_authority_address;
+use crate::provisioning::Provisioner;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EnrollmentToken {
+    pub(super) authority: String,
+    authority_pem: String,
+    identity_pem: String,
+}
+
+impl EnrollmentToken {
+    /// Creates a token that enrolls any number of processes with `role` until it expires.
+    pub fn create(provisioner: &Provisioner, role: Role, lifetime: Duration) -> Result<Self> {
+        let authority = get_authority_address(provisioner.directory())?.into();
+        let name = format!("{role}-{:08x}", rand::random::<u32>());
+        let Credentials { authority_pem, identity_pem } =
+            provisioner.issue_credentials(Role::Token, &name, lifetime)?;
+        Ok(Self { authority, authority_pem, identity_pem })
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        // The parser's own message would quote the key.
+        toml::from_str(&text).map_err(|error| {
+            anyhow!(
+                "{path:?} is not a file from `qblock credentials create-token`: {}",
+                error.message()
+            )
+        })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_private_file(path, toml::to_string(self)?.as_bytes())
+            .with_context(|| format!("cannot write {path:?}"))
+    }
+
+    pub fn to_credentials(&self) -> Credentials {
+        Credentials {
+            authority_pem: self.authority_pem.clone(),
+            identity_pem: self.identity_pem.clone(),
+        }
+    }
+}
+
+/// Returns the role that a token enrolls. It is part of the name, which the certificate protects.
+pub(super) fn parse_enrolled_role(token_name: &str) -> Option<Role> {
+    Role::from_name(token_name.split_once('-')?.0)
+}

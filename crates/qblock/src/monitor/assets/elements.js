@@ -1,0 +1,40 @@
+// Element construction and value formatting. Strings only ever become text nodes, never markup.
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export function createElement(tag, attributes, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes, ...children) {
+  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  return populateElement(element, attributes, children);
+}
+
+export function formatNumber(value) {
+  return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 100 ? 1 : 0 });
+}
+
+export function formatBytes(sizeBytes) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
+  const exponent = Math.floor(Math.log2(Math.max(Math.abs(sizeBytes), 1)) / 10);
+  return `${formatNumber(sizeBytes / 1024 ** exponent)} ${units[exponent]}`;
+}
+
+export function formatByteRate(bytesPerSecond) {
+  return `${formatBytes(bytesPerSecond)}/s`;
+}
+
+export function formatPercentage(fraction) {
+  return `${formatNumber(fraction * 100)}%`;
+}
+
+export function formatDuration(seconds) {
+  const units = [["years", 31557600], ["days", 86400], ["h", 3600], ["min", 60], ["s", 1]];
+  const [unit, unitSeconds] = units.find(([, size]) => seconds >= size) ?? ["ms", 0.001];
+  return `${formatNumber(seconds / unitSeconds)} ${unit}`;
+}

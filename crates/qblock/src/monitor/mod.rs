@@ -1,0 +1,110 @@
+//! Samples the whole cluster from one process, for the dashboard and for Prometheus.
+
+mod dashboard;
+mod history;
+mod http;
+mod metrics;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_client::admin::{Admin, AdminError, Status, UsageSummary};
+use qblock_protocol::Settings;
+use qblock_protocol::message::control::{GatewayReport, ProcessStatus};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use self::history::HistoryPoint;
+pub use self::http::HttpServer;
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(3);
+const HISTORY_POINT_COUNT: usize = 1200;
+/// Every node lists all its volumes for a usage sample, so a larger cluster is sampled less often.
+const USAGE_INTERVAL_PER_NODE: Duration = Duration::from_millis(60);
+
+pub struct Monitor {
+    admin: Admin,
+    samples: RefCell<Samples>,
+    usage_requested: Notify,
+}
+
+struct Samples {
+    /// The error says why neither a controller nor a node answered.
+    latest: Result<Observation, String>,
+    history: VecDeque<HistoryPoint>,
+    volumes: Vec<UsageSummary>,
+}
+
+struct Observation {
+    time: Instant,
+    status: Status,
+    settings: Settings,
+    /// Empty if the controllers have no leader.
+    processes: Vec<ProcessStatus>,
+}
+
+impl Observation {
+    fn iter_gateways(&self) -> impl Iterator<Item = (&String, &GatewayReport)> {
+        let running = self.processes.iter().filter(|process| process.is_running);
+        running.filter_map(|process| Some((&process.name, process.report.gateway.as_deref()?)))
+    }
+}
+
+impl Monitor {
+    pub fn new(admin: Admin) -> Rc<Self> {
+        let latest = Err("waiting for the cluster's first reply".into());
+        let samples = Samples { latest, history: VecDeque::new(), volumes: Vec::new() };
+        Rc::new(Self { admin, samples: samples.into(), usage_requested: Notify::new() })
+    }
+
+    pub async fn sample_status(&self) -> Infallible {
+        loop {
+            let latest = self.observe_cluster().await.map_err(|error| error.to_string());
+            self.samples.borrow_mut().record_observation(latest);
+            sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    /// Samples the volumes only after a request, so an unused monitor costs the nodes nothing.
+    pub async fn sample_usage(&self) -> Infallible {
+        loop {
+            self.usage_requested.notified().await;
+            let node_count = self.admin.cluster().state().iter_nodes().count() as u32;
+            let interval = STATUS_INTERVAL.max(USAGE_INTERVAL_PER_NODE * node_count);
+            let report = self.admin.measure_usage(None, interval).await;
+            self.samples.borrow_mut().volumes =
+                report.map(|report| report.volumes).unwrap_or_default();
+        }
+    }
+
+    async fn observe_cluster(&self) -> Result<Observation, AdminError> {
+        let (status, processes) =
+            tokio::join!(self.admin.fetch_status(), self.admin.fetch_processes());
+        Ok(Observation {
+            time: Instant::now(),
+            status: status?,
+            settings: self.admin.cluster().state().settings().clone(),
+            processes: processes.unwrap_or_default(),
+        })
+    }
+
+    fn render_samples(&self, render: fn(&Samples) -> String) -> String {
+        self.usage_requested.notify_one();
+        render(&self.samples.borrow())
+    }
+}
+
+impl Samples {
+    fn record_observation(&mut self, latest: Result<Observation, String>) {
+        if let (Ok(earlier), Ok(later)) = (&self.latest, &latest) {
+            if self.history.len() == HISTORY_POINT_COUNT {
+                self.history.pop_front();
+            }
+            self.history.push_back(HistoryPoint::compute(earlier, later));
+        }
+        self.latest = latest;
+    }
+}

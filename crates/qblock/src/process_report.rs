@@ -1,0 +1,91 @@
+//! What every long-running process does in the background: it reports itself to the leader, follows
+//! replaced controllers, and renews its certificate.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Error, anyhow};
+use qblock_client::ClusterDirectory;
+use qblock_gateway::Gateway;
+use qblock_protocol::Role;
+use qblock_protocol::message::control::{ProcessReport, ReportProcess};
+use qblock_quorum::{Cluster, ControllersUnavailable};
+use qblock_rpc::Credentials;
+use tokio::time::sleep;
+
+use crate::authority::run_renewal;
+use crate::service::read_host_name;
+use crate::units::convert_to_unix_seconds;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A node's counters travel in its heartbeats, so its report rarely changes.
+const NODE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
+
+pub struct ProcessReporter<'a> {
+    directory: &'a ClusterDirectory,
+    cluster: Rc<Cluster>,
+    host: Option<String>,
+    gateway: Option<&'a Gateway>,
+}
+
+impl<'a> ProcessReporter<'a> {
+    pub fn new(directory: &'a ClusterDirectory, cluster: Rc<Cluster>) -> Self {
+        Self { directory, cluster, host: None, gateway: None }
+    }
+
+    /// `None` stands for the machine's host name.
+    #[must_use]
+    pub fn with_host(self, host: Option<String>) -> Self {
+        Self { host, ..self }
+    }
+
+    #[must_use]
+    pub fn with_gateway(self, gateway: &'a Gateway) -> Self {
+        Self { gateway: Some(gateway), ..self }
+    }
+
+    /// Returns only once the controllers refuse the process's certificate.
+    pub async fn run(self) -> Error {
+        tokio::select! {
+            error = self.send_reports() => error,
+            never = run_renewal(self.directory) => match never {},
+        }
+    }
+
+    async fn send_reports(&self) -> Error {
+        let mut directory = self.directory.clone();
+        let is_node = directory.certificate().identity.role == Role::Node;
+        loop {
+            let request = ReportProcess { report: self.create_report().await };
+            match self.cluster.call_controller(&request).await {
+                Ok(Ok(list)) => {
+                    directory.update_controllers(&self.cluster, &list.controllers).await
+                }
+                Err(ControllersUnavailable { refusal: Some(refusal), .. }) => {
+                    return anyhow!(
+                        "{refusal}; a removed process can return only under a new name"
+                    );
+                }
+                result => tracing::debug!(?result, "cannot report to the controllers"),
+            }
+            sleep(if is_node { NODE_REPORT_INTERVAL } else { REPORT_INTERVAL }).await;
+        }
+    }
+
+    async fn create_report(&self) -> ProcessReport {
+        let current = Credentials::load(self.directory.path());
+        let current = current.and_then(|credentials| credentials.parse_certificate());
+        let certificate = current.as_ref().unwrap_or(self.directory.certificate());
+        let counters = match self.gateway {
+            Some(gateway) => gateway.collect_counters().await.ok(),
+            None => None,
+        };
+        ProcessReport {
+            version: env!("CARGO_PKG_VERSION").into(),
+            host: self.host.clone().unwrap_or_else(read_host_name),
+            rack: self.cluster.config().rack.clone(),
+            certificate_expires_unix_seconds: convert_to_unix_seconds(certificate.expiry_time),
+            gateway: counters.map(|counters| Box::new(counters.to_report())),
+        }
+    }
+}
