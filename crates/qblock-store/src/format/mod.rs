@@ -21,7 +21,7 @@ pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTO
 pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
 
 /// Version of the superblock, log and record table formats.
-pub const DISK_FORMAT_VERSION: u32 = 2;
+pub const DISK_FORMAT_VERSION: u32 = 1;
 /// File that holds the superblock, the journal snapshots, the log and the slots.
 pub const DATA_FILE_NAME: &str = "store.data";
 /// File that holds the record table and the row map.
