@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::NodeDescription;
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
@@ -26,6 +27,10 @@ pub struct NodeConfig {
     pub stage_timeout: Duration,
     /// Age at which unspent credits are revoked if another request needs their space.
     pub credit_timeout: Duration,
+    /// A patch with more pages is merged with its base and written to a new slot. That saves log
+    /// bytes but adds a read on every member, so it is off; lower it only where write endurance
+    /// matters more than latency. See `journal/patches-or-whole-blocks.md`.
+    pub max_logged_patch_pages: usize,
     /// Background transfers slow down while over 1% of foreground requests take longer than this.
     pub foreground_latency_target: Duration,
     /// Rate that background transfers keep whatever the foreground latency.
@@ -46,6 +51,7 @@ impl NodeConfig {
             pending_timeout: Duration::from_secs(2),
             stage_timeout: Duration::from_secs(10),
             credit_timeout: Duration::from_secs(2),
+            max_logged_patch_pages: PAGES_PER_BLOCK,
             foreground_latency_target: Duration::from_millis(3),
             min_transfer_bytes_per_second: 16 << 20,
             max_transfer_bytes_per_second: 1 << 30,

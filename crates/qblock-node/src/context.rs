@@ -14,7 +14,8 @@ use qblock_protocol::{AttachEpoch, GroupId, StateUpdate, VolumeId};
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use rustc_hash::FxHashMap;
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
+use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
 
 use crate::journal::{Change, Journal};
@@ -47,6 +48,8 @@ pub(crate) struct NodeContext {
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
     pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
+    /// Held by the first of the client requests that wait for log space.
+    log_queue: Mutex<()>,
 }
 
 impl NodeContext {
@@ -73,6 +76,7 @@ impl NodeContext {
             space_refusal: Cell::default(),
             report_changed: Notify::new(),
             volume_activity: RefCell::default(),
+            log_queue: Mutex::default(),
         });
         let observer = Rc::downgrade(&node);
         node.cluster.add_state_observer(move |update| {
@@ -153,6 +157,13 @@ impl NodeContext {
                 return;
             }
         }
+    }
+
+    /// Like [`Self::wait_for_log_space`], but callers continue in the order of their calls. A patch
+    /// that overtook its base would be refused, and a mark that overtook its accept would be lost.
+    pub async fn queue_for_log_space(&self, mutation_count: usize, data_bytes: usize) {
+        let _guard = unconstrained(self.log_queue.lock()).await;
+        self.wait_for_log_space(mutation_count, data_bytes).await;
     }
 
     /// Waits until `sequence` and the present cluster state and metadata are durable.

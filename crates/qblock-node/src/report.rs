@@ -40,6 +40,8 @@ pub struct NodeCounters {
     pub prepare_count: u64,
     pub rejected_ballot_count: u64,
     pub block_required_count: u64,
+    /// Patches that were stored as whole blocks after a local read of their base.
+    pub expanded_patch_count: u64,
     pub out_of_space_count: u64,
     pub accepted_without_payload_count: u64,
     /// Connections that were closed to revoke their credits.

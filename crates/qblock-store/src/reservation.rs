@@ -9,7 +9,7 @@ use qblock_protocol::Content;
 /// Purpose of a reservation, which selects its limit on required and reserved slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpaceClass {
-    /// Up to `high_water`.
+    /// Up to `high_water` without the `NewBlock` reservations, and up to `write_limit` with them.
     Cached,
     /// Up to `write_limit`. Also the class of credits.
     NewBlock,
@@ -31,6 +31,7 @@ pub enum SpaceClass {
 #[derive(Debug, Default)]
 pub(crate) struct ReservationTotals {
     pub reserved_slots: Cell<u32>,
+    pub new_block_slots: Cell<u32>,
     pub overwrite_slots: Cell<u32>,
     /// Slots that are admitted, but whose reservation still waits for them to become free.
     pub waiting_slots: Cell<u32>,
@@ -76,9 +77,12 @@ impl Reservation {
     fn set_slot_count(&mut self, slot_count: u32) {
         let previous_count = mem::replace(&mut self.slot_count, slot_count);
         if let Some((totals, class)) = &self.origin {
-            totals.reserved_slots.update(|total| total + slot_count - previous_count);
-            if *class == SpaceClass::Overwrite {
-                totals.overwrite_slots.update(|total| total + slot_count - previous_count);
+            let adjust_total = |total| total + slot_count - previous_count;
+            totals.reserved_slots.update(adjust_total);
+            match class {
+                SpaceClass::NewBlock => totals.new_block_slots.update(adjust_total),
+                SpaceClass::Overwrite => totals.overwrite_slots.update(adjust_total),
+                _ => {}
             }
         }
     }

@@ -6,7 +6,7 @@ use qblock_protocol::message::block::{
     Accept, Admission, BlockError, Commit, Prepare, Proposal, SyncCommit, Vote, VoteResult,
     WriteReply,
 };
-use qblock_protocol::{BlockState, Content, VolumeEntry};
+use qblock_protocol::{BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, WriteError};
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -40,23 +40,37 @@ pub(super) async fn handle_prepare(
 pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
     let node = &session.node;
     let start_time = Instant::now();
-    let Accept { header, admission, credits, proposals } = request;
+    let Accept { header, admission, credits, mut proposals } = request;
     if let Some(update) = credits {
         session.space.borrow_mut().credits.spend(update, start_time);
     }
     let volume = node.check_header(header)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
+    let data_bytes = proposals.iter().map(|proposal| session.get_patch_bytes(proposal)).sum();
+    node.queue_for_log_space(mutation_count, data_bytes).await;
     node.apply_carried_marks(&proposals).await;
 
     let mut reservations = SmallVec::<[_; 1]>::with_capacity(proposals.len());
     let mut patch_bytes = 0;
-    for proposal in &proposals {
-        reservations.push(session.admit_proposal(proposal, admission).await);
+    for proposal in &mut proposals {
+        let reservation = session.admit_proposal(proposal, admission).await;
+        if reservation.as_ref().is_ok_and(|slots| slots.slot_count() > 0)
+            && node.is_patch_too_large(proposal, patch_bytes)
+        {
+            // Boxed to keep the future of the common case small.
+            Box::pin(node.expand_patch(proposal)).await;
+        }
+        reservations.push(reservation);
         patch_bytes += session.get_patch_bytes(proposal);
     }
     node.wait_for_log_space(proposals.len(), patch_bytes).await;
 
     let volume = node.check_header(header)?;
+    let is_whole_block = |proposal: &&Proposal| {
+        proposal.record.kind == RecordKind::Payload && session.get_patch_bytes(proposal) == 0
+    };
+    node.store.prefer_consecutive_slots(proposals.iter().filter(is_whole_block).count());
     let mut sequence = LogSequence::default();
     let mut written_bytes = 0;
     let mut results = Vec::with_capacity(proposals.len());
@@ -87,7 +101,7 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
         }
     }
     for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
-        node.wait_for_log_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        node.queue_for_log_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
         for mark in marks {
             if node.apply_commit_mark(mark.key, mark.ballot)
                 && let Some(partner_id) = mark.missed_by

@@ -6,6 +6,7 @@ mod copies;
 mod credits;
 mod floor;
 mod inspect;
+mod patches;
 mod read;
 mod session;
 mod stage;

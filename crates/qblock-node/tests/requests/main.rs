@@ -4,6 +4,7 @@ mod credits;
 mod floors;
 mod harness;
 mod listing;
+mod patches;
 mod reclamation;
 mod staging;
 mod voting;

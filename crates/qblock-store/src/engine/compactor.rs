@@ -6,21 +6,21 @@
 
 use std::rc::Rc;
 
-use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{try_join, try_join_all, try_join3};
 use qblock_disk::{AlignedBuffer, Durability};
 use qblock_protocol::PAGE_BYTES;
 use tokio::task::yield_now;
 
 use super::Engine;
-use super::files::count_extent_bytes;
+use super::files::group_adjacent_extents;
 use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowIndex};
 use crate::state::{PatchWrite, State, TablePageWrite};
 
-/// Slots or table pages that are written at the same time. It bounds the disk queue that a
-/// foreground sync can find ahead of it.
-const MAX_CONCURRENT_WRITES: usize = 16;
+/// Writes to one file that start together. They can be ahead of a frame in the disk queue.
+const BATCH_WRITES: usize = 16;
+/// Replaces `BATCH_WRITES` while the log is nearly full.
+const URGENT_BATCH_WRITES: usize = 96;
 
 impl Engine {
     pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -34,8 +34,12 @@ impl Engine {
 
     async fn compact_log(&self) -> Result<(), StoreFailed> {
         let tail = self.update_state(State::start_compaction);
-        self.write_patches(tail).await?;
-        try_join(self.write_rows(tail), self.write_row_map(tail.position)).await?;
+        try_join3(
+            self.write_rows(tail),
+            self.write_row_map(tail.position),
+            self.write_patches(tail),
+        )
+        .await?;
         let syncs = try_join(self.files.data.sync(), self.files.table.sync());
         // Whatever was not written depends on later entries, which must be durable instead.
         let sequence = self.state().log.get_last_sequence();
@@ -56,32 +60,42 @@ impl Engine {
         while let Some(writes) =
             self.update_state(|state| state.plan_patch_writes(tail, &mut cursor))
         {
-            let fragments = writes.iter().flat_map(|write| &write.fragments);
-            let sequence = fragments.map(|fragment| fragment.sequence).max().unwrap_or_default();
-            let pinned_writes: Vec<_> =
-                writes.iter().map(|write| Ok((write, self.pin_slot(write.slot_index)))).collect();
-            self.wait_until_proven(sequence).await?;
-            stream::iter(pinned_writes)
-                .try_for_each_concurrent(MAX_CONCURRENT_WRITES, async |(write, _pin)| {
-                    self.write_patch(write).await
-                })
-                .await?;
+            self.write_patch_batch(&writes).await?;
             yield_now().await;
         }
         Ok(())
     }
 
-    async fn write_patch(&self, write: &PatchWrite) -> Result<(), StoreFailed> {
+    async fn write_patch_batch(&self, writes: &[PatchWrite]) -> Result<(), StoreFailed> {
+        let _pins: Vec<_> = writes.iter().map(|write| self.pin_slot(write.slot_index)).collect();
+        let sequence = writes.iter().map(|write| write.sequence).max().unwrap_or_default();
+        self.wait_until_proven(sequence).await?;
         let mut extents = Vec::new();
-        for fragment in &write.fragments {
-            let (selection, pages) = (fragment.current, &fragment.pages);
-            self.files.collect_extents(write.slot_index, selection, pages, &mut extents);
+        for PatchWrite { slot_index, pages, .. } in writes {
+            self.files.collect_extents(*slot_index, pages, &mut extents);
         }
-        let written_bytes = count_extent_bytes(&extents) as u64;
-        self.check_io("patch write", try_join_all(self.files.submit_extents(extents)).await)?;
+        self.write_in_batches(group_adjacent_extents(&mut extents), async |run| {
+            self.check_io("patch write", self.files.submit_extents(run).await)
+        })
+        .await?;
         let mut state = self.state.borrow_mut();
-        state.counters.patch_written_bytes += written_bytes;
-        state.complete_patch_write(write);
+        writes.iter().for_each(|write| state.complete_patch_write(write));
+        Ok(())
+    }
+
+    /// Starts a batch only after the previous one has ended. Its writes then share a system call,
+    /// and the disk queue drains between batches.
+    async fn write_in_batches<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        write_item: impl AsyncFn(T) -> Result<(), StoreFailed>,
+    ) -> Result<(), StoreFailed> {
+        let mut writes = items.into_iter().map(|item| write_item(item)).peekable();
+        while writes.peek().is_some() {
+            let is_urgent = self.state().is_compaction_urgent();
+            let write_count = if is_urgent { URGENT_BATCH_WRITES } else { BATCH_WRITES };
+            try_join_all(writes.by_ref().take(write_count)).await?;
+        }
         Ok(())
     }
 
@@ -94,10 +108,7 @@ impl Engine {
             let rows = writes.iter().flat_map(|write| &write.rows);
             let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();
             self.wait_until_proven(sequence).await?;
-            (stream::iter(&writes).map(Ok))
-                .try_for_each_concurrent(MAX_CONCURRENT_WRITES, |write| {
-                    self.write_table_page(write)
-                })
+            self.write_in_batches(&writes, async |write| self.write_table_page(write).await)
                 .await?;
             yield_now().await;
         }

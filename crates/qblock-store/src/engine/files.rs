@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use qblock_disk::{AlignedBuffer, Durability, IoFuture};
-use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages};
+use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
 use crate::LogSequence;
@@ -52,15 +52,9 @@ impl Files {
             .collect()
     }
 
-    /// Appends one extent for each run of consecutive pages in `selection`, a subset of `pages`.
-    pub fn collect_extents(
-        &self,
-        slot_index: SlotIndex,
-        selection: PageMask,
-        pages: &Pages,
-        extents: &mut Vec<Extent>,
-    ) {
-        let mut remaining = selection;
+    /// Appends one extent for each run of consecutive pages in `pages`.
+    pub fn collect_extents(&self, slot_index: SlotIndex, pages: &Pages, extents: &mut Vec<Extent>) {
+        let mut remaining = pages.mask();
         while let Some(first_page) = remaining.iter().next() {
             let page_count = (remaining.to_bits() >> first_page).trailing_ones() as usize;
             let run = PageMask::from_range(first_page..first_page + page_count);
@@ -70,16 +64,9 @@ impl Files {
         }
     }
 
-    /// Submits the writes of `extents`, merging those that are adjacent.
-    pub fn submit_extents(&self, mut extents: Vec<Extent>) -> Vec<IoFuture<()>> {
-        extents.sort_unstable_by_key(|extent| extent.0);
-        let is_mergeable = |left: &Extent, right: &Extent| {
-            left.0 + left.1.len() as u64 == right.0
-                && left.0 / MAX_TRANSFER_BYTES as u64 == right.0 / MAX_TRANSFER_BYTES as u64
-        };
-        (extents.chunk_by(is_mergeable))
-            .map(|run| self.data.write(run[0].0, concatenate_extents(run), Durability::Volatile))
-            .collect()
+    /// Submits one write for an item of [`group_adjacent_extents`].
+    pub fn submit_extents(&self, extents: &[Extent]) -> IoFuture<()> {
+        self.data.write(extents[0].0, concatenate_extents(extents), Durability::Volatile)
     }
 
     /// Reads the pages in `checksums.nonzero`. Returns `None` if one fails verification.
@@ -128,6 +115,13 @@ impl Files {
         }
         self.table.write(offset_bytes, buffer.into_bytes(), Durability::Volatile).await
     }
+}
+
+/// Sorts `extents` and returns the runs that one write can cover.
+pub(super) fn group_adjacent_extents(extents: &mut [Extent]) -> impl Iterator<Item = &[Extent]> {
+    extents.sort_unstable_by_key(|extent| extent.0);
+    (extents.chunk_by(|left, right| left.0 + left.1.len() as u64 == right.0))
+        .flat_map(|run| run.chunks(MAX_TRANSFER_BYTES / BLOCK_BYTES))
 }
 
 pub(super) fn count_extent_bytes(extents: &[Extent]) -> usize {

@@ -12,7 +12,7 @@ use qblock_protocol::PAGE_BYTES;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
-use super::files::count_extent_bytes;
+use super::files::{count_extent_bytes, group_adjacent_extents};
 use crate::StoreFailed;
 use crate::format::FrameHeader;
 use crate::state::{Attachments, SealedFrame};
@@ -63,7 +63,7 @@ impl Engine {
         }
         let mut extents = Vec::new();
         for (slot_index, block) in &attachments.blocks {
-            self.files.collect_extents(*slot_index, block.mask(), block, &mut extents);
+            self.files.collect_extents(*slot_index, block, &mut extents);
         }
         {
             let counters = &mut self.state.borrow_mut().counters;
@@ -71,7 +71,9 @@ impl Engine {
             counters.log_written_bytes += buffer.len() as u64;
             counters.block_written_bytes += count_extent_bytes(&extents) as u64;
         }
-        let mut writes = self.files.submit_extents(extents);
+        let mut writes: Vec<_> = group_adjacent_extents(&mut extents)
+            .map(|run| self.files.submit_extents(run))
+            .collect();
         writes.extend(self.files.submit_frame(header.position, buffer));
         try_join_all(writes).await?;
         self.files.data.sync().await?;

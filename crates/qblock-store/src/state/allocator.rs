@@ -2,11 +2,14 @@
 //! the data file free for truncation.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 const WORD_BITS: u32 = u64::BITS;
 /// Words that one element of `open_chunks` stands for, which keeps that set far smaller than them.
 const CHUNK_WORDS: usize = 16;
 const CHUNK_BITS: u32 = CHUNK_WORDS as u32 * WORD_BITS;
+/// Chunks that one search for a run examines at most.
+const MAX_SEARCHED_CHUNKS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Allocator {
@@ -14,6 +17,8 @@ pub(crate) struct Allocator {
     words: Vec<u64>,
     /// Indexes of the chunks that have a clear bit.
     open_chunks: BTreeSet<u32>,
+    /// Index of the chunk in which the last search for a run ended.
+    search_chunk: u32,
     capacity: u32,
     used_count: u32,
 }
@@ -67,6 +72,23 @@ impl Allocator {
     pub fn find_lowest_free(&self) -> Option<u32> {
         let index = self.find_clear_bit(*self.open_chunks.first()?)?;
         (index < self.capacity).then_some(index)
+    }
+
+    /// Returns `length` consecutive free indexes, if a bounded next-fit search finds them.
+    pub fn find_free_run(&mut self, length: u32) -> Option<Range<u32>> {
+        let (later, earlier) = (
+            self.open_chunks.range(self.search_chunk..),
+            self.open_chunks.range(..self.search_chunk),
+        );
+        let mut word_indexes = (later.chain(earlier).take(MAX_SEARCHED_CHUNKS))
+            .flat_map(|&chunk_index| (chunk_index as usize * CHUNK_WORDS..).take(CHUNK_WORDS));
+        word_indexes.find_map(|word_index| {
+            self.search_chunk = (word_index / CHUNK_WORDS) as u32;
+            let free_bits = !self.words[word_index];
+            let start_bits = (1..length).fold(free_bits, |bits, _| bits & bits >> 1);
+            let start = word_index as u32 * WORD_BITS + start_bits.trailing_zeros();
+            (start_bits != 0 && start + length <= self.capacity).then_some(start..start + length)
+        })
     }
 
     pub fn allocate(&mut self) -> Option<u32> {
@@ -125,5 +147,17 @@ mod tests {
         allocator.set_capacity(5000);
 
         assert!(from_fn(|| allocator.allocate()).eq([5, 1023, 1024].into_iter().chain(2999..5000)));
+    }
+
+    #[test]
+    fn finds_only_runs_that_are_free_and_below_capacity() {
+        let mut allocator = Allocator::new(70);
+        for index in (0..66).filter(|index| ![1, 2, 10, 11, 12].contains(index)) {
+            allocator.mark_used(index);
+        }
+
+        let runs = [3, 4, 5].map(|length| allocator.find_free_run(length));
+
+        assert_eq!(runs, [Some(10..13), Some(66..70), None]);
     }
 }

@@ -3,14 +3,14 @@
 //! Only what depends on that part is written. A page that is patched again in the meantime depends
 //! on the newer patch, so a frequently written page never reaches its slot.
 
-use qblock_protocol::PAGE_BYTES;
+use qblock_protocol::{PAGE_BYTES, Pages};
 
-use super::overlay::{PatchFragment, ResidentEntry};
+use super::overlay::ResidentEntry;
 use super::{State, estimate_log_bytes};
 use crate::LogSequence;
 use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotIndex};
 
-/// One compaction truncates an eighth of the log, or this much if that is more.
+/// One compaction truncates at least this much, and at least an eighth of the log.
 const MIN_TRUNCATION_BYTES: u64 = 96 << 10;
 /// Dirty rows or slots that one batch examines, which bounds the delay of foreground requests.
 const BATCH_SCAN_COUNT: usize = 1024;
@@ -21,7 +21,9 @@ const MIN_DIRTY_ROWS_PER_WRITE: usize = ROWS_PER_PAGE as usize / 2;
 pub(crate) struct PatchWrite {
     pub row_index: RowIndex,
     pub slot_index: SlotIndex,
-    pub fragments: Vec<PatchFragment>,
+    pub pages: Pages,
+    /// Sequence of the entry that applied the patch.
+    pub sequence: LogSequence,
 }
 
 /// The dirty rows of one table page, as of the log's head `position`.
@@ -37,6 +39,11 @@ impl State {
             || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
     }
 
+    /// Returns whether mutations will soon wait for log space.
+    pub fn is_compaction_urgent(&self) -> bool {
+        !self.log.has_space(self.get_max_grant_bytes() / 2)
+    }
+
     /// Returns whether a step may append `required_bytes`. If not, compaction is due.
     pub fn can_grant_log_space(&self, required_bytes: u64) -> bool {
         self.log.has_space(required_bytes.min(self.get_max_grant_bytes()))
@@ -45,7 +52,11 @@ impl State {
 
     /// Chooses the new tail, and appends the resident entries before it again.
     pub fn start_compaction(&mut self) -> LogBoundary {
-        let truncation_bytes = (self.log.log_bytes() / 8).max(MIN_TRUNCATION_BYTES);
+        // A pass has a fixed cost in syncs, so one that starts late truncates more.
+        let shortage_bytes =
+            self.get_max_grant_bytes().saturating_sub(self.log.count_available_bytes());
+        let truncation_bytes =
+            (self.log.log_bytes() / 8 + shortage_bytes).max(MIN_TRUNCATION_BYTES);
         let tail = self.log.find_boundary(self.log.get_tail().position + truncation_bytes);
         let expiring: Vec<&ResidentEntry> = (self.log.overlay.resident.values())
             .filter(|resident| resident.position < tail.position)
@@ -73,21 +84,25 @@ impl State {
     ) -> Option<Vec<PatchWrite>> {
         let mut slots = self.log.overlay.slots.range((*cursor)?..);
         let writes = (slots.by_ref().take(BATCH_SCAN_COUNT))
-            .map(|(&row_index, slot)| {
+            .flat_map(|(&row_index, slot)| {
                 let expiring = slot.fragments.iter().filter(|old| old.position < tail.position);
-                let fragments = expiring.cloned().collect();
-                PatchWrite { row_index, slot_index: slot.slot_index, fragments }
+                expiring.map(move |fragment| PatchWrite {
+                    row_index,
+                    slot_index: slot.slot_index,
+                    pages: fragment.pages.select_pages(fragment.current),
+                    sequence: fragment.sequence,
+                })
             })
-            .filter(|write| !write.fragments.is_empty())
             .collect();
         *cursor = slots.next().map(|(&row_index, _)| row_index);
         Some(writes)
     }
 
     pub fn complete_patch_write(&mut self, write: &PatchWrite) {
-        self.log.overlay.retain_fragments(write.row_index, |fragment| {
-            write.fragments.iter().all(|written| written.sequence != fragment.sequence)
-        });
+        self.counters.patch_written_bytes += write.pages.data().len() as u64;
+        self.log
+            .overlay
+            .retain_fragments(write.row_index, |other| other.sequence != write.sequence);
     }
 
     /// Returns the next table pages to write, and advances `cursor`. Rows that depend on the log

@@ -7,9 +7,7 @@ use qblock_protocol::{Ballot, BlockKey, BlockState, PageMask, Pages};
 
 use super::State;
 use super::drop::DropReason;
-use crate::format::{
-    Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex, SlotIndex,
-};
+use crate::format::{Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex};
 use crate::index::{CopyKey, Entry};
 use crate::{Reservation, WriteError};
 
@@ -68,8 +66,7 @@ impl State {
         if reservation.split_off(1).slot_count() == 0 {
             return Err(WriteError::NotReserved { key });
         }
-        let slot_index =
-            SlotIndex(self.slots.allocator.allocate().expect("reserved slots are free"));
+        let slot_index = self.slots.allocate_slot().expect("reserved slots are free");
         let checksums = Checksums::from_pages(PageMask::ALL, block);
         self.log.attach_block(slot_index, block);
         self.log.append(LogEntry::WriteSlot { key, slot_index, checksums });

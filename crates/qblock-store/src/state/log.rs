@@ -166,10 +166,13 @@ impl Log {
         self.log_bytes.saturating_sub(used_bytes)
     }
 
-    /// Returns whether `required_bytes` fit beside the space that compaction needs (R14).
+    /// Returns the free space beside that which compaction needs (R14).
+    pub fn count_available_bytes(&self) -> u64 {
+        self.count_free_bytes().saturating_sub(self.overlay.count_resident_bytes() + SLACK_BYTES)
+    }
+
     pub fn has_space(&self, required_bytes: u64) -> bool {
-        required_bytes + self.overlay.count_resident_bytes() + SLACK_BYTES
-            <= self.count_free_bytes()
+        required_bytes <= self.count_available_bytes()
     }
 
     /// Checks that one mutation with `data_bytes` may be appended.

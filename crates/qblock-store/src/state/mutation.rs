@@ -242,7 +242,7 @@ impl State {
         pages: &Pages,
     ) -> Option<PendingPayload> {
         let data_bytes = pages.data().len();
-        if !self.is_within_pending_share(data_bytes, PENDING_PATCH_SHARE)
+        if !self.can_hold_pending_patches(data_bytes)
             || !self.log.has_space(estimate_log_bytes(1, data_bytes))
         {
             return None;
@@ -274,6 +274,10 @@ impl State {
                 && self.is_within_pending_share(0, PENDING_WRITE_SHARE)
         };
         if is_admitted { Ok(()) } else { Err(WriteError::Busy { resource: "pending versions" }) }
+    }
+
+    pub fn can_hold_pending_patches(&self, data_bytes: usize) -> bool {
+        self.is_within_pending_share(data_bytes, PENDING_PATCH_SHARE)
     }
 
     fn is_within_pending_share(&self, data_bytes: usize, share: u64) -> bool {

@@ -1,6 +1,7 @@
 //! The life cycle of slots: free, used, released, and free again.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
@@ -22,11 +23,27 @@ pub(crate) struct Slots {
     /// Released slots with the sequence of their release, oldest first.
     released: VecDeque<(LogSequence, SlotIndex)>,
     pins: FxHashMap<SlotIndex, Pin>,
+    /// Slots that the next allocations take if they are still free.
+    preferred_run: Range<u32>,
 }
 
 impl Slots {
     pub fn new(allocator: Allocator) -> Self {
-        Self { allocator, released: VecDeque::new(), pins: FxHashMap::default() }
+        Self {
+            allocator,
+            released: VecDeque::new(),
+            pins: FxHashMap::default(),
+            preferred_run: 0..0,
+        }
+    }
+
+    pub fn prefer_consecutive_slots(&mut self, slot_count: u32) {
+        self.preferred_run = self.allocator.find_free_run(slot_count).unwrap_or_default();
+    }
+
+    pub(super) fn allocate_slot(&mut self) -> Option<SlotIndex> {
+        let preferred = self.preferred_run.find(|&index| self.allocator.mark_used(index));
+        preferred.or_else(|| self.allocator.allocate()).map(SlotIndex)
     }
 
     pub(super) fn release_slot(&mut self, slot_index: SlotIndex, sequence: LogSequence) {

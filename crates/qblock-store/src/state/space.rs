@@ -237,7 +237,12 @@ impl State {
             .saturating_sub(self.space.totals.overwrite_slots.get())
             .saturating_sub(self.index.totals().pending_slots);
         let fraction = match class {
-            SpaceClass::Cached => settings.high_water,
+            // Credits are mostly unspent, so they must not use up the space below high water.
+            SpaceClass::Cached => {
+                let high_water_slots = (f64::from(capacity_slots) * settings.high_water) as u32;
+                return (high_water_slots + self.space.totals.new_block_slots.get())
+                    .min(self.get_slot_limit(SpaceClass::NewBlock));
+            }
             SpaceClass::NewBlock | SpaceClass::Relocation => settings.write_limit,
             SpaceClass::Repair => settings.repair_limit,
             SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,

@@ -39,6 +39,12 @@ impl Store {
         })
     }
 
+    /// Returns whether patches of `data_bytes` fit the log's share for pending versions. If not,
+    /// [`Self::accept`] requires whole blocks until commit marks arrive.
+    pub fn can_hold_pending_patches(&self, data_bytes: usize) -> bool {
+        self.engine.state().can_hold_pending_patches(data_bytes)
+    }
+
     /// Accepts a version that is known committed, under `ballot`. Unless the store holds that
     /// version, the entry then reports `PayloadStatus::Missing` (R1's exception).
     pub fn accept_without_payload(

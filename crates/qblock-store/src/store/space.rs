@@ -39,6 +39,15 @@ impl Store {
         self.engine.state().get_slot_limit(class)
     }
 
+    /// Places the next `block_count` whole blocks in adjacent slots if it can, so that they share one
+    /// disk request. A data file that has to shrink keeps using its lowest slots.
+    pub fn prefer_consecutive_slots(&self, block_count: usize) {
+        if block_count > 1 && !self.engine.state().is_above_quota() {
+            self.engine
+                .update_state(|state| state.slots.prefer_consecutive_slots(block_count as u32));
+        }
+    }
+
     /// Holds `content` and its reservation for a later accept. Gives `WriteError::Busy` at
     /// `max_staged_bytes`.
     pub fn stage(

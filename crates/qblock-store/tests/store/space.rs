@@ -41,6 +41,17 @@ fn applies_limit_of_each_class() {
 }
 
 #[test]
+fn admits_cached_copies_up_to_write_limit_when_credits_exceed_high_water() {
+    run_test(async {
+        let (store, _disk) = create_store(2000).await;
+
+        let _credits = store.reserve(SpaceClass::NewBlock, 1930).await.unwrap();
+
+        assert_eq!(store.count_available_slots(SpaceClass::Cached), 10);
+    });
+}
+
+#[test]
 fn keeps_each_reserve_share_when_other_classes_are_exhausted() {
     use SpaceClass::{AdmittedWrite, Overwrite, WriteBack};
     run_test(async {

@@ -1,0 +1,59 @@
+use futures::future::join_all;
+use qblock_protocol::message::block::{Accept, Admission, Proposal, UpdateCredits};
+use qblock_protocol::{Content, PAGE_BYTES, PageMask, Pages, Version};
+
+use crate::harness::{ALL_NODES, TestCluster, create_pages, run_test};
+
+/// Returns a patch of `page_count` pages, from page 1, on the version before `sequence`.
+fn create_patch(
+    cluster: &TestCluster,
+    block_index: u32,
+    sequence: u64,
+    page_count: usize,
+) -> (Proposal, Pages) {
+    let proposal = cluster.create_proposal(block_index, sequence);
+    let changed = PageMask::from_range(1..1 + page_count);
+    let pages = Pages::new(proposal.key, changed, vec![2; page_count * PAGE_BYTES].into());
+    let base_version = Version { sequence: sequence - 1, ..proposal.record.version };
+    let content = Content::Patch { base_version, changed, pages: pages.clone() };
+    (Proposal { content, ..proposal }, pages)
+}
+
+#[test]
+fn stores_whole_blocks_when_pending_patches_exceed_their_share_of_log() {
+    run_test(100, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..4, 1).await;
+        let credits = UpdateCredits { spent_total: 0, requested_count: 4 };
+        cluster.connection(0).call(&credits).await.unwrap();
+        let patches = [0, 1, 2, 3].map(|block_index| create_patch(cluster, block_index, 2, 6));
+        let proposals = patches.iter().map(|(proposal, _)| proposal.clone()).collect();
+        let credits = Some(UpdateCredits { spent_total: 4, requested_count: 0 });
+        let request = Accept { credits, ..cluster.create_accept(Admission::Reserved, proposals) };
+
+        let vote = cluster.connection(0).call(&request).await.unwrap().unwrap();
+
+        assert_eq!(vote.value.results, [Ok(()); 4]);
+        assert_eq!(cluster.node(0).get_counters().expanded_patch_count, 3);
+        let node = cluster.recover_node(0).await;
+        for (Proposal { key, record, .. }, pages) in patches {
+            let block = node.store().read_block_uncached(key, record.version).await.unwrap();
+            assert_eq!(block, create_pages(key).apply_patch(pages.mask(), &pages));
+        }
+    });
+}
+
+#[test]
+fn accepts_chain_of_patches_in_order_while_log_is_full() {
+    run_test(100, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+
+        let results = join_all((2..30).map(async |sequence| {
+            let (proposal, _) = create_patch(cluster, 0, sequence, [1, 6][sequence as usize % 2]);
+            cluster.send_accept(0, Admission::Reserved, &proposal).await
+        }))
+        .await;
+
+        assert!(cluster.node(0).store().get_counters().log_wait_count > 0);
+        assert_eq!(results, [Ok(()); 28]);
+    });
+}
