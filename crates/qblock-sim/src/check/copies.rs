@@ -44,6 +44,8 @@ struct KeyHistory {
     ballots: BTreeMap<Rc<str>, Ballot>,
     /// The newest record that a node has treated as committed, and the group's epoch at that time.
     committed: Option<(Record, GroupEpoch)>,
+    /// Whether that record was durable on such a node. Until then a crash can undo the commit.
+    is_commit_durable: bool,
 }
 
 impl KeyHistory {
@@ -154,9 +156,14 @@ impl CopyMonitor {
                 let history = self.keys.entry(key).or_default();
                 history.record_ballot(&node.name, ballot);
                 if let Some((_, committed)) = node.store().get_committed_record(key)
-                    && history.committed.is_none_or(|(old, _)| old.version < committed.version)
+                    && history.committed.is_none_or(|(old, _)| old.version <= committed.version)
                 {
-                    history.committed = Some((committed, group.epoch));
+                    if history.committed.is_none_or(|(old, _)| old != committed) {
+                        (history.committed, history.is_commit_durable) =
+                            (Some((committed, group.epoch)), false);
+                    }
+                    history.is_commit_durable |=
+                        node.store().get_block_sequence(key) <= node.store().get_durable_sequence();
                 }
                 if let Some(member) = member {
                     let acceptance = Acceptance::from_state(key, state, group.epoch);
@@ -244,7 +251,7 @@ impl CopyMonitor {
         catalog: &'a ClusterState,
     ) -> impl Iterator<Item = (BlockKey, Record, GroupEpoch)> + 'a {
         self.keys.iter().filter_map(|(&key, history)| {
-            let (record, group_epoch) = history.committed?;
+            let (record, group_epoch) = history.committed.filter(|_| history.is_commit_durable)?;
             (record.kind == RecordKind::Payload && self.is_reachable(catalog, key)).then_some((
                 key,
                 record,

@@ -88,6 +88,18 @@ impl Entry {
             .find(|pending| pending.payload.get_slot_index() == Some(slot_index))
     }
 
+    /// Returns whether the base's payload was accepted again above `ballot`, under which another
+    /// record outranked it. A writer causes that when it repeats a version after a resolution.
+    /// Replacing the base with that other record would free the slot of an accepted version (R1).
+    pub fn is_base_reused_above(&self, ballot: Ballot) -> bool {
+        self.slot_index.is_some()
+            && self.base.ballot < ballot
+            && self
+                .pending
+                .iter()
+                .any(|pending| pending.ballot > ballot && pending.record == self.base.record)
+    }
+
     /// Adds `pending` to the chain, replacing the element with the same version.
     pub fn put_pending(&mut self, pending: PendingVersion) {
         self.pending.retain(|other| other.record.version != pending.record.version);

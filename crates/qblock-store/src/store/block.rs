@@ -57,9 +57,12 @@ impl Store {
         self.engine.update_block(key, |state| state.accept(key, ballot, record, None, reservation))
     }
 
-    /// Applies a commit mark, and drops the versions that it supersedes. Returns whether the store
-    /// holds a record accepted under exactly `ballot`. Starts no sync unless space is awaited.
+    /// Applies a commit mark, and drops the versions that it supersedes. Returns whether that
+    /// left a record committed under exactly `ballot`. Starts no sync unless space is awaited.
     pub fn commit(&self, key: BlockKey, ballot: Ballot) -> Result<bool, WriteError> {
+        if self.is_base_reused_above(key, ballot) {
+            return Ok(false);
+        }
         self.engine.update_state(|state| state.commit(key, ballot))
     }
 
@@ -76,9 +79,24 @@ impl Store {
         block: Option<&Pages>,
         reservation: &mut Reservation,
     ) -> Result<LogSequence, WriteError> {
+        if self.is_base_reused_above(key, ballot) {
+            return Ok(self.get_block_sequence(key));
+        }
         self.engine.update_block(key, |state| {
             state.install_committed(key, ballot, record, block, reservation)
         })
+    }
+
+    /// Only a resolution can come between two ballots of one version, so a write needs no lookup.
+    fn is_base_reused_above(&self, key: BlockKey, ballot: Ballot) -> bool {
+        let is_write = ballot.round == 0 && ballot.sequence > 0;
+        !is_write
+            && self
+                .engine
+                .state()
+                .index
+                .get_entry(key)
+                .is_some_and(|entry| entry.is_base_reused_above(ballot))
     }
 
     /// Overwrites the key's entry with `new_state`, even with a lower ballot or a pending record,

@@ -1,7 +1,8 @@
 //! Accepts, commits, patches, installs and their cost in disk writes.
 
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, BlockState, Content, PAGE_BYTES, PageMask, PayloadStatus, RecordKind,
+    AttachEpoch, BLOCK_BYTES, BlockState, Content, PAGE_BYTES, PageMask, PayloadStatus, Record,
+    RecordKind,
 };
 use qblock_store::{Reservation, SpaceClass, WriteError};
 
@@ -31,6 +32,37 @@ fn keeps_each_version_until_a_successor_commits() {
         assert!(!store.get_state(key).unwrap().is_committed);
         assert_eq!(store.get_counters().drops.superseded, 1);
     });
+}
+
+#[test]
+fn keeps_payload_accepted_again_above_resolution_whose_commit_arrives_late() {
+    for is_installed in [false, true] {
+        run_test(async {
+            let ((store, _disk), key) = (create_store(32).await, create_key(0));
+            let (record, reservation) =
+                (create_record(1, RecordKind::Payload), &mut Reservation::default());
+            accept_content(&store, key, 1, Some(Content::Block(create_block(key, 1))))
+                .await
+                .unwrap();
+            let (resolved_ballot, retry_ballot) =
+                (record.version.to_ballot().to_next_round(7), create_version(2).to_ballot());
+            store
+                .accept(key, resolved_ballot, Record::ABSENT, &Content::Omitted, reservation)
+                .unwrap();
+            store.accept(key, retry_ballot, record, &Content::Omitted, reservation).unwrap();
+
+            if is_installed {
+                store
+                    .install_committed(key, resolved_ballot, Record::ABSENT, None, reservation)
+                    .unwrap();
+            } else {
+                store.commit(key, resolved_ballot).unwrap();
+            }
+
+            assert!(store.commit(key, retry_ballot).unwrap());
+            assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+        });
+    }
 }
 
 #[test]
