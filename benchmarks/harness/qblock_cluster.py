@@ -42,7 +42,7 @@ class QblockCluster:
         self.run("cluster", "start-process", "node-0")
 
     def is_healthy(self) -> bool:
-        return bool(self.fetch_report("status")["health"] == "ok")
+        return self.fetch_report("status")["health"] in ("ok", "full")
 
     def measure_fill(self) -> float:
         """Returns the required copies as a fraction of the total quota."""
