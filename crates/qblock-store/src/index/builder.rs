@@ -4,6 +4,8 @@
 //! per group instead. Each group is then sorted, converted and freed, so memory holds only one group
 //! in both forms.
 
+use std::mem;
+
 use qblock_protocol::{GroupId, StripeIndex, VolumeId};
 use rustc_hash::FxHashMap;
 
@@ -37,11 +39,38 @@ impl LoadedRow {
     }
 }
 
+/// Capacities of a [`RowBuffer`]'s chunks. The last one repeats, and is large enough for the
+/// allocator to return each chunk to the system by itself.
+const CHUNK_CAPACITIES: [usize; 4] = [40, 320, 2560, 20_480];
+
+/// Grows without reallocation, which would leave the earlier allocations resident.
+#[derive(Default)]
+struct RowBuffer {
+    full_chunks: Vec<Vec<LoadedRow>>,
+    open_chunk: Vec<LoadedRow>,
+}
+
+impl RowBuffer {
+    fn push(&mut self, row: LoadedRow) {
+        if self.open_chunk.len() == self.open_chunk.capacity() {
+            let capacity = CHUNK_CAPACITIES[self.full_chunks.len().min(CHUNK_CAPACITIES.len() - 1)];
+            self.full_chunks.push(mem::replace(&mut self.open_chunk, Vec::with_capacity(capacity)));
+        }
+        self.open_chunk.push(row);
+    }
+
+    /// Replaces the contents of `rows`.
+    fn move_rows(self, rows: &mut Vec<LoadedRow>) {
+        rows.clear();
+        self.full_chunks.into_iter().chain([self.open_chunk]).for_each(|chunk| rows.extend(chunk));
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct IndexBuilder {
     index: Index,
-    group_rows: FxHashMap<GroupId, Vec<LoadedRow>>,
-    cached_rows: FxHashMap<VolumeId, Vec<LoadedRow>>,
+    group_rows: FxHashMap<GroupId, RowBuffer>,
+    cached_rows: FxHashMap<VolumeId, RowBuffer>,
 }
 
 impl IndexBuilder {
@@ -65,9 +94,10 @@ impl IndexBuilder {
     /// damage can cause.
     pub fn build_index(self) -> (Index, Vec<Entry>) {
         let Self { mut index, group_rows, cached_rows } = self;
-        let mut duplicates = Vec::new();
-        for (volume_id, rows) in cached_rows {
-            let map = index.build_stripe_map(rows, &mut duplicates);
+        let (mut rows, mut duplicates) = (Vec::new(), Vec::new());
+        for (volume_id, buffer) in cached_rows {
+            buffer.move_rows(&mut rows);
+            let map = index.build_stripe_map(&mut rows, &mut duplicates);
             for layer_key in map.iter_layer_keys(..) {
                 index.demotion_queue.insert(0, QueueItem::CachedStripe(layer_key));
             }
@@ -75,8 +105,9 @@ impl IndexBuilder {
             index.cached_copies.insert(volume_id, map);
         }
         let mut stripes = FxHashMap::<VolumeId, Vec<StripeIndex>>::default();
-        for (group_id, rows) in group_rows {
-            let map = index.build_stripe_map(rows, &mut duplicates);
+        for (group_id, buffer) in group_rows {
+            buffer.move_rows(&mut rows);
+            let map = index.build_stripe_map(&mut rows, &mut duplicates);
             index.count_group(group_id, &map);
             for (volume_id, stripe_index) in map.iter_stripes(Default::default()) {
                 stripes.entry(volume_id).or_default().push(stripe_index);
@@ -93,7 +124,7 @@ impl IndexBuilder {
 impl Index {
     fn build_stripe_map(
         &mut self,
-        mut rows: Vec<LoadedRow>,
+        rows: &mut Vec<LoadedRow>,
         duplicates: &mut Vec<Entry>,
     ) -> StripeMap {
         rows.sort_unstable_by_key(LoadedRow::get_sort_key);
