@@ -326,9 +326,12 @@ pub(super) fn check_epoch(node: &NodeContext, header: GroupHeader) -> Result<(),
 /// Reads the copies that this node holds from an earlier membership, which flags the damaged ones.
 pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
     let mut versions = Vec::new();
-    let visit = |key, state: BlockState| versions.push((key, state.record.version));
+    let visit = |key, state: BlockState| {
+        if node.store.has_payload(key, state.record.version) {
+            versions.push((key, state.record.version));
+        }
+    };
     node.visit_entries(&Scope::Group(group_id), visit).await;
-    versions.retain(|&(key, version)| node.store.has_payload(key, version));
     stream::iter(versions)
         .for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, version)| {
             node.pace_transfer(BLOCK_BYTES, false).await;

@@ -3,9 +3,8 @@
 use std::rc::Rc;
 
 use qblock_store::{DropEvidence, SpaceUsage};
-use tokio::time::sleep;
 
-use super::{DROP_BATCH_DELAY, DROP_BATCH_SIZE};
+use super::DROP_BATCH_SIZE;
 use crate::context::NodeContext;
 
 /// Returns by how many copies the slots, or the rows of the record table, exceed `water_mark`.
@@ -34,7 +33,7 @@ pub(crate) async fn run_demotion(node: Rc<NodeContext>) {
     loop {
         if node.is_above_high_water(&node.store.get_usage()) {
             while demote_batch(&node).await > 0 {
-                sleep(DROP_BATCH_DELAY).await;
+                node.reclamation.pace_batch().await;
             }
         }
         // No event reports that another program has filled the filesystem.

@@ -7,10 +7,9 @@ use std::rc::Rc;
 
 use qblock_protocol::{StripeIndex, VolumeId};
 use qblock_store::{DropEvidence, Scope};
-use tokio::time::sleep;
 
+use super::DROP_BATCH_SIZE;
 use super::reachability::count_merged_layers;
-use super::{DROP_BATCH_DELAY, DROP_BATCH_SIZE};
 use crate::context::NodeContext;
 use crate::journal::Change;
 
@@ -42,7 +41,7 @@ async fn drop_deleted_volume(node: &NodeContext, volume_id: VolumeId) {
             // The next batch selects a refused candidate again.
             node.store.drop_copy(candidate, evidence).ok();
         }
-        sleep(DROP_BATCH_DELAY).await;
+        node.reclamation.pace_batch().await;
     }
 }
 
@@ -67,7 +66,7 @@ impl NodeContext {
                 let Some(&(last_key, _)) = entries.get(DROP_BATCH_SIZE - 1) else { return };
                 after = Some(last_key);
             }
-            sleep(DROP_BATCH_DELAY).await;
+            self.reclamation.pace_batch().await;
         }
     }
 }

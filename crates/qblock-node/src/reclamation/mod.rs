@@ -8,14 +8,17 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tokio::sync::Notify;
+use tokio::task::yield_now;
+use tokio::time::sleep;
 
 pub(crate) use self::demotion::run_demotion;
 pub(crate) use self::garbage::run_garbage_collection;
 
-/// Number of copies that one batch examines.
-const DROP_BATCH_SIZE: usize = 128;
-/// Pause between batches. It bounds the share of the log and of the thread that drops can take.
-const DROP_BATCH_DELAY: Duration = Duration::from_millis(1);
+/// Number of copies that one batch examines, which bounds the delay of foreground requests.
+const DROP_BATCH_SIZE: usize = 16;
+/// Reclamation sleeps after this many batches, which bounds its share of the log and the thread.
+const BATCHES_PER_SLEEP: u32 = 12;
+const SLEEP_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Reclamation {
@@ -23,4 +26,16 @@ pub(crate) struct Reclamation {
     pub collection_needed: Notify,
     /// Set while entries of deleted volumes or unreachable layers are being dropped.
     pub is_collecting: Cell<bool>,
+    batch_count: Cell<u32>,
+}
+
+impl Reclamation {
+    /// Lets foreground requests run after a batch.
+    async fn pace_batch(&self) {
+        self.batch_count.update(|count| (count + 1) % BATCHES_PER_SLEEP);
+        match self.batch_count.get() {
+            0 => sleep(SLEEP_DURATION).await,
+            _ => yield_now().await,
+        }
+    }
 }

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::payload_queue::PayloadRepair;
 use super::synchronize_keys;
 use crate::context::NodeContext;
+use crate::entries::LISTING_PAGE_SIZE;
 
 /// Number of blocks that are fetched concurrently.
 const REPAIR_BATCH_SIZE: usize = 16;
@@ -142,8 +143,13 @@ async fn reload_queue(node: &NodeContext) {
     let queue = &node.repair.payload_queue;
     let group_ids = queue.borrow().list_group_ids();
     for group_id in group_ids {
-        queue.borrow_mut().retain_keys(group_id, |key| node.get_incomplete_state(key).is_some());
-        yield_now().await;
+        let keys = queue.borrow().list_keys(group_id);
+        for keys in keys.chunks(LISTING_PAGE_SIZE) {
+            for &key in keys.iter().filter(|&&key| node.get_incomplete_state(key).is_none()) {
+                queue.borrow_mut().remove(group_id, key);
+            }
+            yield_now().await;
+        }
     }
     node.visit_entries(&Scope::Incomplete, |key, _| node.queue_payload_repair(key)).await;
 }

@@ -70,13 +70,12 @@ impl PayloadQueue {
         self.groups.keys().copied().collect()
     }
 
-    pub fn retain_keys(&mut self, group_id: GroupId, is_needed: impl Fn(BlockKey) -> bool) {
-        if let Some(group) = self.groups.get_mut(&group_id) {
-            group.tickets.retain(|&key, _| is_needed(key));
-            if group.tickets.is_empty() {
-                self.groups.remove(&group_id);
-            }
-        }
+    pub fn list_keys(&self, group_id: GroupId) -> Vec<BlockKey> {
+        self.groups
+            .get(&group_id)
+            .into_iter()
+            .flat_map(|group| group.tickets.keys().copied())
+            .collect()
     }
 
     /// Returns the first `limit` repairs, which stay queued.

@@ -8,6 +8,8 @@ mod controllers;
 mod gateway;
 mod image;
 mod inspection;
+#[cfg(feature = "synthetic")]
+mod large_node;
 mod lifecycle;
 mod node_failures;
 mod qemu_guest;
