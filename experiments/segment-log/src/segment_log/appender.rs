@@ -35,13 +35,13 @@ pub struct RecordQueue {
 
 impl RecordQueue {
     /// Returns when `records` are durable.
-    pub async fn append_records(&self, mut records: Vec<Record>) {
-        let Some(last) = records.last_mut() else { return };
+    pub async fn append_records(&self, mut records: Vec<Record>) -> io::Result<()> {
+        let Some(last) = records.last_mut() else { return Ok(()) };
         let (sender, receiver) = oneshot::channel();
         last.completion = Some(sender);
         self.records.borrow_mut().extend(records);
         self.wakeup.notify_one();
-        receiver.await.expect("no call is polled after `SegmentLog::run` has ended");
+        receiver.await.map_err(|_| io::Error::other("the write of a frame failed"))
     }
 
     /// Removes the first records that fit in `max_pages`, and also returns their page count.

@@ -153,7 +153,7 @@ impl SegmentLog {
                 }
             }
         }
-        self.moved_records.append_records(records).await;
+        self.moved_records.append_records(records).await?;
         self.state.borrow_mut().free_segment(index);
         self.new_records.wakeup.notify_one();
         self.moved_records.wakeup.notify_one();
@@ -185,7 +185,7 @@ impl Engine for SegmentLog {
             })
             .collect();
         let record = Record { summaries, data, source: None, completion: None };
-        self.new_records.append_records(vec![record]).await;
+        self.new_records.append_records(vec![record]).await?;
         Ok(())
     }
 

@@ -36,15 +36,18 @@ async fn keeps_acknowledged_writes_across_power_losses_during_cleaning() {
                     let data =
                         &mut unacknowledged[pages.start * PAGE_BYTES..pages.end * PAGE_BYTES];
                     rng.fill(data);
-                    log.write_pages(pages, data.to_vec().into()).await.unwrap();
+                    if log.write_pages(pages, data.to_vec().into()).await.is_err() {
+                        break;
+                    }
                     expected.clone_from(&unacknowledged);
                 }
             };
             tokio::select! {
                 biased;
-                _ = log.run() => disk.crash(),
-                _ = writes => {}
+                _ = log.run() => {}
+                () = writes => {}
             }
+            disk.crash();
             cleaned_bytes += log.get_traffic().read_bytes - recovery_bytes;
         }
         assert!(cleaned_bytes > 32 << 20, "cleaned_bytes={cleaned_bytes}");
