@@ -48,8 +48,8 @@ receives would allocate without bound.
 
 The hangup is read from the reactor's cached readiness, so it costs no system call. That is sufficient
 because the new socket is registered with the same epoll instance, and its first event follows the old
-socket's hangup. Over TCP a FIN can queue behind unsent data; no server can close that gap, because NBD has
-no client identity. The default listener is a Unix socket.
+socket's hangup. Over TCP a FIN can queue behind unsent data. The guess that no server can close that gap
+was wrong; `fault-testing.md` has the probe that does, and why only overlapping requests wait now.
 
 Observed: removing the wait or the hangup check each fails one test in `tests/server/reconnection.rs`.
 

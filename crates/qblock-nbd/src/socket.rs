@@ -1,7 +1,7 @@
 //! TCP and Unix stream sockets behind one type.
 
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fmt, io};
@@ -76,6 +76,17 @@ pub(crate) fn reregister_socket(socket: &mut Socket) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns the number of bytes written to `stream` that its peer has not acknowledged.
+#[allow(unsafe_code)]
+pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: `TIOCOUTQ`, which tcp(7) calls `SIOCOUTQ`, writes one `int` and has no other effect.
+    match unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
+        0 => Ok(byte_count as usize),
+        _ => Err(io::Error::last_os_error()),
+    }
 }
 
 pub(crate) async fn wait_until_ready(socket: &Socket, interest: Interest) -> io::Result<Ready> {

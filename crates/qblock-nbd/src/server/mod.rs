@@ -2,6 +2,7 @@
 
 mod export;
 mod negotiation;
+mod probe;
 mod reply;
 mod request;
 mod session;

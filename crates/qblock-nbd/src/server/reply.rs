@@ -1,5 +1,7 @@
 //! Encoding of simple and structured replies.
 
+use std::mem;
+
 use bytes::{BufMut, BytesMut};
 
 use super::export::ALLOCATION_CONTEXT_ID;
@@ -20,41 +22,75 @@ pub enum Response {
     Extents(Vec<Extent>),
 }
 
-pub fn encode_reply(
-    output: &mut OutputQueue,
-    header: &RequestHeader,
-    result: Result<Response, RequestError>,
+/// The unsent replies of one connection.
+pub struct ReplyQueue {
+    pub output: OutputQueue,
     is_structured: bool,
-) {
-    let mut encoder = ReplyEncoder { output, header };
-    match result {
-        Ok(Response::Empty) => encoder.put_simple_header(0),
-        Ok(Response::Segments(segments)) => encoder.put_segments(segments, is_structured),
-        Ok(Response::Extents(extents)) => encoder.put_extents(extents),
-        Err(error) if is_structured => encoder.put_error_chunk(&error),
-        Err(error) => encoder.put_simple_header(error.code as u32),
+    /// Bytes of the next reply's magic that are already in `output`, or sent.
+    early_magic_bytes: usize,
+}
+
+impl ReplyQueue {
+    pub fn new(is_structured: bool) -> Self {
+        Self { output: OutputQueue::default(), is_structured, early_magic_bytes: 0 }
+    }
+
+    pub fn push_reply(&mut self, header: &RequestHeader, result: Result<Response, RequestError>) {
+        let is_structured = self.is_structured;
+        let early_magic_bytes = mem::take(&mut self.early_magic_bytes);
+        let mut encoder = ReplyEncoder { output: &mut self.output, header, early_magic_bytes };
+        match result {
+            Ok(Response::Empty) if is_structured && early_magic_bytes > 0 => {
+                encoder.put_chunk_header(chunk::NONE, true, 0);
+            }
+            Ok(Response::Empty) => encoder.put_simple_header(0),
+            Ok(Response::Segments(segments)) => encoder.put_segments(segments, is_structured),
+            Ok(Response::Extents(extents)) => encoder.put_extents(extents),
+            Err(error) if is_structured => encoder.put_error_chunk(&error),
+            Err(error) => encoder.put_simple_header(error.code as u32),
+        }
+    }
+
+    /// Gives an empty `output` the next byte of the next reply's magic, since NBD has no message
+    /// that a server may send unasked. Returns `false` if the whole magic has been sent.
+    pub fn ensure_unsent_byte(&mut self) -> bool {
+        if self.output.count_bytes() == 0 {
+            let magic =
+                if self.is_structured { STRUCTURED_REPLY_MAGIC } else { SIMPLE_REPLY_MAGIC };
+            let Some(&byte) = magic.to_be_bytes().get(self.early_magic_bytes) else { return false };
+            self.output.reserve_header().put_u8(byte);
+            self.early_magic_bytes += 1;
+        }
+        true
     }
 }
 
 struct ReplyEncoder<'a> {
     output: &'a mut OutputQueue,
     header: &'a RequestHeader,
+    early_magic_bytes: usize,
 }
 
 impl ReplyEncoder<'_> {
-    fn put_simple_header(&mut self, error_number: u32) {
+    fn put_magic(&mut self, magic: u32) -> &mut BytesMut {
         let buffer = self.output.reserve_header();
-        buffer.put_u32(SIMPLE_REPLY_MAGIC);
+        buffer.put_slice(&magic.to_be_bytes()[mem::take(&mut self.early_magic_bytes)..]);
+        buffer
+    }
+
+    fn put_simple_header(&mut self, error_number: u32) {
+        let cookie = self.header.cookie;
+        let buffer = self.put_magic(SIMPLE_REPLY_MAGIC);
         buffer.put_u32(error_number);
-        buffer.put_u64(self.header.cookie);
+        buffer.put_u64(cookie);
     }
 
     fn put_chunk_header(&mut self, chunk_type: u16, is_last: bool, length: usize) -> &mut BytesMut {
-        let buffer = self.output.reserve_header();
-        buffer.put_u32(STRUCTURED_REPLY_MAGIC);
+        let cookie = self.header.cookie;
+        let buffer = self.put_magic(STRUCTURED_REPLY_MAGIC);
         buffer.put_u16(if is_last { chunk::FLAG_DONE } else { 0 });
         buffer.put_u16(chunk_type);
-        buffer.put_u64(self.header.cookie);
+        buffer.put_u64(cookie);
         buffer.put_u32(length as u32);
         buffer
     }

@@ -15,14 +15,15 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::task::coop::unconstrained;
 
 use super::export::SessionParameters;
-use super::reply::{Response, encode_reply};
+use super::probe::Probe;
+use super::reply::{ReplyQueue, Response};
 use super::request::{Request, RequestDecoder, has_payload, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
-use super::write_tracker::WriteTracker;
+use super::write_tracker::{TrackedConnection, WriteTracker};
 use crate::socket::{reregister_socket, wait_until_ready};
-use crate::transport::{OutputQueue, poll_input};
+use crate::transport::poll_input;
 use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader, command};
-use crate::{BlockDevice, RequestError};
+use crate::{BlockDevice, RequestError, Socket};
 
 /// A connection starts no request while its requests and unsent replies hold this much memory.
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
@@ -37,7 +38,7 @@ pub struct Session {
     input: BytesMut,
     input_state: InputState,
     decoder: RequestDecoder,
-    output: OutputQueue,
+    replies: ReplyQueue,
     in_flight_bytes: usize,
 }
 
@@ -49,6 +50,13 @@ enum InputState {
     Ended(std::vec::IntoIter<Request>),
 }
 
+/// The requests of a connection that have been read and not yet answered.
+struct ActiveRequests<F> {
+    in_flight: FuturesUnordered<F>,
+    /// A write that starts once the probe succeeds. No input is read until then.
+    probed_write: Option<(F, Probe)>,
+}
+
 impl Session {
     pub(super) fn new(stream: Stream, parameters: SessionParameters) -> Self {
         Self {
@@ -57,7 +65,7 @@ impl Session {
             input: BytesMut::new(),
             input_state: InputState::Open,
             decoder: RequestDecoder::default(),
-            output: OutputQueue::default(),
+            replies: ReplyQueue::new(parameters.has_structured_replies),
             in_flight_bytes: 0,
         }
     }
@@ -66,8 +74,8 @@ impl Session {
     /// has finished on return, also on error.
     ///
     /// All sessions of an export must share one thread and one `write_tracker`. A resent request
-    /// is then never overtaken by its original: a session first waits for the writes in flight,
-    /// and discards its unread input as soon as its client has closed without `CMD_DISC`.
+    /// is then never overtaken by its original: it waits for the overlapping writes in flight, and
+    /// a session discards its unread input if its client has closed without `CMD_DISC`.
     ///
     /// Requests that arrive after `shutdown` get no reply. QEMU resends those when it reconnects,
     /// whereas it would pass `ESHUTDOWN` to the guest as an I/O error.
@@ -82,28 +90,32 @@ impl Session {
         // Events are delivered in order, so after this socket's first event the reactor has also
         // seen the hangup of each connection that the client closed earlier.
         wait_until_ready(socket, Interest::WRITABLE).await?;
-        write_tracker.drain_writes().await;
+        let connection = &write_tracker.add_connection();
 
         let parameters = self.parameters;
         let start_request = |request: Request| {
             let header = request.header;
             let registration =
-                is_modification(header.command).then(|| write_tracker.register_write());
+                is_modification(header.command).then(|| connection.register_write(&header));
             async move {
                 let _registration = registration;
+                connection.wait_for_earlier_writes(&header).await;
                 (header, execute_request(device, request, &parameters).await)
             }
         };
-        let mut in_flight = FuturesUnordered::new();
+        let mut requests =
+            ActiveRequests { in_flight: FuturesUnordered::new(), probed_write: None };
         let mut shutdown = pin!(shutdown.fuse());
         let result = poll_fn(|context| {
             if shutdown.as_mut().poll(context).is_ready() {
                 self.end_input(Vec::new());
             }
-            self.poll_transmission(context, &mut in_flight, start_request)
+            self.poll_transmission(context, connection, &mut requests, start_request)
         })
         .await;
-        while in_flight.next().await.is_some() {}
+        connection.may_be_abandoned.set(true);
+        requests.probed_write = None;
+        while requests.in_flight.next().await.is_some() {}
         // Sends the TLS close notification if the client can still receive it.
         let _ = self.stream.shutdown().now_or_never();
         result
@@ -112,38 +124,60 @@ impl Session {
     fn poll_transmission<F: Future<Output = Completion>>(
         &mut self,
         context: &mut Context<'_>,
-        in_flight: &mut FuturesUnordered<F>,
+        connection: &TrackedConnection<'_>,
+        ActiveRequests { in_flight, probed_write }: &mut ActiveRequests<F>,
         start_request: impl Fn(Request) -> F,
     ) -> Poll<io::Result<()>> {
         loop {
             // Stays `None` if a limit stops the loop before the input does.
             let mut input_end = None;
             while input_end.is_none() && self.has_capacity(in_flight.len()) {
+                if let Some((_, probe)) = probed_write {
+                    let Self { stream, replies, .. } = self;
+                    if probe.poll_acknowledgement(context, stream, replies)?.is_pending() {
+                        break;
+                    }
+                    in_flight.extend(probed_write.take().map(|(write, _)| write));
+                }
                 match self.poll_request(context)? {
                     Poll::Ready(Some(request)) => {
                         self.in_flight_bytes += count_payload_bytes(&request.header);
-                        in_flight.push(start_request(request));
+                        if connection.may_have_successor() && self.may_miss_hangup(&request) {
+                            *probed_write = Some((start_request(request), Probe::new()));
+                        } else {
+                            in_flight.push(start_request(request));
+                        }
                     }
                     other => input_end = Some(other.map(drop)),
                 }
             }
             while let Poll::Ready(Some((header, result))) = in_flight.poll_next_unpin(context) {
                 self.in_flight_bytes -= count_payload_bytes(&header);
-                let is_structured = self.parameters.has_structured_replies;
-                encode_reply(&mut self.output, &header, result, is_structured);
+                self.replies.push_reply(&header, result);
             }
-            let flush = self.output.poll_flush(&mut self.stream, context)?;
+            let flush = self.replies.output.poll_flush(&mut self.stream, context)?;
             match input_end {
                 Some(Poll::Ready(())) if in_flight.is_empty() => return flush.map(Ok),
-                None if self.has_capacity(in_flight.len()) => {}
-                _ => return Poll::Pending,
+                None if probed_write.is_none() && self.has_capacity(in_flight.len()) => continue,
+                _ => {}
             }
+            let is_open = input_end == Some(Poll::Pending) && !has_hangup(&mut self.stream);
+            connection.may_be_abandoned.set(!is_open);
+            return Poll::Pending;
         }
+    }
+
+    /// Returns whether `request` is a write that its client may have abandoned by a close that has
+    /// not arrived. The close of a Unix socket arrives at once.
+    fn may_miss_hangup(&mut self, request: &Request) -> bool {
+        is_modification(request.header.command)
+            && matches!(self.input_state, InputState::Open)
+            && matches!(get_socket(&mut self.stream), Socket::Left(_))
     }
 
     fn has_capacity(&self, in_flight_count: usize) -> bool {
         in_flight_count < MAX_IN_FLIGHT_REQUESTS
-            && self.in_flight_bytes + self.output.count_bytes() < MAX_IN_FLIGHT_BYTES
+            && self.in_flight_bytes + self.replies.output.count_bytes() < MAX_IN_FLIGHT_BYTES
     }
 
     /// Returns the next request to start, or `None` if there will be no more.

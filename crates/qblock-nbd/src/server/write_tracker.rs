@@ -1,9 +1,14 @@
-//! Orders a new connection after the writes of earlier connections.
+//! Orders the requests of a new connection after the writes of earlier connections.
 
-use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
 
 use tokio::sync::Notify;
+
+use super::request::is_modification;
+use crate::wire::RequestHeader;
 
 /// The writes, trims and write-zeroes in flight on all connections to one export.
 ///
@@ -11,26 +16,96 @@ use tokio::sync::Notify;
 /// it could take effect after the resent request and a later write to the same range.
 #[derive(Default)]
 pub struct WriteTracker {
-    next_sequence: Cell<u64>,
-    active_sequences: RefCell<BTreeSet<u64>>,
+    /// Numbers the starts of connections and of writes.
+    last_sequence: Cell<u64>,
+    active_writes: RefCell<BTreeMap<u64, ActiveWrite>>,
     write_finished: Notify,
+    /// The start of the newest connection that has written.
+    newest_writer_sequence: Cell<u64>,
+    /// The latest write that was the first of its connection.
+    latest_first_write_sequence: Cell<u64>,
+}
+
+struct ActiveWrite {
+    range: Range<u64>,
+    may_be_abandoned: Rc<Cell<bool>>,
+}
+
+/// One connection's view of the tracker.
+pub(super) struct TrackedConnection<'a> {
+    tracker: &'a WriteTracker,
+    start_sequence: u64,
+    first_write_sequence: OnceCell<u64>,
+    /// The connection's latest write, or else its start.
+    latest_sequence: Cell<u64>,
+    /// False while the connection waits for input and has seen no hangup.
+    pub may_be_abandoned: Rc<Cell<bool>>,
 }
 
 impl WriteTracker {
-    /// Counts a write as in flight until the result is dropped.
-    pub(super) fn register_write(&self) -> WriteRegistration<'_> {
-        let sequence = self.next_sequence.replace(self.next_sequence.get() + 1);
-        self.active_sequences.borrow_mut().insert(sequence);
-        WriteRegistration { tracker: self, sequence }
-    }
-
-    /// Waits for the writes registered so far. Later writes are neither awaited nor delayed.
-    pub(super) async fn drain_writes(&self) {
-        let end_sequence = self.next_sequence.get();
-        while self.active_sequences.borrow().first().is_some_and(|&first| first < end_sequence) {
-            self.write_finished.notified().await;
+    pub(super) fn add_connection(&self) -> TrackedConnection<'_> {
+        let start_sequence = self.take_sequence();
+        TrackedConnection {
+            tracker: self,
+            start_sequence,
+            first_write_sequence: OnceCell::new(),
+            latest_sequence: Cell::new(start_sequence),
+            may_be_abandoned: Rc::default(),
         }
     }
+
+    fn take_sequence(&self) -> u64 {
+        self.last_sequence.update(|sequence| sequence + 1);
+        self.last_sequence.get()
+    }
+}
+
+impl TrackedConnection<'_> {
+    /// Returns whether a newer connection may have begun to write since this one last did.
+    pub fn may_have_successor(&self) -> bool {
+        self.tracker.newest_writer_sequence.get() > self.start_sequence
+            && self.tracker.latest_first_write_sequence.get() > self.latest_sequence.get()
+    }
+
+    /// Counts a write as in flight until the result is dropped.
+    pub fn register_write(&self, header: &RequestHeader) -> WriteRegistration<'_> {
+        let tracker = self.tracker;
+        let sequence = tracker.take_sequence();
+        self.latest_sequence.set(sequence);
+        if self.first_write_sequence.set(sequence).is_ok() {
+            tracker.latest_first_write_sequence.set(sequence);
+            tracker.newest_writer_sequence.update(|newest| newest.max(self.start_sequence));
+        }
+        let (range, may_be_abandoned) = (get_range(header), Rc::clone(&self.may_be_abandoned));
+        tracker
+            .active_writes
+            .borrow_mut()
+            .insert(sequence, ActiveWrite { range, may_be_abandoned });
+        WriteRegistration { tracker, sequence }
+    }
+
+    /// Waits for the overlapping writes that a predecessor of this connection may have left.
+    ///
+    /// A read waits only for those of closed connections, so that a restarted client sees no later
+    /// change. A live client's write can be waiting for the controllers, which a read must not.
+    pub async fn wait_for_earlier_writes(&self, header: &RequestHeader) {
+        let is_write = is_modification(header.command);
+        let first_write_sequence = self.first_write_sequence.get().filter(|_| is_write);
+        let end_sequence = first_write_sequence.unwrap_or(&self.start_sequence);
+        let range = get_range(header);
+        let is_conflict = |write: &ActiveWrite| {
+            (write.range.start < range.end && range.start < write.range.end)
+                && (is_write || write.may_be_abandoned.get())
+        };
+        let writes = &self.tracker.active_writes;
+        while writes.borrow().range(..end_sequence).any(|(_, write)| is_conflict(write)) {
+            self.tracker.write_finished.notified().await;
+        }
+    }
+}
+
+fn get_range(header: &RequestHeader) -> Range<u64> {
+    header.offset..header.offset.saturating_add(header.length.into())
 }
 
 pub(super) struct WriteRegistration<'a> {
@@ -40,7 +115,7 @@ pub(super) struct WriteRegistration<'a> {
 
 impl Drop for WriteRegistration<'_> {
     fn drop(&mut self) {
-        self.tracker.active_sequences.borrow_mut().remove(&self.sequence);
+        self.tracker.active_writes.borrow_mut().remove(&self.sequence);
         self.tracker.write_finished.notify_waiters();
     }
 }

@@ -94,3 +94,32 @@ async fn passes_libnbd_checks_of_flags_and_error_codes() {
     })
     .await;
 }
+
+#[tokio::test]
+#[ignore = "requires qemu-img and nbdcopy"]
+async fn preserves_image_while_new_writers_cause_probes_of_tcp_connection() {
+    run_with_server(async |server| {
+        let uri = format!("nbd://{}/disk", server.tcp_address);
+        let qemu_arguments = ["convert", "-n", "-W", "-f", "raw", "-O", "raw", "input.raw", &uri];
+        for (seed, program, arguments) in
+            [(1, "qemu-img", &qemu_arguments[..]), (2, "nbdcopy", &["input.raw", &uri])]
+        {
+            let data = generate_data(seed, 32 << 20);
+            std::fs::write(server.resolve_path("input.raw"), &data).unwrap();
+            let connect_writers = async {
+                loop {
+                    server.connect_client().await.trim(DEVICE_BYTES - 1, 1).await.unwrap();
+                }
+            };
+
+            tokio::select! {
+                result = server.run_program(program, arguments) => result.unwrap(),
+                output = connect_writers => output,
+            };
+
+            let actual = server.connect_client().await.read(0, 32 << 20).await.unwrap();
+            assert!(actual == data, "program={program}");
+        }
+    })
+    .await;
+}

@@ -1,6 +1,10 @@
+use std::io::{ErrorKind, Write};
+
 use bytes::Bytes;
 use qblock_nbd::NbdClient;
 use tokio::io::AsyncWriteExt;
+use tokio::task::JoinSet;
+use tokio_util::either::Either;
 
 use crate::raw_client::{CMD_DISC, RawClient, encode_request, encode_write};
 use crate::test_server::{run_with_server, wait_until};
@@ -103,6 +107,89 @@ async fn answers_started_write_and_no_later_one_on_shutdown() {
         assert_eq!(client.receive_simple_reply().await, 0);
         client.assert_closed().await;
         assert_eq!(server.device.started_write_count.get(), 1);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn serves_new_connection_while_write_of_open_connection_waits() {
+    run_with_server(async |server| {
+        let _suspension = server.device.suspend_writes().await;
+        let mut writer = RawClient::open_export(&server.unix_address, "disk").await;
+        writer.send_bytes(&encode_write(0, b"new")).await;
+        wait_until(|| server.device.started_write_count.get() == 1).await;
+
+        let reader = server.connect_client().await;
+
+        assert_eq!(reader.read(0, 3).await.unwrap(), [0; 3][..]);
+        reader.trim(3, 1).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn delays_read_until_overlapping_write_of_closed_connection_finishes() {
+    run_with_server(async |server| {
+        let suspension = server.device.suspend_writes().await;
+        let mut old_client = RawClient::open_export(&server.unix_address, "disk").await;
+        old_client.send_bytes(&encode_write(0, b"old")).await;
+        wait_until(|| server.device.started_write_count.get() == 1).await;
+        drop(old_client);
+
+        let reader = NbdClient::connect(&server.unix_address, "disk").await.unwrap();
+        let (data, ()) = tokio::join!(biased; reader.read(0, 3), async {
+            reader.read(3, 1).await.unwrap();
+            drop(suspension);
+        });
+
+        assert_eq!(data.unwrap(), "old");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn discards_write_of_closed_tcp_connection_whose_fin_is_behind_unsent_data() {
+    run_with_server(async |server| {
+        let mut old_client = RawClient::open_export(&server.tcp_address, "disk").await;
+        assert_eq!(old_client.send_request(&encode_write(0, b"one")).await, 0);
+        let new_client = NbdClient::connect(&server.tcp_address, "disk").await.unwrap();
+        new_client.write(0, Bytes::from("new")).await.unwrap();
+
+        // The server shares this thread, so it reads these bytes only after the close, as if the
+        // network had delayed them. They exceed its receive window, which holds back the FIN.
+        let Either::Left(socket) = old_client.socket else { panic!("expected a TCP socket") };
+        let mut socket = socket.into_std().unwrap();
+        let requests = [encode_write(0, b"old"), encode_write(4096, &vec![1; 32 << 20])].concat();
+        assert_eq!(socket.write_all(&requests).unwrap_err().kind(), ErrorKind::WouldBlock);
+        drop(socket);
+        for _ in 0..100 {
+            new_client.flush().await.unwrap();
+        }
+
+        assert_eq!(new_client.read(0, 3).await.unwrap(), "new");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn serves_open_tcp_connection_after_each_probe() {
+    run_with_server(async |server| {
+        let old_client = NbdClient::connect(&server.tcp_address, "disk").await.unwrap();
+        let mut simple_client = RawClient::open_export(&server.tcp_address, "disk").await;
+        let suspension = server.device.suspend_writes().await;
+        let mut writes = JoinSet::new();
+        // Each probe takes one of the four bytes of a reply's magic, so the fifth needs a reply.
+        for offset in 0..5 {
+            server.connect_client().await.trim(4096, 1).await.unwrap();
+            let client = old_client.clone();
+            writes.spawn(async move { client.write(offset, Bytes::from("x")).await.unwrap() });
+            wait_until(|| server.device.started_write_count.get() > offset.min(3) as usize).await;
+        }
+        drop(suspension);
+
+        writes.join_all().await;
+        assert_eq!(simple_client.send_request(&encode_write(5, b"y")).await, 0);
+        assert_eq!(old_client.read(0, 6).await.unwrap(), "xxxxxy");
     })
     .await;
 }
