@@ -1,5 +1,7 @@
 //! A real directory whose files are opened for direct I/O.
 
+use std::cell::RefCell;
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
@@ -39,6 +41,7 @@ impl FromStr for Backend {
 struct Directory {
     path: PathBuf,
     ring: Option<Rc<Ring>>,
+    files: RefCell<BTreeMap<String, Arc<fs::File>>>,
 }
 
 /// Opens `directory`, first creating it durably and private to its owner if it does not exist.
@@ -58,15 +61,15 @@ pub fn open_disk(directory: &Path, backend: Backend) -> io::Result<Rc<dyn Disk>>
             )
             .ok(),
     };
-    Ok(Rc::new(Directory { path, ring }))
+    Ok(Rc::new(Directory { path, ring, files: RefCell::default() }))
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {
     fs::File::open(path)?.sync_all()
 }
 
-impl Disk for Directory {
-    fn open_file(&self, name: &str) -> io::Result<Rc<dyn File>> {
+impl Directory {
+    fn open_and_lock_file(&self, name: &str) -> io::Result<fs::File> {
         let file = OpenOptions::new()
             .read(true)
             .write(true)
@@ -75,9 +78,24 @@ impl Disk for Directory {
             .mode(0o600)
             .custom_flags(OFlags::DIRECT.bits() as i32)
             .open(self.path.join(name))?;
+        // The io_uring writes of a killed process outlive it, and could overwrite this process's
+        // own. They keep its open file description, and so this lock, until they complete.
+        if file.try_lock().is_err() {
+            tracing::warn!(name, "waiting for the disk writes of the previous process");
+            file.lock()?;
+        }
         // Also for an existing file: its creator may have been killed before this sync.
         sync_directory(&self.path)?;
-        let file = Arc::new(file);
+        Ok(file)
+    }
+}
+
+impl Disk for Directory {
+    fn open_file(&self, name: &str) -> io::Result<Rc<dyn File>> {
+        let file = match self.files.borrow_mut().entry(name.to_owned()) {
+            Entry::Occupied(entry) => Arc::clone(entry.get()),
+            Entry::Vacant(entry) => Arc::clone(entry.insert(self.open_and_lock_file(name)?.into())),
+        };
         Ok(match &self.ring {
             Some(ring) => Rc::new(RingFile { ring: Rc::clone(ring), file }),
             None => Rc::new(ThreadPoolFile { file }),

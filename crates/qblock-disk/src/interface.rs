@@ -23,7 +23,8 @@ pub enum Durability {
 
 /// One directory of named files, used by one thread inside a tokio `LocalSet`.
 pub trait Disk {
-    /// Opens the file `name`, first creating it durably and empty if it does not exist.
+    /// Opens the file `name`, first creating it durably and empty if it does not exist. Blocks until
+    /// every other opener has closed it and has no operation in flight.
     fn open_file(&self, name: &str) -> io::Result<Rc<dyn File>>;
 
     /// Returns the bytes that the filesystem can still allocate.

@@ -2,6 +2,8 @@
 
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -107,6 +109,24 @@ async fn meets_contract_with_io_uring_where_kernel_permits_it() {
     let backend = if io_uring::IoUring::new(1).is_ok() { Backend::IoUring } else { Backend::Auto };
     println!("backend={backend:?}");
     LocalSet::new().run_until(check_real_backend(backend)).await;
+}
+
+#[test]
+fn opens_file_only_after_previous_opener_has_released_it() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let open_file =
+        || open_disk(directory.path(), Backend::ThreadPool).unwrap().open_file("data").unwrap();
+    let previous_file = open_file();
+
+    thread::scope(|scope| {
+        let (sender, receiver) = mpsc::channel();
+        scope.spawn(move || sender.send(open_file().get_length().unwrap()));
+
+        let early_result = receiver.recv_timeout(Duration::from_millis(200));
+        drop(previous_file);
+
+        assert_eq!((early_result, receiver.recv()), (Err(RecvTimeoutError::Timeout), Ok(0)));
+    });
 }
 
 #[test]
