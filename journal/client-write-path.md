@@ -80,9 +80,8 @@ blocks, and only when a reply in the same round showed no room. The fault simula
 member that goes down while full sends no such reply, and an overwrite is a new block to a member
 that never stored it. The client now remembers fullness across disconnects and counts every payload.
 
-The limit is per client. Several clients together can exceed the share, and so can a member that
-becomes full only after it went down. Applying the limit whenever a member is down would close the
-second gap, but would add a disk sync to every write during any failure.
+That limit was per client, so several clients together could exceed the share. The holders now issue
+the permits; see `fault-testing.md`.
 
 ## Attachments
 

@@ -160,7 +160,7 @@ impl<'a, T> Votes<'a, T> {
         key: BlockKey,
         get_result: impl Fn(T) -> Result<U, BlockError>,
     ) -> Result<Vec<(Member, U)>, QuorumError> {
-        let mut granted = Vec::new();
+        let (mut granted, mut refusal) = (Vec::new(), None);
         while granted.len() < QUORUM_SIZE {
             match self.receive_vote().await.map(|(member, vote)| (member, get_result(vote))) {
                 Some((member, Ok(value))) => granted.push((member, value)),
@@ -170,8 +170,14 @@ impl<'a, T> Votes<'a, T> {
                     {
                         return Err(QuorumError::Refused { key, source });
                     }
+                    refusal = Some(source);
                 }
-                None => self.check_quorum_possible(granted.len())?,
+                None => match (self.check_quorum_possible(granted.len()), refusal) {
+                    (Err(QuorumError::NoQuorum { .. }), Some(source)) => {
+                        return Err(QuorumError::Refused { key, source });
+                    }
+                    (result, _) => result?,
+                },
             }
         }
         Ok(granted)

@@ -39,9 +39,10 @@ impl VolumeState {
         mut round: Round,
     ) -> Result<(), VolumeError> {
         let mut missed_block_permit = None;
-        if let Some((node_id, block_count)) = round.find_missed_blocks() {
-            let permit = self.context.shares.acquire_missed_block_permit(node_id, block_count);
-            missed_block_permit = Some(Box::pin(permit).await);
+        if round.find_missed_blocks().is_some() {
+            // Boxed to keep the future of the common case small.
+            missed_block_permit =
+                Box::pin(self.acquire_missed_block_permit(attachment, &mut round)).await?;
         }
         let deadline = self.context.compute_deadline();
         let mut backoff = None;
@@ -109,7 +110,7 @@ impl Round {
     /// clients may be waiting.
     pub fn send_urgent_marks(&self) {
         let is_patch = |block: &BlockWrite| matches!(block.proposal.content, Content::Patch { .. });
-        if self.has_full_voter() && !self.blocks.iter().all(is_patch) {
+        if self.has_full_member() && !self.blocks.iter().all(is_patch) {
             self.context.cluster.send_commit_marks();
         }
     }

@@ -8,6 +8,7 @@ mod credits;
 mod discard;
 mod edit;
 mod indeterminate;
+mod missed_blocks;
 mod plan;
 mod queue;
 mod reserve;

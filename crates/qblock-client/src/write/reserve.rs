@@ -1,7 +1,7 @@
 //! Reserving space for every block of a write before any accept is sent (R2).
 
 use qblock_protocol::message::block::{Admission, BlockError, Release};
-use qblock_protocol::{NodeId, QUORUM_SIZE, RecordKind};
+use qblock_protocol::{NodeId, QUORUM_SIZE};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::task::spawn_local;
@@ -53,6 +53,7 @@ impl VolumeState {
         if rounds.is_empty() {
             return Ok(rounds);
         }
+        rounds.iter().for_each(Round::flag_unreachable_voters);
         let is_staged = self.context.config.write_path == WritePath::Staged
             || !rounds.iter().all(Round::is_covered_by_credits);
         if is_staged {
@@ -73,7 +74,7 @@ impl VolumeState {
 
 impl Voter {
     /// Returns whether credits or staging have reserved the blocks in `mask`.
-    fn is_reserved(&self, mask: BlockMask) -> bool {
+    pub fn is_reserved(&self, mask: BlockMask) -> bool {
         self.credit_use.is_covered || self.granted_mask == mask
     }
 }
@@ -96,23 +97,31 @@ impl Round {
 
     fn is_covered_by_credits(&self) -> bool {
         self.voters.iter().filter(|voter| voter.credit_use.is_covered).count() >= QUORUM_SIZE
-            && !self.voters.iter().any(|voter| self.needs_space_check(voter))
+            && !self.voters.iter().any(|voter| self.needs_reservation(voter))
+    }
+
+    /// A responsive third member's reservation also saves the permit for missed blocks.
+    fn needs_reservation(&self, voter: &Voter) -> bool {
+        let node_id = voter.member.node_id;
+        !voter.credit_use.is_covered
+            && (self.needs_space_check(voter)
+                || (voter.is_reachable()
+                    && self.find_missed_blocks().is_some_and(|missed| missed.0 == node_id)))
+            && !self.context.cluster.is_node_suspected(node_id)
     }
 
     /// New blocks may do without a third member only while the cluster has room for their third
     /// copy. A responsive member that may be full must therefore be asked.
     fn needs_space_check(&self, voter: &Voter) -> bool {
-        !voter.credit_use.is_covered
-            && !voter.credit_use.has_room
+        !voter.credit_use.has_room
             && voter.connection.is_some()
             && self.blocks.iter().any(|block| !block.is_overwrite)
-            && !self.context.cluster.is_node_suspected(voter.member.node_id)
     }
 
     async fn stage_blocks(&mut self, deadline: Instant) -> Result<(), AttemptError> {
         self.start_phase(|_| Phase::Stage);
         let result = self.wait_for_quorum(Phase::Stage, deadline).await;
-        let is_awaited = |voter: &&Voter| voter.is_waiting() && self.needs_space_check(voter);
+        let is_awaited = |voter: &&Voter| voter.is_waiting() && self.needs_reservation(voter);
         if result.is_ok()
             && let Some(voter) = self.voters.iter().find(is_awaited)
         {
@@ -128,10 +137,7 @@ impl Round {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })
             }
             (_, Some((retry, node_id))) => {
-                let state = self.context.cluster.state();
-                let node_name = state.get_node(node_id).map(|node| node.name.clone());
-                let error = VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default() };
-                Err(AttemptError { error, retry })
+                Err(AttemptError { error: self.create_space_error(node_id), retry })
             }
         }
     }
@@ -161,20 +167,10 @@ impl Round {
         refusals.into_iter().min()
     }
 
-    /// Returns the member that may miss payloads, and their number, if the group is short of space.
-    /// Overwrites count too, because that member may never have stored the block.
-    pub fn find_missed_blocks(&self) -> Option<(NodeId, usize)> {
-        let voter = self.voters.iter().find(|voter| !voter.is_reserved(self.get_full_mask()))?;
-        let missed_blocks = self.iter_blocks().filter(|&(index, block)| {
-            block.proposal.record.kind == RecordKind::Payload && !voter.has_granted(index)
-        });
-        let missed_count = missed_blocks.count();
-        // The other members stand in for one that this client has never heard from.
-        (missed_count > 0 && self.has_full_voter()).then_some((voter.member.node_id, missed_count))
-    }
-
-    pub fn has_full_voter(&self) -> bool {
-        self.voters.iter().any(|voter| self.context.shares.is_node_full(voter.member.node_id))
+    pub fn create_space_error(&self, node_id: NodeId) -> VolumeError {
+        let state = self.context.cluster.state();
+        let node_name = state.get_node(node_id).map(|node| node.name.clone());
+        VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default() }
     }
 
     /// Releases now, and again after each late reply, because a node can handle a `Release` while
@@ -188,7 +184,7 @@ impl Round {
         });
     }
 
-    fn send_release(&self) {
+    pub fn send_release(&self) {
         let proposals = self.blocks.iter().map(|block| &block.proposal);
         let versions = proposals.map(|proposal| (proposal.key, proposal.record.version)).collect();
         let release = Release { versions };

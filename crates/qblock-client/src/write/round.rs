@@ -70,6 +70,10 @@ impl Voter {
         Self { member, connection, credit_use, granted_mask: 0, staged_mask: 0, status }
     }
 
+    pub fn is_reachable(&self) -> bool {
+        self.connection.as_ref().is_some_and(NodeConnection::is_ready)
+    }
+
     pub fn is_waiting(&self) -> bool {
         matches!(self.status, VoterStatus::Waiting(_))
     }

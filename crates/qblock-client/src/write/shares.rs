@@ -1,12 +1,12 @@
-//! Keeping this client's writes within the small shares that a full node reserves for overwrites
-//! and for write-back. Neither limit applies while the nodes have room.
+//! Which nodes are short of space, and the order of this client's overwrites in the small share
+//! that a full node reserves for them.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::NodeId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -16,9 +16,8 @@ pub(crate) struct ReserveShares {
     share_blocks: usize,
     overwrite_timeout: Duration,
     overwrites: Arc<Semaphore>,
-    missed_blocks: RefCell<FxHashMap<NodeId, Arc<Semaphore>>>,
-    /// Nodes whose latest reply showed no room. A node that is down can return just as full.
-    full_node_ids: RefCell<FxHashSet<NodeId>>,
+    /// Whether each node's latest reply showed no room. A node that is down can return just as full.
+    full_flags: RefCell<FxHashMap<NodeId, bool>>,
 }
 
 impl ReserveShares {
@@ -28,22 +27,20 @@ impl ReserveShares {
             share_blocks,
             overwrite_timeout: config.space_timeout / 2,
             overwrites: Arc::new(Semaphore::new(share_blocks)),
-            missed_blocks: RefCell::default(),
-            full_node_ids: RefCell::default(),
+            full_flags: RefCell::default(),
         }
     }
 
     pub(super) fn set_node_full(&self, node_id: NodeId, is_full: bool) {
-        let mut node_ids = self.full_node_ids.borrow_mut();
-        if is_full {
-            node_ids.insert(node_id);
-        } else {
-            node_ids.remove(&node_id);
-        }
+        self.full_flags.borrow_mut().insert(node_id, is_full);
+    }
+
+    pub(super) fn is_node_known(&self, node_id: NodeId) -> bool {
+        self.full_flags.borrow().contains_key(&node_id)
     }
 
     pub(super) fn is_node_full(&self, node_id: NodeId) -> bool {
-        self.full_node_ids.borrow().contains(&node_id)
+        self.full_flags.borrow().get(&node_id) == Some(&true)
     }
 
     pub(super) fn is_overwrite_share_contended(&self) -> bool {
@@ -58,30 +55,8 @@ impl ReserveShares {
         &self,
         block_count: usize,
     ) -> Option<OwnedSemaphorePermit> {
-        let permit = self.acquire_permit(Arc::clone(&self.overwrites), block_count);
-        timeout(self.overwrite_timeout, permit).await.ok()
-    }
-
-    /// Admits blocks that `node_id` will miss. The permit is held until their commit marks are
-    /// durable. If this client and one holder fail before that, a reader has to write the blocks
-    /// back to `node_id`, and they must fit its write-back share.
-    pub(super) async fn acquire_missed_block_permit(
-        &self,
-        node_id: NodeId,
-        block_count: usize,
-    ) -> OwnedSemaphorePermit {
-        let create_semaphore = || Arc::new(Semaphore::new(self.share_blocks));
-        let semaphore =
-            self.missed_blocks.borrow_mut().entry(node_id).or_insert_with(create_semaphore).clone();
-        self.acquire_permit(semaphore, block_count).await
-    }
-
-    async fn acquire_permit(
-        &self,
-        semaphore: Arc<Semaphore>,
-        block_count: usize,
-    ) -> OwnedSemaphorePermit {
         let permit_count = block_count.min(self.share_blocks) as u32;
-        semaphore.acquire_many_owned(permit_count).await.expect("the semaphore is never closed")
+        let permit = Arc::clone(&self.overwrites).acquire_many_owned(permit_count);
+        timeout(self.overwrite_timeout, permit).await.ok()?.ok()
     }
 }

@@ -3,13 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use qblock_protocol::message::block::{Commit, CommitMark, Proposal, SyncCommit};
 use qblock_protocol::{Content, PAGE_BYTES};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
+use super::missed_blocks::MissedBlockPermit;
 use super::plan::BlockWrite;
 use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
@@ -24,7 +22,7 @@ impl VolumeState {
     pub(super) fn complete_third_member(
         self: &Rc<Self>,
         mut round: Round,
-        missed_block_permit: Option<OwnedSemaphorePermit>,
+        missed_block_permit: Option<MissedBlockPermit>,
     ) {
         let Some(voter_index) = round.voters.iter().position(Voter::is_waiting) else {
             if let Some(permit) = missed_block_permit {
@@ -57,25 +55,6 @@ impl VolumeState {
 }
 
 impl Round {
-    /// Drops `permit` once no reader can need a write-back: at once if all members have accepted,
-    /// and otherwise when the accepting members' commit marks are durable.
-    fn release_missed_blocks(&self, permit: OwnedSemaphorePermit) {
-        if self.voters.iter().all(|voter| voter.granted_mask == self.get_full_mask()) {
-            return;
-        }
-        let marks = (self.blocks.iter().map(|block| &block.proposal))
-            .map(|&Proposal { key, ballot, .. }| CommitMark { key, ballot, missed_by: None });
-        let request = SyncCommit(Commit { marks: marks.collect(), witnesses: Vec::new() });
-        let holders = self.voters.iter().filter(|voter| voter.granted_mask != 0);
-        let node_ids: Vec<_> = holders.map(|voter| voter.member.node_id).collect();
-        let cluster = Rc::clone(&self.context.cluster);
-        spawn_local(async move {
-            join_all(node_ids.into_iter().map(|node_id| cluster.call_node(node_id, &request)))
-                .await;
-            drop(permit);
-        });
-    }
-
     fn count_payload_bytes(&self) -> usize {
         let count_bytes = |block: &BlockWrite| match &block.proposal.content {
             Content::Omitted => 0,

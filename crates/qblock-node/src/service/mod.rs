@@ -6,6 +6,7 @@ mod copies;
 mod credits;
 mod floor;
 mod inspect;
+mod missed_blocks;
 mod patches;
 mod read;
 mod session;
@@ -18,6 +19,7 @@ use qblock_protocol::message::session::{FetchState, PushState};
 use qblock_protocol::{Revision, Role, StateUpdate};
 use qblock_rpc::Router;
 
+pub(crate) use self::missed_blocks::MissedBlockPermits;
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;
 use crate::{membership, repair};
@@ -38,6 +40,8 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(accept::handle_sync_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)
+        .route(missed_blocks::handle_acquire_permit)
+        .route(missed_blocks::handle_release_permit)
         .route(credits::handle_update_credits)
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)

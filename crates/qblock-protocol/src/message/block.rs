@@ -25,6 +25,8 @@ define_methods! {
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
     20: CacheCopy => bool, [Admin, Gateway];
     21: SyncCommit => (), [Admin, Gateway];
+    22: AcquirePermit => bool, [Admin, Gateway];
+    23: ReleasePermit => (), [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -249,6 +251,24 @@ pub struct Commit {
 /// Like [`Commit`], but the marks are durable before the reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncCommit(pub Commit);
+
+/// The key and version of a write's first block.
+pub type PermitId = (BlockKey, Version);
+
+/// Asks to write blocks that a full partner will miss. The node keeps the total of its permits
+/// within that partner's write-back share, and replies `false` if it has none free for a while.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AcquirePermit {
+    pub permit_id: PermitId,
+    pub missing_node_id: NodeId,
+    pub block_count: u32,
+}
+
+/// Returns a permit whose blocks have durable commit marks, or were never sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleasePermit {
+    pub permit_id: PermitId,
+}
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).
 ///

@@ -79,7 +79,7 @@ impl fmt::Display for Message {
         write_body! {
             session: Hello, FetchState, PushState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
-                ListStripes, SyncCommit, ReadCopy, CacheCopy;
+                ListStripes, SyncCommit, AcquirePermit, ReleasePermit, ReadCopy, CacheCopy;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease;

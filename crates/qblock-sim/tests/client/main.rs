@@ -8,3 +8,4 @@ mod replication;
 mod requests;
 mod space;
 mod support;
+mod write_back;

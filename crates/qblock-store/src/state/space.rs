@@ -267,6 +267,10 @@ impl State {
         }
     }
 
+    pub fn compute_share_slots(&self, quota_bytes: u64) -> u32 {
+        self.get_share_slots(self.layout.compute_slot_count(quota_bytes, 0))
+    }
+
     fn get_share_slots(&self, capacity_slots: u32) -> u32 {
         self.config.reserve_share_slots.max(capacity_slots / SLOTS_PER_SHARE_SLOT)
     }

@@ -58,6 +58,11 @@ impl Store {
         self.engine.state().stage(content, reservation)
     }
 
+    /// Returns the size of the write-back share of a store with `quota_bytes`.
+    pub fn compute_share_slots(&self, quota_bytes: u64) -> u32 {
+        self.engine.state().compute_share_slots(quota_bytes)
+    }
+
     pub fn get_usage(&self) -> SpaceUsage {
         self.engine.state().get_usage()
     }
