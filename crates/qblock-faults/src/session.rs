@@ -84,6 +84,7 @@ impl<'a> Session<'a> {
                 ..Request::new(self.device.volume_index, pages.start, interval, action)
             });
             self.recorder.count_events("reads", 1);
+            self.recorder.count_events("reads_checked_for_r5", is_attached.into());
             return Ok(values);
         }
     }
@@ -119,9 +120,16 @@ impl<'a> Session<'a> {
         };
         let result = self.wait_for_reply(&connection, call).await.with_context(describe_request)?;
         let (outcome, cause) = match result.map_err(|error| (error.get_code(), error)) {
-            Ok(()) => (Outcome::Acknowledged, "acknowledged"),
+            Ok(()) => {
+                connection.has_acknowledged_write.set(true);
+                (Outcome::Acknowledged, "acknowledged")
+            }
             Err((Some(ErrorCode::NoSpace), _)) => (Outcome::Refused, "enospc"),
-            Err((Some(ErrorCode::NotPermitted), _)) => (Outcome::Refused, "eperm"),
+            Err((Some(ErrorCode::NotPermitted), _)) => {
+                // A restarted gateway has taken its attachment back, so the writer follows it.
+                connection.is_broken.update(|is_broken| is_broken || self.is_only_writer);
+                (Outcome::Refused, "eperm")
+            }
             Err((Some(ErrorCode::Io), error)) => {
                 self.recorder.log_event(format_args!("{}: {error}", describe_request()));
                 (Outcome::Indeterminate, "eio")

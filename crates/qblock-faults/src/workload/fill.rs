@@ -49,7 +49,7 @@ impl Workload<'_> {
 
     /// Discards a quarter of the fill volume, so that every missing copy has room.
     pub async fn free_space(&self) -> Result<()> {
-        let session = self.open_on_any_gateway(&self.fill);
+        let session = self.open_on_any_gateway(&self.fill).into_only_writer();
         for extent in self.iter_extents().step_by(4) {
             session.write_pages(extent, WriteKind::Trim).await?;
         }

@@ -3,8 +3,10 @@
 //! They form one test binary, so that the workspace is linked once. Each module is one topic.
 
 mod administration;
+mod availability;
 mod bad_input;
 mod controllers;
+mod faults;
 mod gateway;
 mod image;
 mod inspection;
