@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::GroupId;
-use qblock_protocol::message::block::{Commit, SyncCommit};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction, RuleId};
+use qblock_protocol::message::block::{Accept, Commit, SyncCommit};
+use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
+use qblock_protocol::{GroupId, PayloadStatus};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction, RuleId, wait_until};
 use qblock_store::DropEvidence;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +21,19 @@ fn drop_commit_marks(cluster: &Cluster) -> RuleId {
     cluster.network().add_rule(RuleAction::Drop, |message| {
         message.is_request::<Commit>() || message.is_request::<SyncCommit>()
     })
+}
+
+async fn fill_and_kill_first_node(cluster: &Cluster) {
+    cluster.create_volume("disk", false).await.unwrap();
+    cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+    let _ = cluster.write("gateway-0", "disk", 16..32).await;
+    assert!(cluster.get_node("node-0").unwrap().get_counters().out_of_space_count > 0);
+    cluster.kill_process("node-0");
+}
+
+async fn write_new_blocks(cluster: &Cluster) {
+    join_all((2..22).map(|index| cluster.write("gateway-0", "disk", index * 16..index * 16 + 16)))
+        .await;
 }
 
 #[test]
@@ -55,22 +70,80 @@ fn writes_back_to_member_whose_filesystem_filled_before_its_first_write() {
 fn reads_all_blocks_that_full_member_missed_while_down() {
     let options = ClusterOptions { node_slot_counts: vec![13, 200, 200], ..create_options() };
     Cluster::run(options, async |cluster| {
-        cluster.create_volume("disk", false).await.unwrap();
-        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
-        let _ = cluster.write("gateway-0", "disk", 16..32).await;
-        assert!(cluster.get_node("node-0").unwrap().get_counters().out_of_space_count > 0);
-        cluster.kill_process("node-0");
+        fill_and_kill_first_node(&cluster).await;
         let rule_id = drop_commit_marks(&cluster);
-        let writes = (2..22).map(|block_index| {
-            cluster.write("gateway-0", "disk", block_index * 16..block_index * 16 + 16)
-        });
-        let _ = timeout(Duration::from_millis(200), join_all(writes)).await;
+        let _ = timeout(Duration::from_millis(200), write_new_blocks(&cluster)).await;
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-1");
         cluster.network().remove_rule(rule_id);
         cluster.start_process("node-0");
 
         cluster.read("gateway-1", "disk", 0..22 * 16).await.unwrap();
+    });
+}
+
+#[test]
+fn reads_all_blocks_after_writes_that_full_member_missed_have_failed() {
+    let request_timeout = Duration::from_secs(2);
+    let options = ClusterOptions {
+        node_slot_counts: vec![13, 200, 200],
+        request_timeout,
+        ..create_options()
+    };
+    Cluster::run(options, async |cluster| {
+        fill_and_kill_first_node(&cluster).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_to("node-1") && message.is_request::<Accept>()
+        });
+        write_new_blocks(&cluster).await;
+        cluster.kill_process("node-1");
+        cluster.start_process("node-0");
+
+        cluster.read("gateway-1", "disk", 0..22 * 16).await.unwrap();
+    });
+}
+
+#[test]
+fn joins_with_payload_that_member_holds_below_pending_record() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.pending_timeout = Duration::from_secs(3600),
+        ..create_options()
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.fill_filesystem("node-2", 0);
+        cluster.kill_process("node-2");
+        let value = cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        // The next version reaches only node-0.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0")
+                && message.is_to("node-1")
+                && message.is_request::<Accept>()
+        });
+        let _ = timeout(Duration::from_millis(50), cluster.write("gateway-0", "disk", 0..16)).await;
+        cluster.kill_process("gateway-0");
+        cluster.kill_process("node-0");
+        // A reader commits the first version above it. node-2 has no space for the payload.
+        cluster.start_process("node-2");
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("node-0")
+                && (message.is_request::<ReadEntries>() || message.is_request::<CompareDigests>())
+        });
+
+        cluster.wipe_disk("node-1");
+        cluster.start_process("node-0");
+        cluster.start_process("node-1");
+
+        let find_voter = || {
+            cluster
+                .get_node("node-1")
+                .filter(|node| node.is_voting(GROUP_ID))
+                .ok_or("node-1 abstains".to_owned())
+        };
+        let entries = wait_until(Duration::from_secs(60), find_voter).await.list_entries(GROUP_ID);
+        assert_eq!(entries[0].1.payload_status, PayloadStatus::Present);
     });
 }
 

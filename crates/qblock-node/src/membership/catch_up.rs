@@ -204,7 +204,7 @@ impl<'a> CatchUp<'a> {
                 })
             });
             let Some(holder_index) = holder_index else {
-                let block = self.fetch_from_leaving_member(key, &merged).await?;
+                let block = self.fetch_unlisted_payload(key, &merged).await?;
                 return self.install_state(key, merged, block).await.map(|()| true);
             };
             let current = self.fetch_current_block(self.sources[holder_index], key).await?;
@@ -226,15 +226,22 @@ impl<'a> CatchUp<'a> {
         Ok(current)
     }
 
-    /// Asks for a payload that both remaining members lack. Returns `None` if the change may be
+    /// Asks for a payload that no remaining member lists. Returns `None` if the change may be
     /// activated without it, which needs the same report from every surviving member (R8).
-    async fn fetch_from_leaving_member(
+    async fn fetch_unlisted_payload(
         &self,
         key: BlockKey,
         state: &BlockState,
     ) -> Result<Option<Pages>, JoinError> {
         let leaving = self.join.offer.change.leaving;
         let request = ReadCopy { key, version: state.record.version, pages: PageMask::ALL };
+        // A member that lists another record can still hold this version below it.
+        for source in self.sources {
+            let block = self.node.cluster.call_node(source.node_id, &request).await?;
+            if block.as_ref().is_some_and(|block| block.verify(key).is_ok()) {
+                return Ok(block);
+            }
+        }
         match self.node.cluster.call_node(leaving.node_id, &request).await {
             Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
             // A second vote for a pending record would commit it over its intact predecessor.
