@@ -17,6 +17,7 @@ mod node_failures;
 mod qemu_guest;
 mod real_clients;
 mod relocation;
+mod scale;
 mod separate_machines;
 mod space;
 pub mod support;

@@ -26,6 +26,8 @@ const SNAPSHOT_NAME: &str = "golden";
 const DEMOTION_HIGH_WATER: f64 = 0.01;
 /// Above the heartbeat interval, so that every node sees each change of the water marks.
 const DEMOTION_STEP_DURATION: Duration = Duration::from_millis(1500);
+/// Time after which the controllers have each gateway's latest counters.
+const GATEWAY_REPORT_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Args, Clone)]
 pub struct Arguments {
@@ -82,6 +84,11 @@ struct Report {
     byte_imbalance: f64,
     /// Payload that nodes sent to gateways.
     node_read_bytes: u64,
+    /// Payload that came from the gateway's memory, from a cached copy in its rack, and
+    /// from another rack.
+    memory_read_bytes: u64,
+    copy_read_bytes: u64,
+    cross_rack_read_bytes: u64,
     created_copy_count: u64,
     demoted_copy_count: u64,
     requests: PhaseReport,
@@ -140,7 +147,8 @@ impl Arguments {
             None => Pacing::ClosedLoop { depth: clones.len() },
         };
         let phase = Phase { workload: Workload::Boot, pacing, duration: self.duration };
-        let before = testbed.fetch_node_status()?;
+        let (before, gateways_before) =
+            (testbed.fetch_node_status()?, sum_gateway_counters(testbed)?);
         let requests = thread::scope(|scope| {
             let load = scope.spawn(|| generator.run_phase(phase));
             while variant == Variant::DuringDemotion && !load.is_finished() {
@@ -149,7 +157,13 @@ impl Arguments {
             anyhow::Ok(load.join().expect("the load thread panicked")?)
         })?;
         let after = testbed.fetch_node_status()?;
+        thread::sleep(GATEWAY_REPORT_DELAY);
+        let gateways_after = sum_gateway_counters(testbed)?;
         generator.disconnect()?;
+        let [memory_read_bytes, copy_read_bytes, cross_rack_read_bytes] =
+            std::array::from_fn(|index| {
+                gateways_after[index].saturating_sub(gateways_before[index])
+            });
 
         let sum_increases = |name| iter_increases(&before, &after, &[name]).sum();
         Ok(Report {
@@ -163,6 +177,9 @@ impl Arguments {
             ),
             byte_imbalance: compute_imbalance(&before, &after, &["read_bytes"]),
             node_read_bytes: sum_increases("read_bytes"),
+            memory_read_bytes,
+            copy_read_bytes,
+            cross_rack_read_bytes,
             created_copy_count: sum_increases("cached_copy_count"),
             demoted_copy_count: sum_increases("drops_cached"),
             requests,
@@ -192,6 +209,14 @@ fn demote_cached_copies(testbed: &Testbed) -> Result<()> {
     testbed.change_setting(Setting::LowWater(Settings::default().low_water))
 }
 
+fn sum_gateway_counters(testbed: &Testbed) -> Result<[u64; 3]> {
+    let processes = testbed.block_on(testbed.admin.fetch_processes())?;
+    Ok(["memory_read_bytes", "copy_read_bytes", "cross_rack_read_bytes"].map(|name| {
+        let reports = processes.iter().filter_map(|process| process.report.gateway.as_ref());
+        reports.filter_map(|report| report.counters.get(name)).sum()
+    }))
+}
+
 fn compute_imbalance(before: &Status, after: &Status, counter_names: &[&str]) -> f64 {
     let increases: Vec<_> = iter_increases(before, after, counter_names).collect();
     let mean = increases.iter().sum::<u64>() as f64 / increases.len() as f64;
@@ -209,6 +234,7 @@ fn format_reports(reports: &[Report]) -> String {
         "MAX/MEAN REQUESTS",
         "MAX/MEAN BYTES",
         "FROM NODES",
+        "CROSS-RACK",
         "COPIES",
         "DEMOTED",
     ];
@@ -224,6 +250,7 @@ fn format_reports(reports: &[Report]) -> String {
             format!("{:.2}", report.request_imbalance),
             format!("{:.2}", report.byte_imbalance),
             format_size(report.node_read_bytes),
+            format_size(report.cross_rack_read_bytes),
             report.created_copy_count.to_string(),
             report.demoted_copy_count.to_string(),
         ]

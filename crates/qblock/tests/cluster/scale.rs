@@ -1,0 +1,52 @@
+//! Small versions of the scale benchmarks. Each command also fails on wrong data or a lost copy.
+
+use serde_json::Value;
+
+use crate::support::TestCluster;
+
+fn run_benchmark(arguments: &str) -> Value {
+    TestCluster::prepare().run_json(&format!("bench {arguments} --directory ."))
+}
+
+fn get_last_sample(report: &Value) -> &Value {
+    report["timeline"].as_array().unwrap().last().unwrap()
+}
+
+#[test]
+#[ignore = "runs 100 nodes with 5 GB of files"]
+fn keeps_every_copy_when_fifth_of_100_nodes_cross_high_water_with_one_dead() {
+    let report = run_benchmark(
+        "high-water --nodes 100 --racks 10 --quota 64MiB --fill 50% --high-water 57% --excess 10% \
+         --rate 200 --duration 1s --ramp 2s",
+    );
+
+    assert_eq!([&report["pressured_node_count"], &report["killed_node_count"]], [20, 1]);
+    let copies = &report["copies"];
+    assert_eq!([&copies["lowest_count"], &copies["lost_copy_count"]], [2, 0]);
+    assert_ne!(copies["change_check_count"], 0);
+    assert_ne!(get_last_sample(&report)["relocated_bytes"], 0);
+    assert_eq!(report["has_movement_stopped"], true);
+}
+
+#[test]
+#[ignore = "waits twice for the nodes to stop moving copies"]
+fn replaces_lost_rack_without_losing_another_copy() {
+    let report = run_benchmark(
+        "rack-loss --nodes 10 --racks 5 --quota 64MiB --fill 40% --volumes 10 --rate 200 \
+         --duration 1s",
+    );
+
+    assert_eq!([&report["killed_node_count"], &report["copies"]["lowest_count"]], [2, 2]);
+    assert_eq!(get_last_sample(&report)["degraded_group_count"], 0);
+    assert!(get_last_sample(&report)["replaced_bytes"].as_u64() > Some(0));
+}
+
+#[test]
+fn creates_cached_copies_in_boot_storm_only_if_enabled() {
+    let reports = run_benchmark(
+        "boot-storm --nodes 9 --racks 3 --gateways 3 --clones 30 --size 4MiB --duration 3s",
+    );
+
+    assert_eq!([&reports[0]["created_copy_count"], &reports[0]["copy_read_bytes"]], [0, 0]);
+    assert!(reports[1]["created_copy_count"].as_u64() > Some(0), "reports={reports:#}");
+}
