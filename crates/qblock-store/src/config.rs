@@ -6,6 +6,8 @@ use qblock_protocol::{BLOCK_BYTES, ClusterId};
 
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
+/// A group's map entry, and its share of the node entries and the catalog.
+const SNAPSHOT_BYTES_PER_GROUP: u64 = 32;
 
 /// Parameters of [`Store::open`](crate::Store::open).
 #[derive(Clone, Debug)]
@@ -42,14 +44,16 @@ impl StoreConfig {
         // Log, snapshot areas and record table take under 10 MiB of 256 MiB and 1% from 4 GiB up.
         let small_log_bytes = (quota_bytes / 64).clamp(MIB, 15 * MIB);
         let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 64 * MIB) / MIB * MIB;
-        let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB);
+        let map_bytes = (u64::from(group_count) * SNAPSHOT_BYTES_PER_GROUP).min(quota_bytes / 8);
+        let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB).max(map_bytes);
         Self {
             cluster_id,
             group_count,
             quota_bytes,
             seed,
             log_bytes,
-            snapshot_area_bytes: (quota_bytes / 4096).clamp(small_area_bytes, 64 * MIB) / MIB * MIB,
+            snapshot_area_bytes: (quota_bytes / 4096).min(64 * MIB).max(small_area_bytes) / MIB
+                * MIB,
             reserve_share_slots: 32,
             growth_step_slots: (quota_bytes / 128 / BLOCK_BYTES as u64).clamp(16, 1024) as u32,
             max_pending_versions: 16,

@@ -247,7 +247,9 @@ fn summarize_node(
         ReportSource::Heartbeat => node.liveness != Liveness::Up,
         ReportSource::DirectCall => report.is_none(),
     };
-    let is_voting = report.as_ref().is_some_and(|report| report.abstaining_group_count == 0);
+    let is_voting = report
+        .as_ref()
+        .is_some_and(|report| report.abstaining_group_count == 0 && !report.needs_map);
     let state = match node.mode {
         NodeMode::Removed => NodeState::Removed,
         _ if is_silent && node.liveness == Liveness::Dead => NodeState::Dead,

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use postcard::ser_flavors::Size;
+use postcard::serialize_with_flavor;
 use qblock_protocol::{
     ClusterState, DeletedVolumes, GroupEntry, GroupId, NodeEntry, NodeId, Revised, Revision,
     Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
@@ -11,6 +13,10 @@ use serde::{Deserialize, Serialize, Serializer};
 
 /// A process that is further behind than this many revisions gets its update from a full scan.
 const RECENT_UPDATE_COUNT: usize = 256;
+/// Covers 16,383 nodes, a million groups and 268 million revisions.
+const ENCODED_GROUP_BYTES: usize = 19;
+/// A gateway name of 64 bytes, a session identifier, and the growth of the entry's counters.
+const ENCODED_HOLDER_BYTES: usize = 80;
 
 /// Each `publish_*` call that changes something issues one revision.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -22,6 +28,7 @@ pub(crate) struct IndexedState {
     clones: BTreeSet<(VolumeId, VolumeId)>,
     /// Number of volumes, snapshots and branches.
     catalog_entry_count: usize,
+    catalog_bytes: usize,
     group_counts: BTreeMap<NodeId, u32>,
     recent_updates: VecDeque<StateUpdate>,
 }
@@ -42,6 +49,13 @@ impl IndexedState {
 
     pub fn catalog_entry_count(&self) -> usize {
         self.catalog_entry_count
+    }
+
+    /// Estimates the size of the encoded state once every volume is attached.
+    pub fn estimate_encoded_bytes(&self) -> u64 {
+        let node_sizes = self.cluster.iter_nodes().map(measure_encoded_bytes);
+        let map_bytes = self.cluster.group_count() as usize * ENCODED_GROUP_BYTES;
+        (node_sizes.sum::<usize>() + map_bytes + self.catalog_bytes) as u64
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -147,6 +161,7 @@ impl IndexedState {
             self.volume_ids.insert(volume.name.clone(), volume.volume_id);
             self.clones.extend(volume.parent.map(|parent| (parent.volume_id, volume.volume_id)));
             self.catalog_entry_count += count_catalog_entries(volume);
+            self.catalog_bytes += estimate_volume_bytes(volume);
         }
         for (group_id, group) in &update.groups {
             for node_id in self.cluster.get_group(*group_id).into_iter().flat_map(iter_node_ids) {
@@ -166,7 +181,17 @@ impl IndexedState {
             self.clones.remove(&(parent.volume_id, volume_id));
         }
         self.catalog_entry_count -= count_catalog_entries(volume);
+        self.catalog_bytes -= estimate_volume_bytes(volume);
     }
+}
+
+fn measure_encoded_bytes(entry: &impl Serialize) -> usize {
+    serialize_with_flavor(entry, Size::default()).expect("every entry has a postcard encoding")
+}
+
+fn estimate_volume_bytes(volume: &VolumeEntry) -> usize {
+    let holder_bytes = measure_encoded_bytes(&volume.holder);
+    measure_encoded_bytes(volume) + ENCODED_HOLDER_BYTES.saturating_sub(holder_bytes)
 }
 
 fn count_catalog_entries(volume: &VolumeEntry) -> usize {

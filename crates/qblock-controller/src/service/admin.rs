@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, HolderAction, MAX_CONTROL_WAIT,
     PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{Revision, Role, StateUpdate};
+use qblock_protocol::{NodeMode, Revision, Role, StateUpdate};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -96,6 +96,14 @@ impl Leader {
 
     /// Makes the checks that need the leader's configuration or soft state.
     async fn check_precondition(&self, command: &AdminCommand) -> HandlerResult<()> {
+        if let AdminCommand::CreateVolume { .. }
+        | AdminCommand::Volume {
+            command: VolumeCommand::CreateSnapshot { .. } | VolumeCommand::Clone { .. },
+            ..
+        } = command
+        {
+            self.check_state_size()?;
+        }
         match command {
             // Empty controllers must issue no volume identifier before the nodes have shown that
             // they are empty too.
@@ -126,6 +134,23 @@ impl Leader {
                 return Err(ControlError::GatewayNotFound { name, gateway_names }.into());
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// Every node stores the whole state, and stops if that exceeds its journal.
+    fn check_state_size(&self) -> Result<(), ControlError> {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let state_bytes = machine.state().estimate_encoded_bytes();
+        for node in machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed) {
+            let report = monitor.get_report(node.node_id);
+            let max_bytes = report.and_then(|report| report.max_state_bytes).unwrap_or(u64::MAX);
+            ensure_argument!(
+                state_bytes < max_bytes,
+                "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \
+                 store; delete volumes or snapshots, or use nodes with a larger initial quota",
+                node.name
+            );
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
@@ -72,6 +73,8 @@ struct Replica {
     /// Witnesses that this controller has received itself. The leader commits them.
     witnesses: RefCell<WitnessTable>,
     full_scan_lock: Mutex<()>,
+    /// The latest result of `encode_state`, with its revision.
+    encoded_state: RefCell<Option<(Revision, Bytes)>>,
     tick_requested: Notify,
 }
 
@@ -83,6 +86,7 @@ impl Service {
             started_at: Instant::now(),
             witnesses: RefCell::default(),
             full_scan_lock: Mutex::default(),
+            encoded_state: RefCell::default(),
             tick_requested: Notify::new(),
         });
         Rc::new(Self { replica, leader: RefCell::default() })
@@ -187,11 +191,29 @@ impl Replica {
         if let Some(update) = self.borrow_machine().state().create_recent_update(known_revision) {
             return update;
         }
-        // Encoding the whole map takes milliseconds, and every node asks for it at once after the
-        // placement. Other tasks run between two scans, so that the leader keeps its followers.
+        self.wait_for_scan_turn().await;
+        self.borrow_machine().cluster().create_update(known_revision)
+    }
+
+    /// Returns the whole state, encoded once per revision: after the placement every node needs it.
+    async fn encode_state(&self) -> Option<Bytes> {
+        self.wait_for_scan_turn().await;
+        let machine = self.borrow_machine();
+        machine.check_not_lost().ok()?;
+        let (state, mut cached) = (machine.cluster(), self.encoded_state.borrow_mut());
+        cached.take_if(|(revision, _)| *revision != state.revision());
+        let (_, bytes) = cached.get_or_insert_with(|| {
+            let bytes = postcard::to_stdvec(&state.create_update(Revision::ZERO));
+            (state.revision(), bytes.expect("the state has a postcard encoding").into())
+        });
+        Some(bytes.clone())
+    }
+
+    /// Lets other tasks run between two replies with the whole map, so that the leader keeps its
+    /// followers while many processes ask for it.
+    async fn wait_for_scan_turn(&self) {
         let _guard = self.full_scan_lock.lock().await;
         yield_now().await;
-        self.borrow_machine().cluster().create_update(known_revision)
     }
 
     fn record_witness(&self, witness: Witness) {

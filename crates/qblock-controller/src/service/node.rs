@@ -3,7 +3,7 @@
 use qblock_protocol::message::control::{
     Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode,
 };
-use qblock_protocol::{Liveness, Member, Revision};
+use qblock_protocol::{Liveness, Member, Revision, StateUpdate};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,6 +42,7 @@ impl Leader {
         {
             self.replica.tick_requested.notify_one();
         }
+        let needs_map = report.needs_map;
         self.nodes.borrow_mut().record_report(witness.member.node_id, report);
         self.replica.record_witness(witness);
         self.update_revision_check();
@@ -50,9 +51,18 @@ impl Leader {
         }
         self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
         // A node that gets no update asks again with its next heartbeat.
-        let update = timeout_at(deadline, self.replica.create_update(known_revision)).await;
+        let prepare_update = async {
+            if needs_map && self.borrow_machine().are_groups_placed() {
+                (StateUpdate::default(), self.replica.encode_state().await)
+            } else {
+                (self.replica.create_update(known_revision).await, None)
+            }
+        };
+        let (update, encoded_state) =
+            timeout_at(deadline, prepare_update).await.unwrap_or_default();
         Ok(HeartbeatReply {
-            update: update.unwrap_or_default(),
+            update,
+            encoded_state,
             witnesses: self.replica.list_witnesses(witness.member),
             space: self.get_space_summary(),
         })

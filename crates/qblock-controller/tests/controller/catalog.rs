@@ -31,6 +31,32 @@ async fn ignores_delayed_duplicate_of_creation_after_deletion() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refuses_new_volume_before_state_exceeds_journal_of_node() {
+    run_test(async {
+        const MAX_STATE_BYTES: u64 = 4096;
+        let cluster = TestCluster::start(3, 4).await;
+        let node = &cluster.nodes[0];
+        let mut heartbeat = node.create_heartbeat(Default::default());
+        heartbeat.report.max_state_bytes = Some(MAX_STATE_BYTES);
+        let create_volume = async |index: usize| {
+            node.peer.call_leader(&heartbeat).await.unwrap();
+            cluster.run_command(build_creation(&format!("{index:0100}"), false)).await
+        };
+
+        let mut volume_count = 0;
+        while volume_count < 100 && create_volume(volume_count).await.is_ok() {
+            volume_count += 1;
+        }
+
+        let state_bytes = postcard::to_stdvec(&cluster.fetch_state().await).unwrap().len() as u64;
+        assert!((MAX_STATE_BYTES / 2..MAX_STATE_BYTES).contains(&state_bytes), "{state_bytes}");
+        cluster.change_volume(&format!("{:0100}", 0), DELETE).await.unwrap();
+        create_volume(0).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_delayed_duplicate_of_refused_deletion() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;

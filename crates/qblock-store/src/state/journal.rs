@@ -38,6 +38,10 @@ impl State {
         }))
     }
 
+    pub fn get_max_snapshot_bytes(&self) -> u64 {
+        self.layout.snapshot_area_bytes
+    }
+
     pub fn get_snapshot_location(&self) -> Option<SnapshotLocation> {
         match *self.log.overlay.resident.get(&ResidentKey::JournalSnapshot)?.entry {
             LogEntry::ReplaceJournal { location, .. } => location,

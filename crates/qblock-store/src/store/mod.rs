@@ -97,6 +97,11 @@ impl Store {
         self.engine.update_state(|state| state.append_journal(record))
     }
 
+    /// Returns the size of the largest snapshot that [`Self::replace_journal`] accepts.
+    pub fn get_max_snapshot_bytes(&self) -> u64 {
+        self.engine.state().get_max_snapshot_bytes()
+    }
+
     /// Atomically replaces the journal's snapshot and all its records. It needs no free space.
     pub fn replace_journal(&self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
         self.engine.update_state(|state| state.replace_journal(snapshot))

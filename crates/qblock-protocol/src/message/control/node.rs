@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::message::session::Witness;
@@ -48,6 +49,8 @@ pub struct Heartbeat {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     pub update: StateUpdate,
+    /// The whole state as a postcard-encoded `StateUpdate`, for a node that needs the map.
+    pub encoded_state: Option<Bytes>,
     /// As in the reply to [`FetchWitnesses`].
     pub witnesses: Vec<Witness>,
     pub space: SpaceSummary,
@@ -71,6 +74,10 @@ pub struct NodeReport {
     pub abstaining_group_count: u64,
     /// Whether the node has refused a write with no relief in prospect, and freed no space since.
     pub is_out_of_space: bool,
+    /// Whether the node lacks the cluster map, and so cannot vote in any group.
+    pub needs_map: bool,
+    /// Size of the largest encoded cluster state that the node can store.
+    pub max_state_bytes: Option<u64>,
     /// Sentences for the operator that say what the node is waiting for.
     pub wait_reasons: Vec<String>,
     /// Totals since the node started, by name.
