@@ -76,7 +76,7 @@ fn reads_every_block_after_all_processes_are_killed_under_load() {
 
     kill_all_under_load(&cluster, slice::from_mut(&mut volume));
 
-    verify_without_each_node(&cluster, 0, || volume.verify_content());
+    verify_without_each_node(&cluster, 0, || volume.verify_content_without_attachment());
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn reads_every_block_after_crash_while_full_member_misses_writes_of_several_volu
     kill_all_under_load(&cluster, &mut volumes);
 
     verify_without_each_node(&cluster, 1, || {
-        volumes.iter_mut().for_each(VerifiedVolume::verify_content)
+        volumes.iter_mut().for_each(VerifiedVolume::verify_content_without_attachment)
     });
 }
 

@@ -25,8 +25,8 @@ pub struct VerifiedVolume<'a> {
 struct VerifiedRange {
     offset: usize,
     content: Vec<u8>,
-    /// The position in `content` and the data of a write that got no reply.
-    unanswered_write: Option<(usize, Bytes)>,
+    /// The position in `content` and the data of each block of a write that got no reply.
+    unanswered_blocks: Vec<(usize, Bytes)>,
     random: SmallRng,
 }
 
@@ -75,7 +75,7 @@ impl<'a> VerifiedVolume<'a> {
             let mut random = SmallRng::seed_from_u64(index as u64);
             let (offset, data) = (index * range_bytes, generate_data(random.random(), range_bytes));
             volume.write_all(offset, &data);
-            VerifiedRange { offset, content: data.into(), unanswered_write: None, random }
+            VerifiedRange { offset, content: data.into(), unanswered_blocks: Vec::new(), random }
         });
         Self { cluster, name, ranges: ranges.collect() }
     }
@@ -103,9 +103,17 @@ impl<'a> VerifiedVolume<'a> {
     /// Reads every byte. Each block of an unanswered write must be wholly old or wholly new.
     #[track_caller]
     pub fn verify_content(&mut self) {
+        self.verify_content_without_attachment();
+        self.ranges.iter_mut().for_each(|range| range.unanswered_blocks.clear());
+    }
+
+    /// Like [`Self::verify_content`], but an old block may still become new in a later call, since
+    /// R5 starts with the next attachment. A new block must stay new.
+    #[track_caller]
+    pub fn verify_content_without_attachment(&mut self) {
         let volume = self.cluster.open_volume(0, self.name);
         for range in &mut self.ranges {
-            range.resolve_unanswered_write(&volume);
+            range.apply_visible_blocks(&volume);
             volume.assert_content(range.offset, &range.content);
         }
     }
@@ -121,29 +129,36 @@ impl VerifiedRange {
             let length = REQUEST_PAGE_COUNTS.choose(&mut self.random).unwrap() * PAGE_BYTES;
             let start =
                 self.random.random_range(0..=self.content.len() - length) / PAGE_BYTES * PAGE_BYTES;
-            let (offset, expected) = (self.offset + start, &mut self.content[start..][..length]);
+            let (offset, expected) = (self.offset + start, &self.content[start..][..length]);
             if self.random.random_ratio(1, 4) {
                 let actual = volume.read(offset, length)?;
                 assert!(actual == *expected, "wrong data in the {length} bytes at {offset}");
             } else {
                 let data = generate_data(self.random.random(), length);
                 (volume.write(offset, &data))
-                    .inspect_err(|_| self.unanswered_write = Some((start, data.clone())))?;
-                expected.copy_from_slice(&data);
+                    .inspect_err(|_| self.record_unanswered_write(start, data.clone()))?;
+                self.content[start..][..length].copy_from_slice(&data);
                 progress.written_bytes.fetch_add(length, Ordering::SeqCst);
             }
         }
         Ok(())
     }
 
-    fn resolve_unanswered_write(&mut self, volume: &TestVolume) {
-        let Some((mut start, mut data)) = self.unanswered_write.take() else { return };
+    fn record_unanswered_write(&mut self, mut start: usize, mut data: Bytes) {
         while !data.is_empty() {
-            let part = data.split_to(data.len().min(BLOCK_BYTES - start % BLOCK_BYTES));
-            if volume.read(self.offset + start, part.len()).unwrap() == part {
-                self.content[start..][..part.len()].copy_from_slice(&part);
-            }
-            start += part.len();
+            let length = data.len().min(BLOCK_BYTES - start % BLOCK_BYTES);
+            self.unanswered_blocks.push((start, data.split_to(length)));
+            start += length;
         }
+    }
+
+    fn apply_visible_blocks(&mut self, volume: &TestVolume) {
+        self.unanswered_blocks.retain(|(start, data)| {
+            let is_visible = volume.read(self.offset + start, data.len()).unwrap() == data;
+            if is_visible {
+                self.content[*start..][..data.len()].copy_from_slice(data);
+            }
+            !is_visible
+        });
     }
 }
