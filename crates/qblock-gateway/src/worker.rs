@@ -9,9 +9,9 @@ use std::time::Duration;
 use qblock_client::{Client, Volume};
 use qblock_nbd::{ExportInfo, Session, WriteTracker};
 use qblock_protocol::VolumeId;
-use tokio::runtime;
+use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::JoinSet;
 use tokio::time::{interval, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -52,19 +52,17 @@ impl WorkerHandle {
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
         let (start_sender, start_result) = oneshot::channel();
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let run_worker = async move || match create_client() {
-            Ok(client) => {
-                let _ = start_sender.send(Ok(()));
-                let (exports, counters) = Default::default();
-                let worker = Rc::new(Worker { client, shutdown, exports, counters });
-                worker.run(command_receiver).await;
-            }
-            Err(error) => drop(start_sender.send(Err(error.into()))),
+        let run_worker = move || {
+            let (runtime, client) = match start_client(create_client) {
+                Ok(started) => started,
+                Err(error) => return drop(start_sender.send(Err(error))),
+            };
+            let _ = start_sender.send(Ok(()));
+            let (exports, counters) = Default::default();
+            let worker = Rc::new(Worker { client, shutdown, exports, counters });
+            runtime.block_on(worker.run(command_receiver));
         };
-        std::thread::Builder::new()
-            .name(format!("worker-{worker_index}"))
-            .spawn(move || LocalSet::new().block_on(&runtime, run_worker()))?;
+        std::thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
         start_result.await??;
         Ok(Self { commands })
     }
@@ -82,6 +80,14 @@ impl WorkerHandle {
     pub async fn wait_until_stopped(&self) {
         self.commands.closed().await;
     }
+}
+
+fn start_client<E: Into<Box<dyn Error + Send + Sync>>>(
+    create_client: impl FnOnce() -> Result<Client, E>,
+) -> Result<(LocalRuntime, Client), Box<dyn Error + Send + Sync>> {
+    let runtime = LocalRuntime::new()?;
+    let client = runtime.block_on(async { create_client() }).map_err(Into::into)?;
+    Ok((runtime, client))
 }
 
 struct Worker {

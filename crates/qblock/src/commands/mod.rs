@@ -29,7 +29,7 @@ use clap_complete::Shell;
 use qblock_client::ClusterDirectory;
 use qblock_client::admin::Admin;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::task::LocalSet;
+use tokio::runtime::LocalRuntime;
 use tracing_subscriber::EnvFilter;
 
 use crate::config_file::append_file_options;
@@ -166,8 +166,7 @@ fn run_command() -> Result<()> {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the open file limit");
     }
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    LocalSet::new().block_on(&runtime, command.run(&options))
+    LocalRuntime::new()?.block_on(command.run(&options))
 }
 
 fn initialize_logging() {
