@@ -19,7 +19,8 @@ use crate::{Cluster, QuorumError, Resolution, VoteContext, Votes};
 
 /// The hedge delay as a multiple of the mean read latency.
 const HEDGE_LATENCY_FACTOR: u32 = 4;
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the time that a paused member adds to a read, also while the others are saturated.
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(25);
 /// A member in another rack counts as having this many additional pending calls.
 const REMOTE_RACK_CALL_COUNT: usize = 4;
 
