@@ -2,18 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{self, Path, PathBuf};
 use std::rc::Rc;
 use std::str::FromStr;
-use std::sync::Arc;
 
-use rustix::fs::OFlags;
 use serde::de::value::{Error as ParseError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
+use crate::descriptors::Descriptors;
 use crate::ring::{Ring, RingFile};
 use crate::thread_pool::ThreadPoolFile;
 use crate::{Disk, File};
@@ -41,7 +40,7 @@ impl FromStr for Backend {
 struct Directory {
     path: PathBuf,
     ring: Option<Rc<Ring>>,
-    files: RefCell<BTreeMap<String, Arc<fs::File>>>,
+    files: RefCell<BTreeMap<String, Rc<Descriptors>>>,
 }
 
 /// Opens `directory`, first creating it durably and private to its owner if it does not exist.
@@ -69,36 +68,23 @@ fn sync_directory(path: &Path) -> io::Result<()> {
 }
 
 impl Directory {
-    fn open_and_lock_file(&self, name: &str) -> io::Result<fs::File> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .mode(0o600)
-            .custom_flags(OFlags::DIRECT.bits() as i32)
-            .open(self.path.join(name))?;
-        // The io_uring writes of a killed process outlive it, and could overwrite this process's
-        // own. They keep its open file description, and so this lock, until they complete.
-        if file.try_lock().is_err() {
-            tracing::warn!(name, "waiting for the disk writes of the previous process");
-            file.lock()?;
-        }
+    fn open_and_lock_file(&self, name: &str) -> io::Result<Descriptors> {
+        let descriptors = Descriptors::open(&self.path.join(name))?;
         // Also for an existing file: its creator may have been killed before this sync.
         sync_directory(&self.path)?;
-        Ok(file)
+        Ok(descriptors)
     }
 }
 
 impl Disk for Directory {
     fn open_file(&self, name: &str) -> io::Result<Rc<dyn File>> {
-        let file = match self.files.borrow_mut().entry(name.to_owned()) {
-            Entry::Occupied(entry) => Arc::clone(entry.get()),
-            Entry::Vacant(entry) => Arc::clone(entry.insert(self.open_and_lock_file(name)?.into())),
+        let descriptors = match self.files.borrow_mut().entry(name.to_owned()) {
+            Entry::Occupied(entry) => Rc::clone(entry.get()),
+            Entry::Vacant(entry) => Rc::clone(entry.insert(self.open_and_lock_file(name)?.into())),
         };
         Ok(match &self.ring {
-            Some(ring) => Rc::new(RingFile { ring: Rc::clone(ring), file }),
-            None => Rc::new(ThreadPoolFile { file }),
+            Some(ring) => Rc::new(RingFile { ring: Rc::clone(ring), descriptors }),
+            None => Rc::new(ThreadPoolFile { descriptors }),
         })
     }
 

@@ -4,6 +4,7 @@
 //! adds `MemoryDisk`, which injects faults from a seed.
 
 mod buffer;
+mod descriptors;
 mod directory;
 mod interface;
 #[cfg(feature = "memory")]
@@ -14,6 +15,6 @@ mod thread_pool;
 
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer};
 pub use directory::{Backend, open_disk};
-pub use interface::{Disk, Durability, File, IoFuture};
+pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES};
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};

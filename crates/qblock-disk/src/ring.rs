@@ -21,6 +21,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
 
+use crate::descriptors::Descriptors;
 use crate::operation::{Operation, RawFile};
 use crate::thread_pool::{PUNCH_HOLE_FLAGS, execute_operation, get_write_flags};
 
@@ -51,7 +52,7 @@ struct Request {
 
 pub(crate) struct RingFile {
     pub(crate) ring: Rc<Ring>,
-    pub(crate) file: Arc<fs::File>,
+    pub(crate) descriptors: Rc<Descriptors>,
 }
 
 impl Ring {
@@ -84,23 +85,27 @@ impl RawFile for RingFile {
         operation: Operation,
     ) -> impl Future<Output = io::Result<Operation>> + 'static {
         let (sender, receiver) = oneshot::channel();
-        let file = Arc::clone(&self.file);
-        if matches!(operation, Operation::SetLength { .. }) {
-            // `IORING_OP_FTRUNCATE` would require Linux 6.9.
-            spawn_blocking(move || drop(sender.send(execute_operation(&file, operation))));
-        } else {
-            let mut driver = self.ring.driver.borrow_mut();
-            let key = driver.requests.insert(Request { file, operation, done_bytes: 0, sender });
-            driver.queued_keys.push_back(key);
-            if driver.queued_keys.len() == 1 {
-                driver.waker.wake_by_ref();
+        match self.descriptors.select_file(&operation) {
+            Err(error) => drop(sender.send(Err(error))),
+            Ok(file) if matches!(operation, Operation::SetLength { .. }) => {
+                // `IORING_OP_FTRUNCATE` would require Linux 6.9.
+                spawn_blocking(move || drop(sender.send(execute_operation(&file, operation))));
+            }
+            Ok(file) => {
+                let mut driver = self.ring.driver.borrow_mut();
+                let key =
+                    driver.requests.insert(Request { file, operation, done_bytes: 0, sender });
+                driver.queued_keys.push_back(key);
+                if driver.queued_keys.len() == 1 {
+                    driver.waker.wake_by_ref();
+                }
             }
         }
         async move { receiver.await.map_err(io::Error::other)? }
     }
 
     fn read_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        self.descriptors.read_length()
     }
 }
 

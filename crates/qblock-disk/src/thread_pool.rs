@@ -3,13 +3,14 @@
 use std::fs;
 use std::future::Future;
 use std::io::{self, IoSlice};
-use std::sync::Arc;
+use std::rc::Rc;
 
 use rustix::fs::{FallocateFlags, fallocate, fdatasync, ftruncate};
 use rustix::io::{ReadWriteFlags, pread, pwritev2, retry_on_intr};
 use tokio::task::spawn_blocking;
 
 use crate::Durability;
+use crate::descriptors::Descriptors;
 use crate::operation::{Operation, RawFile};
 
 pub(crate) const PUNCH_HOLE_FLAGS: FallocateFlags =
@@ -23,7 +24,7 @@ pub(crate) fn get_write_flags(durability: Durability) -> ReadWriteFlags {
 }
 
 pub(crate) struct ThreadPoolFile {
-    pub(crate) file: Arc<fs::File>,
+    pub(crate) descriptors: Rc<Descriptors>,
 }
 
 impl RawFile for ThreadPoolFile {
@@ -31,13 +32,13 @@ impl RawFile for ThreadPoolFile {
         &self,
         operation: Operation,
     ) -> impl Future<Output = io::Result<Operation>> + 'static {
-        let file = Arc::clone(&self.file);
-        let task = spawn_blocking(move || execute_operation(&file, operation));
+        let file = self.descriptors.select_file(&operation);
+        let task = spawn_blocking(move || execute_operation(&*file?, operation));
         async move { task.await? }
     }
 
     fn read_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        self.descriptors.read_length()
     }
 }
 

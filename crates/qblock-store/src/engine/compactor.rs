@@ -12,15 +12,10 @@ use qblock_protocol::PAGE_BYTES;
 use tokio::task::yield_now;
 
 use super::Engine;
-use super::files::group_adjacent_extents;
+use super::files::{group_adjacent_extents, merge_extents};
 use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowIndex};
 use crate::state::{PatchWrite, State, TablePageWrite};
-
-/// Writes to one file that start together. They can be ahead of a frame in the disk queue.
-const BATCH_WRITES: usize = 16;
-/// Replaces `BATCH_WRITES` while the log is nearly full.
-const URGENT_BATCH_WRITES: usize = 96;
 
 impl Engine {
     pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -75,7 +70,9 @@ impl Engine {
             self.files.collect_extents(*slot_index, pages, &mut extents);
         }
         self.write_in_batches(group_adjacent_extents(&mut extents), async |run| {
-            self.check_io("patch write", self.files.submit_extents(run).await)
+            let (offset_bytes, data) = merge_extents(run);
+            let write = self.files.data.write(offset_bytes, data, Durability::Volatile);
+            self.check_io("patch write", write.await)
         })
         .await?;
         let mut state = self.state.borrow_mut();
@@ -92,8 +89,7 @@ impl Engine {
     ) -> Result<(), StoreFailed> {
         let mut writes = items.into_iter().map(|item| write_item(item)).peekable();
         while writes.peek().is_some() {
-            let is_urgent = self.state().is_compaction_urgent();
-            let write_count = if is_urgent { URGENT_BATCH_WRITES } else { BATCH_WRITES };
+            let write_count = self.state().compute_batch_writes();
             try_join_all(writes.by_ref().take(write_count)).await?;
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use qblock_disk::{AlignedBuffer, Durability, IoFuture};
+use qblock_disk::{AlignedBuffer, Durability};
 use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
@@ -39,16 +39,14 @@ impl Files {
         self.data.sync().await
     }
 
-    /// Submits the write of a frame, in two parts if it wraps around the end of the ring.
-    pub fn submit_frame(&self, position: u64, frame: AlignedBuffer) -> Vec<IoFuture<()>> {
+    /// Returns the extent of a frame, or two if it wraps around the end of the ring.
+    pub fn locate_frame(&self, position: u64, frame: AlignedBuffer) -> Vec<Extent> {
         let mut first_part = frame.into_bytes();
         let remaining_bytes = self.layout.log_bytes - position % self.layout.log_bytes;
         let second_part = first_part.split_off(first_part.len().min(remaining_bytes as usize));
         ([(position, first_part), (0, second_part)].into_iter())
             .filter(|(_, part)| !part.is_empty())
-            .map(|(position, part)| {
-                self.data.write(self.layout.get_log_offset(position), part, Durability::Volatile)
-            })
+            .map(|(position, part)| (self.layout.get_log_offset(position), part))
             .collect()
     }
 
@@ -62,11 +60,6 @@ impl Files {
             extents.push((self.layout.get_page_offset(slot_index, first_page), data));
             remaining = remaining & !run;
         }
-    }
-
-    /// Submits one write for an item of [`group_adjacent_extents`].
-    pub fn submit_extents(&self, extents: &[Extent]) -> IoFuture<()> {
-        self.data.write(extents[0].0, concatenate_extents(extents), Durability::Volatile)
     }
 
     /// Reads the pages in `checksums.nonzero`. Returns `None` if one fails verification.
@@ -128,13 +121,14 @@ pub(super) fn count_extent_bytes(extents: &[Extent]) -> usize {
     extents.iter().map(|(_, data)| data.len()).sum()
 }
 
-fn concatenate_extents(extents: &[Extent]) -> Bytes {
-    if let [(_, data)] = extents {
-        return data.clone();
+/// Concatenates an item of [`group_adjacent_extents`].
+pub(super) fn merge_extents(extents: &[Extent]) -> Extent {
+    if let [extent] = extents {
+        return extent.clone();
     }
     let mut buffer = AlignedBuffer::for_overwrite(count_extent_bytes(extents));
     for (offset_bytes, data) in extents {
         buffer[(offset_bytes - extents[0].0) as usize..][..data.len()].copy_from_slice(data);
     }
-    buffer.into_bytes()
+    (extents[0].0, buffer.into_bytes())
 }

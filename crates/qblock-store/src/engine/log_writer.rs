@@ -1,21 +1,20 @@
-//! Group commit: writes each frame together with its blocks, then syncs the data file once.
+//! Group commit: makes each frame durable together with its blocks.
 
 use std::io;
 use std::pin::pin;
 use std::rc::Rc;
 
 use futures::StreamExt;
-use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
-use qblock_disk::{AlignedBuffer, Durability};
+use qblock_disk::{AlignedBuffer, Durability, MAX_DURABLE_WRITES};
 use qblock_protocol::PAGE_BYTES;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
-use super::files::{count_extent_bytes, group_adjacent_extents};
+use super::files::{count_extent_bytes, group_adjacent_extents, merge_extents};
 use crate::StoreFailed;
 use crate::format::FrameHeader;
-use crate::state::{Attachments, SealedFrame};
+use crate::state::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame};
 
 impl Engine {
     pub(super) async fn run_log_writer(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -71,12 +70,9 @@ impl Engine {
             counters.log_written_bytes += buffer.len() as u64;
             counters.block_written_bytes += count_extent_bytes(&extents) as u64;
         }
-        let mut writes: Vec<_> = group_adjacent_extents(&mut extents)
-            .map(|run| self.files.submit_extents(run))
-            .collect();
-        writes.extend(self.files.submit_frame(header.position, buffer));
-        try_join_all(writes).await?;
-        self.files.data.sync().await?;
+        let mut writes = self.files.locate_frame(header.position, buffer);
+        writes.extend(group_adjacent_extents(&mut extents).map(merge_extents));
+        self.files.data.write_durably(writes, MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES).await?;
         Ok((header, attachments))
     }
 }

@@ -59,8 +59,8 @@ pub(crate) async fn open_engine(
         superblock.is_damaged = true;
         files.write_superblock(&mut superblock).await?;
     }
-    try_join_all(files.submit_frame(frame.header.position, frame.encode(files.salt))).await?;
-    files.data.sync().await?;
+    let extents = files.locate_frame(frame.header.position, frame.encode(files.salt));
+    files.data.write_durably(extents, 0).await?;
 
     let outcome = match (superblock.is_damaged, is_new) {
         (true, _) => RecoveryOutcome::Damaged,

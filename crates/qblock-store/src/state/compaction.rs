@@ -12,6 +12,8 @@ use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotInd
 
 /// One compaction truncates at least this much, and at least an eighth of the log.
 const MIN_TRUNCATION_BYTES: u64 = 96 << 10;
+const MIN_BATCH_WRITES: usize = 2;
+const MAX_BATCH_WRITES: usize = 96;
 /// Dirty rows or slots that one batch examines, which bounds the delay of foreground requests.
 const BATCH_SCAN_COUNT: usize = 1024;
 /// A table page with fewer dirty rows is not worth a write while they can be logged again.
@@ -39,9 +41,18 @@ impl State {
             || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
     }
 
-    /// Returns whether mutations will soon wait for log space.
-    pub fn is_compaction_urgent(&self) -> bool {
-        !self.log.has_space(self.get_max_grant_bytes() / 2)
+    /// Returns how many writes compaction starts together. They delay the frames behind them in the
+    /// disk queue, so their number rises only as mutations come close to waiting.
+    pub fn compute_batch_writes(&self) -> usize {
+        let row_budget = self.get_dirty_row_budget();
+        let spare_rows = (4 * row_budget).saturating_sub(self.log.overlay.rows.len());
+        // 1 when compaction becomes due, and 0 when no mutation fits.
+        let headroom = f64::min(
+            self.log.count_available_bytes() as f64 / self.get_max_grant_bytes() as f64,
+            spare_rows as f64 / (2 * row_budget) as f64,
+        );
+        let write_count = MIN_BATCH_WRITES as f64 / headroom.powi(2);
+        (write_count as usize).clamp(MIN_BATCH_WRITES, MAX_BATCH_WRITES)
     }
 
     /// Returns whether a step may append `required_bytes`. If not, compaction is due.

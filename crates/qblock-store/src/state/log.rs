@@ -15,7 +15,7 @@ use crate::format::{
 use crate::{LogSequence, StoreFailed, WriteError};
 
 /// Frames that are written and synced at the same time. Entries accumulate while all are in flight.
-const MAX_CONCURRENT_FRAMES: usize = 2;
+pub(crate) const MAX_CONCURRENT_FRAMES: usize = 2;
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
 const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;

@@ -25,7 +25,7 @@ use cache::{PayloadCache, TableCache};
 pub(crate) use compaction::{PatchWrite, TablePageWrite};
 pub(crate) use loader::StateLoader;
 use log::Log;
-pub(crate) use log::{Attachments, SealedFrame, estimate_log_bytes};
+pub(crate) use log::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame, estimate_log_bytes};
 pub(crate) use overlay::Overlay;
 pub(crate) use read::{ReadMode, ReadStep};
 use slots::Slots;

@@ -194,9 +194,12 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
 
 #[test]
 fn keeps_default_metadata_within_its_budget() {
-    for (quota_bytes, budget_bytes) in
-        [(256 << 20, 10 << 20), (4 << 30, (4 << 30) / 100), (4 << 40, (4 << 40) / 100)]
-    {
+    for (quota_bytes, budget_bytes) in [
+        (256 << 20, 10 << 20),
+        (4 << 30, 58 << 20),
+        (8 << 30, (8 << 30) / 100),
+        (4 << 40, (4 << 40) / 100),
+    ] {
         let config = StoreConfig::new(ClusterId::ZERO, 1, quota_bytes, 0);
 
         let slot_count = (quota_bytes - budget_bytes).div_ceil(BLOCK_BYTES as u64) as u32;
