@@ -9,6 +9,7 @@ use qblock_protocol::Role;
 use qblock_quorum::ClusterConfig;
 use qblock_rpc::Network;
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
 
 use super::disk_faults::DiskDamage;
 use super::gateway::Gateway;
@@ -27,6 +28,8 @@ pub(super) struct Host {
     /// Whether an injected disk fault may end the running process.
     pub(super) may_exit: Cell<bool>,
     pub(super) has_exited: Cell<bool>,
+    /// The time by which every peer has noticed the earlier stops of the process.
+    pub(super) close_time: Cell<Instant>,
     process: RefCell<Option<(Process, Endpoint)>>,
     /// The process's own tasks hold the strong references, so that a crash drops everything.
     pub(super) node: RefCell<Weak<RunningNode>>,
@@ -50,6 +53,7 @@ impl Host {
     pub(super) fn drop_process(&self, close_delay: Duration) {
         if let Some((process, endpoint)) = self.process.take() {
             endpoint.disconnect(close_delay);
+            self.close_time.update(|time| time.max(Instant::now() + close_delay));
             self.disk.close_files();
             self.may_exit.set(false);
             drop(process);
@@ -115,6 +119,7 @@ impl Cluster {
             damage: Cell::default(),
             may_exit: Cell::new(false),
             has_exited: Cell::new(false),
+            close_time: Cell::new(Instant::now()),
             process: RefCell::default(),
             node: RefCell::default(),
             gateway: RefCell::default(),

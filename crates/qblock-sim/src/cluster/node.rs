@@ -12,6 +12,7 @@ use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Memb
 use qblock_rpc::{Listener, Network};
 use qblock_store::{LogSequence, RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
+use tokio::time::sleep_until;
 
 use super::Cluster;
 use super::disk_faults::DiskDamage;
@@ -19,6 +20,9 @@ use super::host::{Host, format_address};
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Time in which a report reaches the controllers on a network without faults.
+const WITNESS_REPORT_DELAY: Duration = Duration::from_millis(50);
 
 /// A node that has recovered from its disk. Drop it before the next `await` or fault.
 pub struct RunningNode {
@@ -159,6 +163,10 @@ impl Cluster {
             self.increment_counter("node.rollback_count");
             let rollback = Some((member, self.has_later_witness(member, recovery.sequence)));
             host.damage.set(DiskDamage { rollback, ..damage });
+            if self.options.are_witnesses_reachable {
+                // A gateway reports its witness only once its connection has ended.
+                sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
+            }
         }
     }
 
