@@ -55,17 +55,17 @@ struct Arguments {
     #[arg(long, default_value_t = 1.0)]
     overwrites: f64,
     /// Duration of each phase
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 2)]
     seconds: u64,
     /// Requests in flight in the closed-loop phase
     #[arg(long, default_value_t = 32)]
     depth: usize,
     /// Requests per second in the open-loop phase
-    #[arg(long, default_value_t = 3000)]
+    #[arg(long, default_value_t = 1500)]
     rate: u32,
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 1)]
     segment_mib: usize,
-    #[arg(long, value_enum, default_value_t = Policy::CostBenefit)]
+    #[arg(long, value_enum, default_value_t = Policy::CostBenefitSqrt)]
     policy: Policy,
 }
 
