@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from harness.cluster import MIB, DISK_COUNT, Layout
+from harness.cluster import DISK_COUNT, MIB, Layout
 from harness.fio import Target
 from harness.processes import (
     LOOPBACK_HOST,

@@ -29,6 +29,7 @@ VERIFICATION_OPTIONS = (
     "--verify_fatal=1",
     "--verify_state_save=0",
 )
+VERIFICATION_SECONDS = 0.5
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,22 @@ def run_workload(
     server_process_ids: Sequence[int] = (),
 ) -> Measurement:
     """Returns a measurement without names. `duration_seconds=None` covers the targets once."""
+    if workload.direction == "write" or duration_seconds is None or not workload.is_verified:
+        return measure_workload(workload, targets, duration_seconds, server_process_ids)
+    # fio 3.33 ends a verifying read job after one volume size, even with `time_based`. The timed
+    # run therefore does not verify, and a second run verifies the data in the caches that it filled.
+    unverified = replace(workload, is_verified=False)
+    measurement = measure_workload(unverified, targets, duration_seconds, server_process_ids)
+    run_command("fio", *list_options(workload, targets, VERIFICATION_SECONDS))
+    return measurement
+
+
+def measure_workload(
+    workload: Workload,
+    targets: Sequence[Target],
+    duration_seconds: float | None,
+    server_process_ids: Sequence[int],
+) -> Measurement:
     client_seconds, usage = read_child_cpu_seconds(), read_resource_usage(server_process_ids)
     output = run_command("fio", *list_options(workload, targets, duration_seconds))
     # The NBD engine prints a line for each connection before the report.

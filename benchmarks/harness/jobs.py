@@ -21,7 +21,8 @@ from harness.processes import wait_until
 
 # Both systems report their health from heartbeats.
 HEALTH_REPORT_DELAY_SECONDS = 2
-ZIPF = ("--random_distribution=zipf:1.1",)
+# The second parameter gives every run the same hot offsets.
+ZIPF = ("--random_distribution=zipf:1.1:0.5",)
 POISSON_RATES = (400, 1600, 3200, 4800, 6400)
 
 

@@ -106,7 +106,9 @@ def main():
     parser.add_argument("directory", help="directory on the disk to measure")
     parser.add_argument("--port", type=int, default=7099)
     arguments = parser.parse_args()
-    server = Process(target=serve_peer, args=[socket.create_server(("", arguments.port))], daemon=True)
+    server = Process(
+        target=serve_peer, args=[socket.create_server(("", arguments.port))], daemon=True
+    )
     server.start()
     with connect_to_peer((arguments.peer, arguments.port)) as connection:
         results = measure_network(connection)

@@ -35,7 +35,9 @@ def merge_phase(name, phases):
     fields = ["write_megabytes_per_second", "write_iops", "error_count", "out_of_space_count"]
     merged = {field: sum_field(phases, field) for field in fields} | merge_latencies(phases)
     if name == "growth":
-        merged["seconds"] = list(map(merge_second, zip_longest(*(phase["seconds"] for phase in phases))))
+        merged["seconds"] = list(
+            map(merge_second, zip_longest(*(phase["seconds"] for phase in phases)))
+        )
     return merged
 
 
