@@ -40,8 +40,7 @@ impl Cluster {
             if self.state().group_count() > 0 {
                 break;
             }
-            let connect =
-                |address: &String| Connection::connect(&self.network, address, Role::Node);
+            let connect = |address: &String| self.connect_node_address(address);
             if let Err(error) = self.fetch_state(addresses.iter().map(connect).collect()).await {
                 tracing::debug!(?addresses, %error, "no state from these nodes");
             }
@@ -52,6 +51,11 @@ impl Cluster {
             .map(|node| self.call_node(node.node_id, &request))
             .collect();
         self.merge_replies(calls).await
+    }
+
+    /// Opens a connection outside the pool, to whichever node listens on `address`.
+    pub fn connect_node_address(&self, address: &str) -> Connection {
+        Connection::connect(&self.network, address, Role::Node)
     }
 
     async fn fetch_state(&self, connections: Vec<Connection>) -> Result<(), CallError> {

@@ -23,7 +23,7 @@ use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
 };
 use qblock_protocol::message::session::{
-    FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
+    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
 };
 use qblock_protocol::{Member, Method, Revision, StateUpdate};
 use qblock_rpc::{Listener, Router, ServerConnection};
@@ -110,6 +110,12 @@ impl Service {
         let Routes { router, .. } = Routes { service: &self, router }
             .add_replica_route(async |replica, request: FetchState| {
                 replica.create_update(request.known_revision).await
+            })
+            .add_replica_route(async |replica, request: FetchEntries| {
+                let machine = replica.borrow_machine();
+                let select_entries =
+                    |()| machine.cluster().select_entries(request.group_ids, request.volume_ids);
+                machine.check_not_lost().map(select_entries).unwrap_or_default()
             })
             .add_replica_route(async |replica, request: FetchWitnesses| {
                 replica.list_witnesses(request.member)

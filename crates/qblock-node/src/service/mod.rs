@@ -11,12 +11,11 @@ mod patches;
 mod read;
 mod session;
 mod stage;
+mod state;
 mod validation;
 
 use std::rc::Rc;
 
-use qblock_protocol::message::session::{FetchState, PushState};
-use qblock_protocol::{Revision, Role, StateUpdate};
 use qblock_rpc::Router;
 
 pub(crate) use self::missed_blocks::MissedBlockPermits;
@@ -30,8 +29,9 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .refuse_revoked_peers(move |peer| {
             cluster.state().revocations().contains(peer.role, &peer.name)
         })
-        .route(handle_fetch_state)
-        .route(handle_push_state)
+        .route(state::handle_fetch_state)
+        .route(state::handle_fetch_entries)
+        .route(state::handle_push_state)
         .route(read::handle_read)
         .route(read::handle_list_stripes)
         .route(accept::handle_prepare)
@@ -51,22 +51,4 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(inspect::handle_get_node_report)
         .route(inspect::handle_get_volume_usage);
     membership::add_routes(repair::add_routes(router))
-}
-
-async fn handle_fetch_state(session: Rc<Session>, request: FetchState) -> StateUpdate {
-    session.node.cluster.state().create_update(request.known_revision)
-}
-
-async fn handle_push_state(session: Rc<Session>, mut request: PushState) {
-    let node = &session.node;
-    // A node without a map takes the first complete one, which must have this cluster's size.
-    request.update.group_count = node.config.store.group_count;
-    // No request depends on a deletion, setting or revocation, so only their authors may push them.
-    if !matches!(session.connection.peer().role, Role::Controller | Role::Admin) {
-        let update = &mut request.update;
-        (update.deleted_volumes, update.settings, update.revision) = (None, None, Revision::ZERO);
-        update.revocations = None;
-    }
-    node.cluster.merge_state(request.update);
-    node.wait_until_metadata_durable().await;
 }

@@ -153,7 +153,8 @@ impl TestCluster {
         self.volume.replace(volume.clone());
         let update = StateUpdate { volumes: vec![Arc::new(volume)], ..Default::default() };
         for &index in indexes {
-            self.connections[index].call(&PushState { update: update.clone() }).await.unwrap();
+            let connection = self.open_connection_as(Role::Admin, index);
+            connection.call(&PushState { update: update.clone() }).await.unwrap();
         }
     }
 

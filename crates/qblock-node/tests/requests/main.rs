@@ -5,6 +5,7 @@ mod floors;
 mod harness;
 mod listing;
 mod patches;
+mod pushed_state;
 mod reclamation;
 mod staging;
 mod voting;

@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Revision, StateUpdate, define_methods};
+use crate::{GroupId, Member, Revision, StateUpdate, VolumeId, define_methods};
 
 define_methods! {
     1: Hello => HelloReply, [Admin, Controller, Node, Gateway, Monitor];
     2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway, Monitor];
     3: PushState => (), [Admin, Controller, Node, Gateway];
     4: ReportWitnesses => (), [Admin, Node, Gateway];
+    5: FetchEntries => StateUpdate, [Node];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -48,7 +49,16 @@ pub struct FetchState {
     pub known_revision: Revision,
 }
 
+/// Asks a node or any controller for the result of `ClusterState::select_entries`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchEntries {
+    pub group_ids: Vec<GroupId>,
+    pub volume_ids: Vec<VolumeId>,
+}
+
 /// Gives a node entries that it may lack. They are durable when it replies.
+///
+/// A gateway's entries that would permit a drop count only once a controller or node confirms them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushState {
     pub update: StateUpdate,

@@ -77,7 +77,7 @@ impl fmt::Display for Message {
             )*)*};
         }
         write_body! {
-            session: Hello, FetchState, PushState, ReportWitnesses;
+            session: Hello, FetchState, FetchEntries, PushState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
                 ListStripes, SyncCommit, AcquirePermit, ReleasePermit, ReadCopy, CacheCopy;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
