@@ -1,0 +1,93 @@
+# Alert rules for the metrics of `qblock monitor run`.
+groups:
+  - name: qblock
+    rules:
+      - alert: QblockUnavailable
+        expr: qblock_health{health="unavailable"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Some blocks have no majority. Start the nodes that `qblock status` names.
+      - alert: QblockFull
+        expr: qblock_health{health="full"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: New blocks are refused. Delete volumes or snapshots, or add nodes.
+      - alert: QblockFillingFast
+        expr: qblock_time_until_full_seconds < 4 * 3600
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The cluster is full in {{ $value | humanizeDuration }} at the current rate.
+      - alert: QblockNearlyFull
+        expr: sum(qblock_node_available_bytes) / sum(qblock_node_capacity_bytes) < 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the capacity is left for new blocks.
+      - alert: QblockControllersUnavailable
+        expr: qblock_controllers_available == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No volume can be attached and no node replaced. See `qblock status`.
+      - alert: QblockControllerDown
+        expr: qblock_controller_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Controller {{ $labels.controller }} is down.
+      - alert: QblockNodeDown
+        expr: qblock_node_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.node }} on {{ $labels.host }} is down.
+      - alert: QblockGatewayDown
+        expr: qblock_process_up{role="gateway"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Gateway {{ $labels.name }} has stopped reporting.
+      - alert: QblockRepairStalled
+        expr: qblock_repair_remaining_bytes > 0 and deriv(qblock_repair_remaining_bytes[15m]) >= 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Missing copies are not being restored. `qblock status` gives the cause.
+      - alert: QblockNoHostHeadroom
+        expr: qblock_can_absorb_loss{domain="host"} == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Three copies would not fit after the loss of a host. Add nodes.
+      - alert: QblockIoErrors
+        expr: increase(qblock_gateway_errors_total{reason="other"}[5m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Gateway {{ $labels.gateway }} has failed requests. See its log.
+      - alert: QblockSlowWrites
+        expr: >-
+          histogram_quantile(0.99,
+            sum by (le) (rate(qblock_gateway_latency_seconds_bucket{operation="write"}[5m]))) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 write latency is {{ $value | humanizeDuration }}.
+      - alert: QblockDamagedCopies
+        expr: increase(qblock_node_damaged_copy_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.node }} has found damaged copies. Check its disk.
+      - alert: QblockCertificateExpiring
+        expr: qblock_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The certificate of {{ $labels.name }} expires within 30 days. Check the authority.
+      - alert: QblockMonitorDown
+        expr: absent(qblock_cluster_reachable == 1)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: The monitor is down or reaches no controller and no node.
