@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -112,6 +113,13 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = NamedTempFile::new_in(directory)?;
+    // A service must still be able to read a file that root has replaced.
+    if let Ok(replaced) = fs::metadata(&path)
+        && replaced.uid() == fs::metadata(directory)?.uid()
+        && replaced.uid() != file.as_file().metadata()?.uid()
+    {
+        fchown(file.as_file(), Some(replaced.uid()), Some(replaced.gid()))?;
+    }
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;

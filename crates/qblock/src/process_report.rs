@@ -20,6 +20,9 @@ use crate::units::convert_to_unix_seconds;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node's counters travel in its heartbeats, so its report rarely changes.
 const NODE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
+/// Time within which every running process learns of a new controller.
+pub const CONTROLLER_DISCOVERY_TIME: Duration =
+    NODE_REPORT_INTERVAL.saturating_add(Duration::from_secs(2));
 
 pub struct ProcessReporter<'a> {
     directory: &'a ClusterDirectory,

@@ -41,7 +41,7 @@ fn ignores_unconfirmed_entries_that_would_permit_drops() {
         ];
 
         for change in changes {
-            assert_eq!(push_change(&cluster, change).await, expected);
+            assert_eq!(push_change(cluster, change).await, expected);
         }
     });
 }
@@ -51,7 +51,7 @@ fn takes_attach_epoch_but_no_node_entry_from_gateway() {
     run_test(32, async |cluster| {
         let expected_epoch = cluster.create_header().attach_epoch.next();
 
-        let state = push_change(&cluster, |update| {
+        let state = push_change(cluster, |update| {
             let volume = Arc::make_mut(&mut update.volumes[0]);
             volume.attach_epoch = volume.attach_epoch.next();
             update.nodes[0].mode = NodeMode::Removed;

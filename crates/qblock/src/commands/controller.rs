@@ -19,7 +19,7 @@ use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::output::{format_table, start_spinner};
-use crate::process_report::ProcessReporter;
+use crate::process_report::{CONTROLLER_DISCOVERY_TIME, ProcessReporter};
 use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
 use crate::units::{parse_address, parse_label, parse_name};
 
@@ -159,6 +159,10 @@ async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
         !controllers.is_empty(),
         "no controller is named {name:?}; see `qblock controller list`"
     );
+    // Otherwise a quick series of replacements could remove all controllers that a node knows.
+    let spinner = start_spinner("Waiting until all processes know the current controllers");
+    tokio::time::sleep(CONTROLLER_DISCOVERY_TIME).await;
+    drop(spinner);
     for ControllerInfo { raft_id, .. } in controllers {
         cluster.call_controller(&RemoveController { raft_id }).await??;
     }

@@ -82,8 +82,9 @@ impl LocalCluster {
         write_process_directories(&provisioner, nodes.chain(gateways).collect())?;
         // The controllers come last, because `open` refuses a cluster without them.
         let controllers = (0..).zip(controller_addresses).map(|(index, address)| {
-            let config = toml! { cluster = "." data = "data" listen = address };
-            (LocalProcess::new(path, Role::Controller, index), config)
+            let process = LocalProcess::new(path, Role::Controller, index);
+            let host = process.name().to_owned();
+            (process, toml! { cluster = "." data = "data" listen = address host = host })
         });
         write_process_directories(&provisioner, controllers.collect())?;
         Self::from_directory(provisioner.directory().clone())

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::support::{MIB, TestCluster, generate_data, wait_until};
+use crate::support::{MIB, TestCluster, generate_data, generate_loopback_address, wait_until};
 
 const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 
@@ -55,4 +55,31 @@ fn restore_of_old_backup_keeps_all_data_after_loss_of_all_controllers_and_one_no
     cluster.wait_until_replicated();
     volume.assert_content(0, &later);
     cluster.open_volume(0, "disk@sealed").assert_content(0, &sealed);
+}
+
+#[test]
+fn follows_replacement_of_all_controllers_without_edits() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut replacements = Vec::new();
+    for (index, old_name) in CONTROLLER_NAMES.into_iter().enumerate() {
+        let (name, address) = (format!("new-{index}"), generate_loopback_address());
+        cluster.run(&format!("credentials issue controller {name} --output {name}"));
+        let run = format!("controller run --cluster {name} --data {name}/data --listen {address}");
+        replacements.push(cluster.start_service(&run));
+        wait_until(|| cluster.run_json("controller list"), |list| list[3]["is_voter"] == true);
+
+        cluster.run(&format!("controller remove {old_name}"));
+
+        assert!(cluster.wait_for_exit(old_name).contains("has been revoked"));
+    }
+
+    for name in ["node-0", "gateway-0"] {
+        let read_description =
+            || fs::read_to_string(cluster.path().join(name).join("cluster.toml")).unwrap();
+        wait_until(read_description, |text| !text.contains("controller-"));
+        cluster.kill_process(name);
+        cluster.start_process(name);
+    }
+    cluster.create_volume("disk", "1MiB").write_all(0, &generate_data(1, MIB));
+    cluster.wait_for_health("ok");
 }

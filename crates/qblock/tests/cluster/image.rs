@@ -129,6 +129,7 @@ fn hides_volume_of_killed_import_and_replaces_it_on_retry() {
 
     assert!(TestVolume::connect(&cluster.get_gateway_address(0), "disk").is_err());
     cluster.assert_fails("volume export disk output.raw", "unfinished");
+    assert!(cluster.run_json("volume info disk")["size_bytes"].is_null());
     cluster.run("volume import disk input.raw");
     cluster.open_volume(0, "disk").assert_content(0, &image);
 }

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use qblock::launcher::Signal;
+use qblock::launcher::{ClusterLayout, LocalCluster, Signal};
 use rustix::process::{Pid, kill_process};
 
 use crate::support::{MIB, TestCluster, generate_data};
@@ -124,4 +124,32 @@ fn reads_through_new_gateway_while_all_controllers_and_one_node_are_down() {
     assert_eq!(cluster.run_fsck()["block_count"], 128);
     assert!(cluster.run("volume list").contains("disk"));
     cluster.assert_fails("volume create other --size 1M", "controllers are unavailable");
+}
+
+#[test]
+fn creates_first_volume_on_retry_but_not_after_its_deletion() {
+    let cluster = TestCluster::prepare();
+    let layout = ClusterLayout { node_count: 3, nbd_port: 0, ..ClusterLayout::default() };
+    LocalCluster::create(cluster.path(), &layout).unwrap();
+
+    cluster.run("cluster up --detach");
+
+    cluster.run("volume delete quickstart --yes");
+    cluster.run("cluster down");
+    assert!(cluster.run_json("cluster up --detach")["volume_uri"].is_null());
+}
+
+#[test]
+fn starts_node_whose_owner_file_is_damaged() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 0");
+    let path = cluster.get_data_path("node-0").join("owner.toml");
+    let expected = std::fs::read_to_string(&path).unwrap();
+    for damaged in [vec![0xff; 40], expected.replace("node-0", "node-1").into_bytes()] {
+        cluster.kill_process("node-0");
+        std::fs::write(&path, damaged).unwrap();
+
+        cluster.start_process("node-0");
+
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
 }

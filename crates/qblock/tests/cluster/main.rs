@@ -2,10 +2,12 @@
 //!
 //! They form one test binary, so that the workspace is linked once. Each module is one topic.
 
+mod access;
 mod administration;
 mod availability;
 mod bad_input;
 mod controllers;
+mod enrollment;
 mod faults;
 mod gateway;
 mod image;
@@ -13,10 +15,12 @@ mod inspection;
 #[cfg(feature = "synthetic")]
 mod large_node;
 mod lifecycle;
+mod monitoring;
 mod node_failures;
 mod qemu_guest;
 mod real_clients;
 mod relocation;
+mod rolling_restart;
 mod scale;
 mod separate_machines;
 mod space;

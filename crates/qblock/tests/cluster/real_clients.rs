@@ -91,17 +91,7 @@ fn passes_fio_verification_with_mixed_sizes_on_two_connections() {
 #[ignore = "requires openssl, qemu-img and nbdcopy"]
 fn serves_qemu_and_libnbd_over_tls_and_applies_replaced_authority_without_restart() {
     let cluster = start_cluster_with_image();
-    let create_certificate = "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256";
-    let create_authority = format!("{create_certificate} -subj /CN=ca -keyout ca.key -out ca.pem");
-    cluster.run_script(&format!(
-        "{create_authority}
-         for role in server client; do
-             install -D ca.pem $role/ca-cert.pem
-             {create_certificate} -subj /CN=$role -CA ca.pem -CAkey ca.key \
-                 -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1 \
-                 -keyout $role/$role-key.pem -out $role/$role-cert.pem
-         done"
-    ));
+    cluster.create_tls_directories([127, 0, 0, 1].into());
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let arguments = format!("gateway run --listen {address} --tls-directory server");
     let mut command = cluster.create_command(&arguments);
@@ -117,7 +107,7 @@ fn serves_qemu_and_libnbd_over_tls_and_applies_replaced_authority_without_restar
     ));
 
     cluster.run_script(&format!("! nbdcopy nbd://{address}/disk null:"));
-    cluster.run_script(&format!("{create_authority}; cp ca.pem server/ca-cert.pem"));
+    cluster.run_script("cp cluster/ca.pem server/ca-cert.pem");
     cluster.run_script(&format!("! nbdcopy {uri} null:"));
 }
 

@@ -2,20 +2,12 @@
 
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::process::Stdio;
 
 use qblock_nbd::Address;
 
 use crate::support::{
-    CommandRunner, KillOnDrop, MIB, TestCluster, TestVolume, create_test_directory, generate_data,
-    wait_until,
+    CommandRunner, MIB, TestCluster, TestVolume, create_test_directory, generate_data, wait_until,
 };
-
-/// Starts a `run` command.
-fn start_service(runner: &CommandRunner, arguments: &str) -> KillOnDrop {
-    let mut command = runner.create_command(arguments);
-    KillOnDrop(command.stdout(Stdio::null()).env("QBLOCK_LOG", "error").spawn().unwrap())
-}
 
 #[test]
 fn serves_volume_from_processes_started_by_hand() {
@@ -27,7 +19,7 @@ fn serves_volume_from_processes_started_by_hand() {
     for index in 0..3 {
         admin.run(&format!("credentials issue controller controller-{index} --output c{index}"));
         let run_controller = format!("controller run --cluster c{index} --data c{index}/data");
-        services.push(start_service(&admin, &run_controller));
+        services.push(admin.start_service(&run_controller));
 
         admin.run(&format!("credentials issue node disk-{index} --output n{index}"));
         let config = format!(
@@ -36,11 +28,11 @@ fn serves_volume_from_processes_started_by_hand() {
         );
         fs::write(directory.path().join(format!("n{index}/node.toml")), config).unwrap();
         let run_node = format!("node run --config n{index}/node.toml --rack r{index}");
-        services.push(start_service(&admin, &run_node));
+        services.push(admin.start_service(&run_node));
     }
     admin.run("credentials issue gateway hypervisor-1 --output gateway");
     services
-        .push(start_service(&admin, &format!("gateway run --cluster gateway --listen {ip}:17200")));
+        .push(admin.start_service(&format!("gateway run --cluster gateway --listen {ip}:17200")));
 
     let create_volume = || admin.create_command("volume create disk --size 8M").output().unwrap();
     wait_until(|| create_volume().status, |status| status.success());
@@ -52,17 +44,6 @@ fn serves_volume_from_processes_started_by_hand() {
     volume.assert_content(0, &data);
     let node = &admin.run_json("node list")[2];
     assert_eq!([&node["name"], &node["host"], &node["rack"]], ["disk-2", "host-2", "r2"]);
-}
-
-#[test]
-fn refuses_volume_deletion_to_node_and_gateway_certificates() {
-    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
-    for name in ["node-0", "gateway-0"] {
-        let delete_volume = format!("volume delete quickstart --yes --cluster cluster/{name}");
-        cluster.assert_fails(&delete_volume, "role may not call");
-    }
-    cluster.run("credentials issue admin operator --output operator");
-    cluster.run("volume delete quickstart --yes --cluster operator");
 }
 
 #[test]

@@ -87,6 +87,14 @@ impl TestCluster {
         kill_processes(&self.list_processes());
     }
 
+    /// Waits until the process has exited by itself, and returns the end of its log.
+    #[track_caller]
+    pub fn wait_for_exit(&self, name: &str) -> String {
+        let process = self.find_process(name);
+        wait_until(|| process.is_running(), |&is_running| !is_running);
+        process.describe_exit()
+    }
+
     pub fn start_process(&self, name: &str) {
         self.run(&format!("cluster start-process {name}"));
     }

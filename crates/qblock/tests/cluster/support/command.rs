@@ -5,6 +5,8 @@ use std::process::{Command, Output};
 
 use serde_json::Value;
 
+use super::KillOnDrop;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_qblock");
 
 /// Each method takes the arguments as one string, split at white space.
@@ -27,6 +29,25 @@ impl CommandRunner {
         command.args(arguments.split_whitespace()).env("QBLOCK_CLUSTER", &self.cluster_path);
         command.current_dir(self.cluster_path.parent().unwrap());
         command
+    }
+
+    /// Starts a `run` command.
+    pub fn start_service(&self, arguments: &str) -> KillOnDrop {
+        KillOnDrop(self.create_command(arguments).env("QBLOCK_LOG", "error").spawn().unwrap())
+    }
+
+    /// Repeats the command until it succeeds.
+    #[track_caller]
+    pub fn run_until_success(&self, arguments: &str) {
+        let read_error = || {
+            let Output { status, stderr, .. } = self.create_command(arguments).output().unwrap();
+            if status.success() {
+                String::new()
+            } else {
+                format!("{status}: {}", String::from_utf8_lossy(&stderr))
+            }
+        };
+        super::wait_until(read_error, String::is_empty);
     }
 
     /// Asserts that the command succeeds, and returns its standard output.

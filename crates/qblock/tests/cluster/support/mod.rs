@@ -7,6 +7,7 @@ mod shell;
 mod space;
 mod volume;
 
+use std::net::SocketAddr;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -30,6 +31,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Creates a directory under `target/`, because `/tmp` may not support direct I/O.
 pub fn create_test_directory() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+/// Returns an address that no other test uses.
+pub fn generate_loopback_address() -> SocketAddr {
+    ([127, rand::random_range(1..255), rand::random(), rand::random_range(1..255)], 17000).into()
 }
 
 /// Returns incompressible data that depends only on `seed` and `length`.

@@ -1,5 +1,6 @@
 //! Runs other programs against a test cluster.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 
@@ -18,6 +19,21 @@ impl TestCluster {
         command.env("QBLOCK", EXECUTABLE).env("QBLOCK_CLUSTER", self.path());
         command.env("NBD", format!("nbd://{}", self.get_gateway_address(0)));
         command
+    }
+
+    /// Writes `ca.pem`, and the directories `server` and `client` with certificates that it signs.
+    pub fn create_tls_directories(&self, server_ip: IpAddr) {
+        let create_certificate =
+            "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256";
+        self.run_script(&format!(
+            "{create_certificate} -subj /CN=ca -keyout ca.key -out ca.pem
+             for role in server client; do
+                 install -D ca.pem $role/ca-cert.pem
+                 {create_certificate} -subj /CN=$role -CA ca.pem -CAkey ca.key \
+                     -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{server_ip} \
+                     -keyout $role/$role-key.pem -out $role/$role-cert.pem
+             done"
+        ));
     }
 
     /// Asserts that every command of `script` succeeds, and returns its standard output.

@@ -1,0 +1,150 @@
+//! The forecasts in `status`, the metrics and the dashboard.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+
+use qblock_nbd::ErrorCode;
+use serde_json::json;
+
+use crate::support::{MIB, TestCluster, generate_data, generate_loopback_address, wait_until};
+
+const MARKUP_NAME: &str = r#"<img src=x onerror="alert(1)">\"#;
+
+fn get_monitor_address(cluster: &TestCluster) -> SocketAddr {
+    cluster.find_process("monitor-0").read_address().unwrap()
+}
+
+fn send_request(cluster: &TestCluster, method_and_path: &str, host: &str) -> String {
+    let mut stream = TcpStream::connect(get_monitor_address(cluster)).unwrap();
+    write!(stream, "{method_and_path} HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+#[track_caller]
+fn wait_for_metrics(cluster: &TestCluster, expected_lines: &[&str]) {
+    wait_until(
+        || send_request(cluster, "GET /metrics", "localhost"),
+        |metrics| {
+            expected_lines.iter().all(|expected| metrics.lines().any(|line| line == *expected))
+        },
+    );
+}
+
+/// Returns once the monitor has seen 4 MiB in a volume called `MARKUP_NAME`.
+fn start_cluster_with_data() -> TestCluster {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let output = cluster.create_command("volume create --size 8M").arg(MARKUP_NAME).output();
+    assert!(output.unwrap().status.success());
+    cluster.open_volume(0, MARKUP_NAME).write_all(0, &generate_data(1, 4 * MIB));
+    let expected = format!("qblock_volume_exclusive_bytes{{volume={MARKUP_NAME:?}}} 4194304.0");
+    wait_for_metrics(&cluster, &[&expected]);
+    cluster
+}
+
+#[test]
+fn exports_metrics_of_all_roles_and_of_nodes_without_controllers() {
+    let cluster = start_cluster_with_data();
+    let node_copies = r#"qblock_node_copy_bytes{node="node-1",host="node-1",rack="rack-1",class="required"} 4194304.0"#;
+    wait_for_metrics(
+        &cluster,
+        &[
+            node_copies,
+            r#"qblock_health{health="ok"} 1.0"#,
+            r#"qblock_controller_up{controller="controller-2"} 1.0"#,
+            r#"qblock_gateway_written_bytes_total{gateway="gateway-0"} 4194304"#,
+            r#"qblock_gateway_latency_seconds_count{gateway="gateway-0",operation="write"} 4"#,
+        ],
+    );
+
+    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
+
+    wait_for_metrics(&cluster, &[node_copies, r#"qblock_health{health="degraded"} 1.0"#]);
+}
+
+#[test]
+fn refuses_changes_foreign_host_names_and_public_address_without_tls() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 0");
+    assert!(send_request(&cluster, "GET /", "[::1]:80").starts_with("HTTP/1.1 200"));
+    assert!(send_request(&cluster, "POST /", "localhost").starts_with("HTTP/1.1 405"));
+    assert!(send_request(&cluster, "GET /data.json", "example.com").starts_with("HTTP/1.1 403"));
+    cluster.assert_fails("monitor run --listen 0.0.0.0:0", "requires --tls-directory");
+}
+
+#[test]
+fn reports_growth_affected_volumes_and_missing_copies() {
+    let cluster = start_cluster_with_data();
+    wait_until(|| cluster.run_json("status"), |status| status["seconds_until_full"].is_u64());
+
+    cluster.kill_process("node-2");
+
+    let status =
+        wait_until(|| cluster.run_json("status"), |status| status["nodes"][2]["state"] == "down");
+    assert_eq!(status["degraded_volumes"], json!(["quickstart", MARKUP_NAME]));
+    assert_eq!(status["repair_remaining_bytes"], 4 * MIB);
+    assert!(cluster.run("status").contains("about 4.0 MiB of copies missing"));
+}
+
+#[test]
+fn reports_full_after_large_write_is_refused_and_ok_after_discard() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let (volume, data) = (cluster.create_volume("disk", "64MiB"), generate_data(1, 32 * MIB));
+    volume.write_all(0, &data);
+
+    assert_eq!(volume.write(32 * MIB, &data).unwrap_err().get_code(), Some(ErrorCode::NoSpace));
+
+    cluster.wait_for_health("full");
+    volume.trim(0, 32 * MIB).unwrap();
+    cluster.wait_for_health("ok");
+}
+
+#[test]
+#[ignore = "requires chromium"]
+fn shows_racks_charts_and_volume_name_as_text_in_browser() {
+    let cluster = start_cluster_with_data();
+    let sandbox_option = if rustix::process::geteuid().is_root() { "--no-sandbox" } else { "" };
+
+    let document = cluster.run_script(&format!(
+        "chromium --headless {sandbox_option} --disable-gpu --disable-background-networking \
+             --disable-component-update --no-first-run --user-data-dir=browser \
+             --virtual-time-budget=5000 --dump-dom http://{}/",
+        get_monitor_address(&cluster)
+    ));
+
+    for expected in ["<b>rack-2</b>", "Required: 4 MiB", "Latency, p99", ">&lt;img src=x onerror"] {
+        assert!(document.contains(expected), "{expected:?} is not in {document}");
+    }
+}
+
+#[test]
+#[ignore = "requires promtool and curl"]
+fn uses_only_exported_metrics_in_valid_alert_rules() {
+    let cluster = start_cluster_with_data();
+    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml");
+
+    cluster.run_script(&format!(
+        r#"promtool check rules '{rules}'
+           curl --fail --silent --output metrics http://{}/metrics
+           for name in $(grep -o 'qblock_[a-z_]*' '{rules}'); do grep -q "^$name[ {{]" metrics; done"#,
+        get_monitor_address(&cluster)
+    ));
+}
+
+#[test]
+#[ignore = "requires openssl and curl"]
+fn serves_metrics_over_tls_only_to_client_with_certificate() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let address = generate_loopback_address();
+    cluster.create_tls_directories(address.ip());
+    let _monitor =
+        cluster.start_service(&format!("monitor run --listen {address} --tls-directory server"));
+    wait_until(|| TcpStream::connect(address).is_ok(), |&is_listening| is_listening);
+    let fetch = format!("curl --fail --silent --cacert ca.pem https://{address}/metrics");
+
+    let metrics = cluster
+        .run_script(&format!("{fetch} --cert client/client-cert.pem --key client/client-key.pem"));
+
+    assert!(metrics.contains("qblock_cluster_reachable"), "{metrics}");
+    cluster.run_script(&format!("! {fetch}"));
+}
