@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytesize::ByteSize;
+use unicode_normalization::UnicodeNormalization;
 
 const MAX_LABEL_BYTES: usize = 64;
 
@@ -68,7 +69,8 @@ pub fn parse_name(text: &str) -> Result<String, String> {
 
 /// Parses the name of a process, host or rack. The result is safe as a file name.
 pub fn parse_label(text: &str) -> Result<String, String> {
-    let label = text.trim();
+    // Two encodings of one rack name must not count as two failure domains.
+    let label: String = text.trim().nfkc().collect();
     let is_valid = label.len() <= MAX_LABEL_BYTES
         && label.starts_with(|character: char| character.is_alphanumeric())
         && label.chars().all(|character| character.is_alphanumeric() || " -_.".contains(character));
@@ -78,7 +80,7 @@ pub fn parse_label(text: &str) -> Result<String, String> {
              with a letter or digit"
         ));
     }
-    Ok(label.into())
+    Ok(label)
 }
 
 /// Checks the form `host:port`, without resolving the host.
@@ -147,6 +149,11 @@ mod tests {
         for text in ["", "..", "a/b", "-a", "a\nb"] {
             assert!(parse_label(text).is_err(), "text={text:?}");
         }
+    }
+
+    #[test]
+    fn normalizes_combining_marks_and_nonbreaking_spaces_in_labels() {
+        assert_eq!(parse_label("Zu\u{308}rich\u{a0}1"), Ok("Z\u{fc}rich 1".into()));
     }
 
     #[test]

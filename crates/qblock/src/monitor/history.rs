@@ -80,8 +80,26 @@ impl HistoryPoint {
 
 /// Sums over pairs of earlier and later counters. A counter that a restart has reset adds nothing.
 fn sum_increases(processes: &[(&Counters, &Counters)], names: &[&str]) -> f32 {
-    let increases = processes.iter().flat_map(|(earlier, later)| {
-        names.iter().filter_map(|&name| later.get(name)?.checked_sub(*earlier.get(name)?))
+    let reporting = processes.iter().filter(|(earlier, _)| !earlier.is_empty());
+    let increases = reporting.flat_map(|(earlier, later)| {
+        // Some counters appear only once they are above zero.
+        names
+            .iter()
+            .filter_map(|&name| later.get(name)?.checked_sub(*earlier.get(name).unwrap_or(&0)))
     });
     increases.sum::<u64>() as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Counters, sum_increases};
+
+    #[test]
+    fn counts_new_counter_but_not_first_report_or_reset() {
+        let earlier = Counters::from([("reset".into(), 9)]);
+        let later = Counters::from([("reset".into(), 2), ("new".into(), 5)]);
+        let processes = [(&earlier, &later), (&Counters::new(), &later)];
+
+        assert_eq!(sum_increases(&processes, &["reset", "new"]), 5.0);
+    }
 }
