@@ -26,7 +26,7 @@ const ATTACH_EPOCH_BITS: u32 = u64::BITS - SEQUENCE_BITS - u8::BITS;
 
 /// The part of an entry that the record table stores.
 #[derive(Clone, Copy)]
-#[repr(C, packed(4))]
+#[repr(C, packed)]
 pub(super) struct PackedRow {
     /// From the highest bit down: attach epoch, sequence, flags.
     bits: u64,
@@ -34,7 +34,9 @@ pub(super) struct PackedRow {
     pub row_index: RowIndex,
 }
 
+/// With an alignment above 1, mimalloc pads the 320 bytes of a full stripe to 384.
 #[derive(Clone, Copy)]
+#[repr(C, packed)]
 pub(super) struct PackedEntry {
     pub row: PackedRow,
     pub generation: u32,
