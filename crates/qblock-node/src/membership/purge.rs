@@ -82,7 +82,9 @@ pub(super) async fn handle_confirm_purge(node: &NodeContext, request: &ConfirmPu
     let ConfirmPurge(batch) = request;
     let results = batch.candidates.iter().map(|&candidate| is_purgeable(node, batch, candidate));
     let results = results.collect();
-    node.wait_until_all_durable().await;
+    // Without its mark the record is pending again after a crash, and repair would copy its
+    // predecessor to the members that have purged.
+    node.wait_until_marks_durable().await;
     results
 }
 
@@ -183,7 +185,7 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
         }
     };
     node.visit_entries(&Scope::Group(group_id), visit).await;
-    node.wait_until_all_durable().await;
+    node.wait_until_marks_durable().await;
 
     let mut candidates = Vec::new();
     for chunk in local_candidates.chunks(CANDIDATES_PER_MESSAGE) {

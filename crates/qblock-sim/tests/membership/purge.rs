@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::Accept;
+use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{PAGES_PER_BLOCK, RecordKind};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -164,5 +165,46 @@ fn purges_before_interval_when_tombstones_fill_record_table() {
         }
 
         assert!(sum_counters(&cluster, "drops_purged") >= max_row_count * 3);
+    });
+}
+
+#[test]
+fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
+    let options = ClusterOptions {
+        configure_node: |config, _| {
+            config.membership.purge_interval = Duration::from_millis(500);
+            config.store.lazy_sync_delay = Duration::from_secs(5);
+        },
+        ..ClusterOptions::default()
+    };
+    Cluster::run(options, async |cluster| {
+        create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.wait_until_healed().await;
+        let (network, [_, name, _]) = (cluster.network(), cluster.list_member_names(GROUP_ID));
+        // The mark arrives just before the request, so that no other sync covers it.
+        let receiver = name.clone();
+        let held_mark = network.add_rule(RuleAction::Hold, move |message| {
+            message.is_request::<Commit>() && message.is_to(&receiver)
+        });
+        let held_request = network.add_rule(RuleAction::Hold, Message::is_request::<ConfirmPurge>);
+        discard_block(&cluster, VOLUME, 0).await;
+        network.wait_for_message(Message::is_request::<ConfirmPurge>).await;
+        network.remove_rule(held_mark);
+        sleep(Duration::from_millis(10)).await;
+        network.remove_rule(held_request);
+        let reply = network.wait_for_message(Message::is_reply::<ConfirmPurge>).await;
+        assert_eq!(reply.decode_reply::<ConfirmPurge>(), Some(vec![true]));
+
+        let sender = name.clone();
+        let rule_id = network.add_rule(RuleAction::Drop, move |message| message.is_from(&sender));
+        cluster.kill_process(&name);
+        cluster.start_process(&name);
+        wait_until_true(|| cluster.get_node(&name).is_some()).await;
+
+        let states = list_states(&cluster, &name);
+        assert!(states.len() == 1 && states[0].is_committed, "states={states:?}");
+        network.remove_rule(rule_id);
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
     });
 }
