@@ -1,6 +1,7 @@
 //! Write-back and resolution of one block (R4), and fetching of the payload that they need.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -15,6 +16,9 @@ use qblock_protocol::{
 use tokio::time::timeout;
 
 use crate::{Cluster, QuorumError, VoteContext, Votes};
+
+/// Time after which a write-back stops waiting for a majority that needs no write-back share.
+const SHARE_DELAY: Duration = Duration::from_millis(250);
 
 /// A record that is committed under `ballot`.
 #[derive(Clone, Debug)]
@@ -101,19 +105,35 @@ impl Cluster {
             };
         }
 
-        let mut votes = Votes::new(self, header);
-        for voter in context.group.iter_voters() {
-            let content = pages
-                .clone()
-                .filter(|_| !is_holder(voter))
-                .map_or(Content::Omitted, Content::Block);
-            let proposals = vec![Proposal { key, ballot, record, content, committed_ballot: None }];
-            let admission = Admission::WriteBack { is_version_committed };
-            votes.add_request(voter, Accept { header, admission, credits: None, proposals });
+        let request_accepts = async |admission| {
+            let mut votes = Votes::new(self, header);
+            for voter in context.group.iter_voters() {
+                let content = pages
+                    .clone()
+                    .filter(|_| !is_holder(voter))
+                    .map_or(Content::Omitted, Content::Block);
+                let proposals =
+                    vec![Proposal { key, ballot, record, content, committed_ballot: None }];
+                votes.add_request(voter, Accept { header, admission, credits: None, proposals });
+            }
+            let get_result = |mut reply: WriteReply| {
+                reply.results.pop().unwrap_or(Err(BlockError::BlockRequired))
+            };
+            votes.collect_majority(key, get_result).await.map(drop)
+        };
+        // A full member never regains the slots of its write-back share by itself, so it spends
+        // them only if no majority accepts otherwise.
+        let mut result = None;
+        if pages.is_some() && !is_version_committed {
+            result = timeout(SHARE_DELAY, request_accepts(Admission::Repair)).await.ok();
         }
-        let get_result =
-            |mut reply: WriteReply| reply.results.pop().unwrap_or(Err(BlockError::BlockRequired));
-        votes.collect_majority(key, get_result).await?;
+        match result {
+            None
+            | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. })) => {
+                request_accepts(Admission::WriteBack { is_version_committed }).await?;
+            }
+            Some(result) => result?,
+        }
         for voter in context.group.iter_voters() {
             let mark = CommitMark { key, ballot, missed_by: None };
             self.queue_commit_mark(&context.group, voter.node_id, mark);

@@ -227,6 +227,7 @@ impl Round {
             let voter = &mut self.voters[voter_index];
             if !voter.is_waiting() && voter.granted_mask != full_mask {
                 *voter = Voter::connect(&self.context, voter.member, 0);
+                voter.credit_use.is_covered = false;
                 self.start_call(voter_index, phase);
             }
         }

@@ -140,7 +140,9 @@ impl Session {
         let (key, version) = (proposal.key, proposal.record.version);
         verify_content(proposal)?;
         let mut reservation = Reservation::default();
-        if !self.is_staged(key, version) && !matches!(admission, Admission::WriteBack { .. }) {
+        if !self.is_staged(key, version)
+            && !matches!(admission, Admission::WriteBack { .. } | Admission::Repair)
+        {
             reservation = self.take_credit_slot(proposal);
             if admission == Admission::Unreserved && reservation.slot_count() == 0 {
                 node.admit_record(key)?;

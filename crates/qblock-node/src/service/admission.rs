@@ -132,7 +132,7 @@ impl Session {
             _ if node.store.has_slot(key) => SpaceClass::Overwrite,
             Admission::Unreserved => SpaceClass::NewBlock,
             Admission::Reserved => SpaceClass::AdmittedWrite,
-            Admission::WriteBack { .. } => SpaceClass::Repair,
+            Admission::WriteBack { .. } | Admission::Repair => SpaceClass::Repair,
         };
         let mut result = node.reserve_in_class(class).await;
         // A committed version can be accepted without payload, so it leaves the share to others.

@@ -190,6 +190,9 @@ pub enum Admission {
     /// Write-back or resolution (R4), which has its own share of the recovery reserve. If
     /// `is_version_committed`, the node may accept without payload (R1).
     WriteBack { is_version_committed: bool },
+    /// A first attempt at a write-back, which may succeed without this node. It leaves the share
+    /// free, and never omits the payload.
+    Repair,
 }
 
 /// Paxos phase 2 for blocks of one stripe. Record and payload are durable before the reply (R1).

@@ -82,7 +82,7 @@ impl VoteLog {
             }));
         } else if let Some(Accept { header, admission, proposals, .. }) = message.decode_request() {
             self.record_values(&proposals);
-            if !matches!(admission, Admission::WriteBack { .. }) {
+            if !matches!(admission, Admission::WriteBack { .. } | Admission::Repair) {
                 let epoch = self
                     .writer_epochs
                     .entry((message.sender.clone(), header.volume_id))

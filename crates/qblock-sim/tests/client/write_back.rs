@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_client::Volume;
-use qblock_protocol::message::block::{Commit, Prepare, SyncCommit};
+use qblock_protocol::message::block::{Accept, Commit, Prepare, SyncCommit};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
@@ -54,8 +55,8 @@ async fn assert_readable(cluster: &Cluster, blocks: Vec<(String, u64)>) {
     }
 }
 
-#[test]
-fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
+/// Runs `scenario` with an unwritten offset of a group whose member `node-3` is full.
+fn run_with_full_member(scenario: impl AsyncFnOnce(&Cluster, &Volume, u64)) {
     let options = ClusterOptions { group_count: 256, ..create_options(&[400, 400, 400, 48]) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<OfferGroups>());
@@ -63,6 +64,13 @@ fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
         while client.get_counters().missed_block_count < 4 {
             write_data(&volume, offsets.next().unwrap(), BLOCK, 1).await;
         }
+        scenario(cluster, &volume, offsets.next().unwrap()).await;
+    });
+}
+
+#[test]
+fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
+    run_with_full_member(async |cluster, _, _| {
         let mut volumes = Vec::new();
         for name in (0..6).map(|index| format!("writer-{index}")) {
             create_volume(cluster, &name, false).await;
@@ -100,5 +108,24 @@ fn reads_blocks_missed_by_member_that_repair_fills_after_its_return() {
         network.remove_rule(rule_id);
 
         assert_readable(cluster, acknowledged_blocks).await;
+    });
+}
+
+#[test]
+fn leaves_share_of_full_member_free_while_other_two_can_commit() {
+    run_with_full_member(async |cluster, volume, offset| {
+        let node = cluster.get_node("node-3").unwrap();
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("first")
+                && message.is_request::<Accept>()
+                && !message.is_to(FAILING_NODE)
+        });
+
+        let data = generate_data(2, BLOCK);
+        timeout(Duration::from_secs(20), volume.write(offset, data.clone())).await.unwrap_err();
+
+        assert_content(&open_as(cluster, "reader", "disk").await, offset, &data).await;
+        let free_slots = node.store().count_available_slots(SpaceClass::WriteBack);
+        assert!(free_slots >= create_config("").reserve_share_blocks, "free_slots={free_slots}");
     });
 }
