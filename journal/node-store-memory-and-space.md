@@ -5,6 +5,8 @@ quota down as well as up. Unless a figure says "measured", it is reasoning.
 
 ## Index
 
+This section describes the first index. `large-node.md` has its successor and 60 million copies.
+
 A full `BlockState` has two ballots and a version, 60 bytes before flags. Nearly every entry is
 accepted under its version's own ballot and has no higher promise, so the index keeps 25 bytes and a
 side table holds the exceptions. Each layer of a stripe is one exact-size allocation in a B-tree per

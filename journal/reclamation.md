@@ -24,9 +24,9 @@ free space at once.
 
 ## Pace
 
-A batch is 128 copies, followed by a 1 ms sleep. That bounds the rate at 64,000 to 128,000 drops per
-second, or at least 4 GB/s of slots, which is above any write rate of one node. Only yielding between
-batches would be faster, but drops would then fill the log and make writes wait for its compaction.
+A batch was first 128 copies, followed by a 1 ms sleep. It is now 16 copies, with a sleep after every
+twelfth batch (`large-node.md`). That measured 64,000 drops per second, or 4 GB/s of slots, which is
+above any write rate of one node. Only yielding would be faster, but would keep the thread busy.
 
 Demotion is not on the write path. A reservation that finds only surplus or cached copies demotes
 them itself; the background task keeps that rare by stopping at low water.

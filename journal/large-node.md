@@ -1,0 +1,95 @@
+# One node with 60 million copies
+
+Problem: 32 bytes of memory per copy, a restart in 30 s, and p99 within 1.2x while the node drops 10
+million copies. The store had been measured only up to 18 million tombstones in full stripes.
+`docs/large-node.md` has the benchmark and the results. "Busy" marks figures from a 32-core machine
+with a load average of 25 to 150, whose times are inflated; its byte counts are not.
+
+## Building the benchmark
+
+| Option | Consequence |
+| --- | --- |
+| One large node with small partners | Repair copies the records to the partners, and a quorum of the two fast ones hides the large node. |
+| Call the store directly | Leaves out reclamation, digests, the scrub and the rollback check. |
+| Two equal large nodes, the third stopped | Twice the table, and latency is the slower node's. Everything else is the product. **Chosen.** |
+
+The loader scatters rows on purpose. In insertion order, one table page would hold 24 drops and the
+next problem would not have shown.
+
+## A drop cost two disk operations
+
+Measured at `224d981`, busy, 6 million copies: after 483,000 drops a node had read 293,000 table pages
+to rewrite them, and callers had waited for log space 17,552 times. The run did not finish in 200 s.
+On the idle machine it did not finish in 55 s, so there is no p99 for this version. At 60 million,
+nearly every drop would have had its own page: 80 GB of random I/O for 10 million drops.
+
+| Option (reasoning) | Consequence |
+| --- | --- |
+| Pace drops at 5,000 per second | 33 minutes with 10,000 extra IOPS. |
+| Drop in table order | Still rewrites the 10 GB table, and needs a sort of the work. |
+| Store the set of deleted volumes, and ignore their rows | No I/O, but does nothing for snapshots, surplus or cached copies. |
+| Keep a bitmap of freed rows in the log | Up to 8 MB appended again in every log cycle, and it competes for the space that R14 reserves. |
+| A bitmap of used rows in the table file | At most 2,000 page writes per log cycle, and no reads. The row allocator already is that bitmap. **Chosen.** |
+
+Measured with the row map (`8cf3232`, busy, 6 million): 1,005,000 drops took 165 table reads, 7 MB of
+table writes and no wait for log space. At 60 million it was 94 bytes per drop, foreground rows
+included. A restart also skips the unused half of the table: 10 GB instead of 22 GB.
+
+The costs: a new row dirties a map page too, and a damaged map sector makes dropped rows look used.
+Recovery reports that as damage (R9), and gives a contested slot to the newer row. The crash and
+corruption tests passed 6,000 seeds each.
+
+## Memory
+
+| Change | Gain per copy |
+| --- | --- |
+| Epoch, sequence and flags in 64 bits, with a side table for larger values | 5 bytes (type size) |
+| One demotion queue item per stripe of cached copies, under its oldest generation; selection merges them, so the order stays exact | 38 bytes for each further cached copy of a stripe (reasoning) |
+| A set of stripes per volume | 4 bytes per stripe (type size) |
+| Entries with an alignment of 1 (`fc99236`) | Measured: 30.0 to 27.5 bytes mixed, 27.0 to 23.9 in full stripes |
+
+I chose 20 bytes so that a full stripe is 320, exactly one of mimalloc's size classes. It still
+measured 4 bytes per copy above the calculation. My first guess was memory that mimalloc had not yet
+returned, but purging at once changed 755 MB to 743 MB. A million bare allocations showed the cause:
+312 bytes take 324, and 320 take 389. Rust calls `mi_malloc_aligned`, whose slow path adds the
+alignment minus one. I found this after the 60 million run, which therefore shows 33.7 bytes.
+
+Not built: leaves that pack many stripes into one allocation. They would cut a single-block stripe
+from 74 to about 50 bytes and gain little on the mix.
+
+### Peak of a restart
+
+One sorted vector of all rows took 42.8 bytes per entry. Rows now take 28 bytes and are collected per
+group, and each group is freed as it is converted. Measured with 24 million copies:
+
+| Buffer per group | Peak |
+| --- | --- |
+| A doubling vector (transparent huge pages on) | 1,438 MB |
+| The same, with mimalloc purging at once | 1,095 MB |
+| Fixed chunks (huge pages off) | 951 MB |
+
+The peak now grows by 31.6 bytes per copy, measured from 6 to 60 million.
+
+## Restart time
+
+I expected 10 s and measured 24 s. The disk's limit is about 4 s. A profile (busy) has 22% in the row
+loop, which marks slots in a bitmap in random order, 15% in appending to 328 buffers, 10% in sorting
+and 6% in CRCs. Cache and TLB misses are the likely cause of the first two. Threads would help most,
+but the simulator runs this code on one. The target is met, so I stopped.
+
+## Stalls
+
+| Operation | Before | Now |
+| --- | --- | --- |
+| A group changes class | Walked 180,000 entries | 38 to 79 µs (measured, busy). Totals move at once. A boundary key moves through the group for the counts per layer, and a second change only reverses its direction. |
+| A batch of drops | 128 copies, 0.3 ms; 1.2 ms in single-block stripes (measured, busy) | 16 copies, with a sleep after every twelfth batch |
+| Listing volumes | Two tree searches per volume | 0.1 ms for 1,200 volumes (measured, busy) |
+| Scan for a lower quota | A whole group, or all cached copies, at once | 128 stripes |
+| Listing pending or incomplete keys | Skipped surplus groups key by key | One search per group |
+| Selecting from a surplus group | Skipped its renewed entries in every call | Skips them once |
+| Side table of resolved entries | Rehashed as it grew | A B-tree |
+| Checking a rejoined group, and the repair queue | One index search per key of a group at once | 1,024 keys |
+
+The gain of each in p99 is not measured: most occur too rarely to reach it. Left as they are: the
+64 digest buckets per group (the 60 million run listed 2,651 entries in 158 s), and the purge's
+hourly walk, which yields between pages.
