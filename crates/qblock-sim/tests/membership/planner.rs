@@ -215,3 +215,20 @@ fn starts_no_change_while_silent_member_is_under_maintenance_hold() {
         wait_until_member(&cluster, &roles.joining).await;
     });
 }
+
+#[test]
+fn causes_no_relocation_by_replacing_rack_while_receivers_below_high_water_have_room() {
+    let options = ClusterOptions { group_count: 1024, ..create_options(vec![SLOT_COUNT; 24], 12) };
+    Cluster::run(options, async |cluster| {
+        fill_cluster(&cluster, 0.865).await.unwrap();
+        wait_until_movement_stops(&cluster).await;
+        shorten_grace_period(&cluster).await;
+
+        ["node-0", "node-12"].iter().for_each(|name| cluster.cut_power(name));
+        let relocated_bytes = sum_counters(&cluster, "received_bytes_high_water");
+        wait_until_movement_stops(&cluster).await;
+
+        assert_ne!(sum_counters(&cluster, "received_bytes_replacement"), 0);
+        assert_eq!(sum_counters(&cluster, "received_bytes_high_water"), relocated_bytes);
+    });
+}

@@ -89,7 +89,11 @@ impl Offers {
             match result {
                 Ok((OfferStatus::Completed, _)) => {}
                 Ok((OfferStatus::NoRoom, _)) if offer.count_slots() > 0 => {
-                    receiver.max_batch_slots = Some(offer.count_slots() / 2);
+                    // The next offer takes account of a refusal that the new report explains.
+                    let fill = receiver.get_fill_with(offer.count_slots());
+                    if !(offer.max_fill..1.0).contains(&fill) {
+                        receiver.max_batch_slots = Some(offer.count_slots() / 2);
+                    }
                 }
                 Ok((OfferStatus::Busy, _)) => receiver.busy_until = Some(now + interval / 16),
                 _ => receiver.busy_until = Some(now + interval),

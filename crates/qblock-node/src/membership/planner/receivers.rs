@@ -34,7 +34,7 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    fn get_fill_with(&self, slot_count: u32) -> f64 {
+    pub fn get_fill_with(&self, slot_count: u32) -> f64 {
         let reserved_bytes =
             self.space.reserved_bytes.saturating_add(convert_slots_to_bytes(slot_count));
         SpaceReport { reserved_bytes, ..self.space }.get_fill()
@@ -65,6 +65,7 @@ pub(super) struct Receivers {
 }
 
 /// One demand with what is needed to evaluate receivers for it.
+#[derive(Clone, Copy)]
 pub(super) struct OfferRequest<'a> {
     pub demand: Demand,
     /// The entry of any of the groups.
@@ -195,6 +196,12 @@ impl Receivers {
             })
             .map_err(|_| Obstacle::Busy)?;
 
+        // Other nodes may have filled the receiver since its report. It then refuses to cross the
+        // mark, so a repair causes no relocation while other receivers have room.
+        let mut request = *request;
+        if goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver) {
+            request.demand.goal.max_fill = mark;
+        }
         let groups = request.select_batch(receiver, smallest);
         let change = ReplicaSetChange { leaving, joining: receiver.member };
         let mut offer = Offer { change, reason: goal.reason, groups, max_fill: 0.0 };
