@@ -56,8 +56,10 @@ impl ReplicatedLog for RaftLog {
 
     fn get_leader_term(&self) -> LeaderReply<u64> {
         let term = self.read_metrics(|metrics| {
-            let is_leader =
-                metrics.state.is_leader() && is_contact_recent(metrics.last_quorum_acked);
+            // A sole voter has no follower whose replies would renew the contact.
+            let is_sole_voter = metrics.membership_config.voter_ids().eq([metrics.id]);
+            let is_leader = metrics.state.is_leader()
+                && (is_sole_voter || is_contact_recent(metrics.last_quorum_acked));
             is_leader.then_some(metrics.current_term)
         });
         term.ok_or_else(|| self.create_redirect())

@@ -83,3 +83,15 @@ fn follows_replacement_of_all_controllers_without_edits() {
     cluster.create_volume("disk", "1MiB").write_all(0, &generate_data(1, MIB));
     cluster.wait_for_health("ok");
 }
+
+#[test]
+fn keeps_sole_controller_leading() {
+    let cluster = TestCluster::prepare();
+    cluster.run(&format!("cluster init --nodes 3 --controllers {}", generate_loopback_address()));
+    cluster.run("credentials issue controller controller-0 --output sole");
+    let _controller = cluster.start_service("controller run --cluster sole --data sole/data");
+    cluster.run_until_success("controller list");
+
+    // Only a controller that has led for five seconds lets a rebuild get this far.
+    cluster.assert_fails("controller rebuild --yes", "no reachable node has a cluster map");
+}
