@@ -92,6 +92,13 @@ impl NodeContext {
         Ok(())
     }
 
+    /// Applies `entry` if there is space for it. Otherwise the next digest comparison finds it.
+    pub fn repair_entry(&self, entry: &Entry) {
+        if !self.is_record_repair_deferred(entry) {
+            self.apply_partner_entry(entry).ok();
+        }
+    }
+
     /// Reads pages for a client, and queues a damaged copy for repair.
     pub async fn read_pages(
         &self,

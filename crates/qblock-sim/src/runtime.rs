@@ -36,7 +36,8 @@ thread_local! {
 }
 
 /// Runs `future` on a clock that advances whenever every task is idle.
-pub(crate) fn run_on_virtual_clock<T>(future: impl Future<Output = T>) -> Result<T, Failure> {
+/// A panic in any task ends the run.
+pub fn run_on_virtual_clock<T>(future: impl Future<Output = T>) -> Result<T, Failure> {
     install_panic_hook();
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()

@@ -92,7 +92,7 @@ impl VolumeState {
         let (mut backoff, mut overwrite_permit, mut needs_all_bases) = (None, None, false);
         loop {
             let Err(AttemptError { error, retry }) =
-                self.attempt_write(&edits, needs_all_bases, deadline).await
+                self.attempt_write(&edits, needs_all_bases, submit_time, deadline).await
             else {
                 return Ok(());
             };
@@ -142,11 +142,12 @@ impl VolumeState {
         self: &Rc<Self>,
         edits: &[BlockEdit],
         needs_all_bases: bool,
+        submit_time: Instant,
         deadline: Instant,
     ) -> Result<(), AttemptError> {
         let (attachment, _drain_guard) = self.acquire_attachment(deadline).await?;
         let stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
-        let rounds = self.reserve_stripes(&attachment, stripes, deadline).await?;
+        let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
         let result = self.commit_stripes(&attachment, rounds).await;
         Ok(result.map_err(VolumeError::into_indeterminate)?)
     }

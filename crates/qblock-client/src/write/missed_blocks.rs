@@ -13,6 +13,7 @@ use qblock_protocol::{NodeId, RecordKind};
 use qblock_quorum::NodeConnection;
 use smallvec::smallvec;
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 use super::round::{Round, Voter};
 use crate::VolumeError;
@@ -42,7 +43,7 @@ impl VolumeState {
         attachment: &Attachment,
         round: &mut Round,
     ) -> Result<Option<MissedBlockPermit>, VolumeError> {
-        let deadline = self.context.compute_deadline();
+        let (start_time, deadline) = (Instant::now(), self.context.compute_deadline());
         let mut backoff = self.context.create_backoff(deadline);
         while let Some((node_id, block_count)) = round.find_missed_blocks() {
             if let Some(permit) = round.request_permit(node_id, block_count).await {
@@ -56,7 +57,7 @@ impl VolumeState {
                     return Err(error);
                 }
                 let stripes = smallvec![Rc::clone(&round.blocks)];
-                match self.reserve_stripes(attachment, stripes, deadline).await {
+                match self.reserve_stripes(attachment, stripes, start_time, deadline).await {
                     Ok(mut rounds) => break rounds.remove(0),
                     Err(attempt_error) => error = attempt_error.error,
                 }

@@ -45,6 +45,7 @@ impl VolumeState {
         &self,
         attachment: &Attachment,
         stripes: SmallVec<[StripeWrite; 1]>,
+        submit_time: Instant,
         deadline: Instant,
     ) -> Result<SmallVec<[Round; 1]>, AttemptError> {
         let mut rounds = (stripes.into_iter())
@@ -58,7 +59,8 @@ impl VolumeState {
             || !rounds.iter().all(Round::is_covered_by_credits);
         if is_staged {
             // Boxed to keep the future of the common case small.
-            let staging = try_join_stripes(&mut rounds, |round| round.stage_blocks(deadline));
+            let staging =
+                try_join_stripes(&mut rounds, |round| round.stage_blocks(submit_time, deadline));
             let result = Box::pin(staging).await;
             if let Err(error) = result.and_then(|_| Ok(self.check_attachment(attachment)?)) {
                 rounds.into_iter().for_each(Round::release_staged_blocks);
@@ -118,9 +120,13 @@ impl Round {
             && self.blocks.iter().any(|block| !block.is_overwrite)
     }
 
-    async fn stage_blocks(&mut self, deadline: Instant) -> Result<(), AttemptError> {
-        self.start_phase(|_| Phase::Stage);
-        let result = self.wait_for_quorum(Phase::Stage, deadline).await;
+    async fn stage_blocks(
+        &mut self,
+        submit_time: Instant,
+        deadline: Instant,
+    ) -> Result<(), AttemptError> {
+        self.start_phase(|_| Phase::Stage { submit_time });
+        let result = self.wait_for_quorum(Phase::Stage { submit_time }, deadline).await;
         let is_awaited = |voter: &&Voter| voter.is_waiting() && self.needs_reservation(voter);
         if result.is_ok()
             && let Some(voter) = self.voters.iter().find(is_awaited)

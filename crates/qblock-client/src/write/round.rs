@@ -153,7 +153,7 @@ impl Round {
             blocks: Rc::clone(&self.blocks),
             staged_mask: voter.staged_mask,
         };
-        if phase == Phase::Stage {
+        if matches!(phase, Phase::Stage { .. }) {
             voter.staged_mask = BlockMask::MAX;
         }
         voter.status = VoterStatus::Waiting(Box::pin(call.request_votes()));

@@ -10,7 +10,7 @@ use qblock_protocol::message::block::{
 use qblock_protocol::{Content, Member, NodeId, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection};
 use qblock_rpc::RpcError;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::credits::CreditUse;
 use super::plan::StripeWrite;
@@ -18,7 +18,7 @@ use crate::context::ClientContext;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
-    Stage,
+    Stage { submit_time: Instant },
     Accept(Admission),
 }
 
@@ -68,8 +68,8 @@ impl VoterCall {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
         let (credits, proposal_count) = (credit_use.update, proposals.len());
         let reply = match self.phase {
-            Phase::Stage => {
-                let request = Stage { header, credits, proposals };
+            Phase::Stage { submit_time } => {
+                let request = Stage { header, credits, age: submit_time.elapsed(), proposals };
                 context.cluster.request_vote(connection, member, &request).await?
             }
             Phase::Accept(admission) => {

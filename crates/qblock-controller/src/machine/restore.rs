@@ -55,7 +55,7 @@ impl StateMachine {
         let StateUpdate { nodes, volumes, deleted_volumes, .. } = &update;
         let volume_ids = (volumes.iter().map(|volume| volume.volume_id))
             .chain(deleted_volumes.as_ref().and_then(|deleted| deleted.value.last()));
-        *self = Self {
+        let restored = Self {
             last_node_id: NodeId::new(add_margin(
                 nodes.iter().map(|node| node.node_id.get()).max(),
             )),
@@ -70,6 +70,29 @@ impl StateMachine {
             state: update.into(),
             ..Self::default()
         };
+        ensure_argument!(
+            restored.has_counter_headroom(),
+            "the rebuilt state has an identifier, epoch or revision in the upper half of its range"
+        );
+        *self = restored;
         Ok(())
+    }
+
+    /// Returns whether every counter is far from the overflow that would stop all controllers.
+    fn has_counter_headroom(&self) -> bool {
+        let cluster = self.cluster();
+        let mut short_counters = (cluster.iter_volumes())
+            .flat_map(|volume| [volume.attach_epoch.get(), volume.head_layer_id.get()])
+            .chain([
+                self.last_node_id.get(),
+                self.last_volume_id.get(),
+                self.incarnation_floor.get(),
+            ]);
+        let mut long_counters = cluster
+            .iter_groups()
+            .map(|(_, group)| group.epoch.get())
+            .chain([cluster.revision().get()]);
+        short_counters.all(|value| value <= u32::MAX / 2)
+            && long_counters.all(|value| value <= u64::MAX / 2)
     }
 }

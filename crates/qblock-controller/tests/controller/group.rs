@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{
     AdminCommand, BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, HoldScope,
-    NodeCommand, NodeDescription, RaiseEpochs, RecordOutcomes,
+    NodeCommand, NodeDescription, RaiseEpochs, RecordOutcomes, ReportResolved, VolumeCommand,
 };
 use qblock_protocol::{ChangeOutcome, GroupEpoch, GroupId, Liveness, Member, ReplicaSetChange};
 
@@ -168,6 +168,46 @@ async fn replaces_only_member_that_is_down_and_only_without_hold() {
         let refusal = ChangeRefusal::MemberUnhealthy(cluster.nodes[0].member.node_id);
         assert_eq!(replace_node(&cluster, 1, 1, 3).await, Err(refusal));
         assert_eq!(replace_node(&cluster, 1, 0, 3).await, Ok(()));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lets_only_administrator_change_group_that_lost_its_majority() {
+    run_test(async {
+        let mut cluster = start_with_empty_nodes().await;
+        for index in 0..2 {
+            cluster.nodes[index].stop_tasks().await;
+            let removal = NodeCommand::Remove { is_forced: true };
+            cluster.change_node(&format!("node-{index}"), removal).await.unwrap();
+        }
+        let [leaving, lost, joining] = [0, 1, 3].map(|index| cluster.nodes[index].member);
+
+        let refusal = ChangeRefusal::MemberUnhealthy(lost.node_id);
+        assert_eq!(replace_node(&cluster, 1, 0, 3).await, Err(refusal));
+        assert_eq!(begin_change(&cluster.0, 1, leaving, joining).await, Ok(()));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_unclean_mark_whose_pass_is_reported_during_change() {
+    run_test(async {
+        let cluster = start_with_empty_nodes().await;
+        let volume_id = cluster.create_volume("disk").await;
+        let attach_epoch = cluster.create_session("gateway", 1).attach_volume(volume_id).await;
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        replace_node(&cluster, 1, 0, 3).await.unwrap();
+        let revision = cluster.fetch_state().await.revision();
+
+        for node in &cluster.nodes[..3] {
+            let groups = vec![(GROUP_ID, cluster.get_group(GROUP_ID).epoch)];
+            let report = ReportResolved { member: node.member, revision, groups };
+            node.peer.call_leader(&report).await.unwrap();
+        }
+
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.fetch_volume("disk").await.unclean_epoch, Some(attach_epoch.unwrap()));
     })
     .await;
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
-use qblock_protocol::message::control::{ControlError, RegisterNode, VolumeCommand};
+use qblock_protocol::message::control::{ControlError, RegisterNode, RestoreState, VolumeCommand};
 use qblock_protocol::{
     ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
 };
@@ -216,4 +216,19 @@ fn refuses_backup_that_is_damaged_or_of_another_cluster() {
             );
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_rebuilt_state_whose_next_identifier_would_overflow() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 1).await;
+        let mut update = StateUpdate::from(cluster.fetch_state().await);
+        update.nodes[0].node_id = NodeId::MAX;
+        cluster.replace_with_empty_controllers().await;
+
+        let result = cluster.0.call_leader(&RestoreState { state: update.into() }).await;
+
+        assert!(result.unwrap_err().to_string().contains("upper half of its range"));
+    })
+    .await;
 }

@@ -195,14 +195,18 @@ impl<'a> CatchUp<'a> {
                 return self.install_state(key, merged, Some(block)).await.map(|()| true);
             }
 
-            let is_urgent = self.is_last_pass || self.join.offer.reason == ChangeReason::Full;
-            self.node.pace_transfer(BLOCK_BYTES, is_urgent).await;
-            let first_index = key.block_index.get() as usize % 2;
-            let holder_index = [first_index, 1 - first_index].into_iter().find(|&index| {
+            let is_holder = |&index: &usize| {
                 states[index].is_some_and(|state| {
                     state.record == record && state.payload_status == PayloadStatus::Present
                 })
-            });
+            };
+            let reason = self.join.offer.reason;
+            let is_last_copy =
+                reason == ChangeReason::Replacement && !(is_holder(&0) && is_holder(&1));
+            let is_urgent = self.is_last_pass || is_last_copy || reason == ChangeReason::Full;
+            self.node.pace_transfer(BLOCK_BYTES, is_urgent).await;
+            let first_index = key.block_index.get() as usize % 2;
+            let holder_index = [first_index, 1 - first_index].into_iter().find(is_holder);
             let Some(holder_index) = holder_index else {
                 let block = self.fetch_unlisted_payload(key, &merged).await?;
                 return self.install_state(key, merged, block).await.map(|()| true);

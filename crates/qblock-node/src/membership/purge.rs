@@ -9,7 +9,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
 use qblock_protocol::message::control::RaiseEpochs;
-use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::message::repair::{Entry, GroupHeader};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     BlockKey, BlockState, GroupEntry, GroupId, LayerId, REPLICA_COUNT, RecordKind, VolumeEntry,
@@ -31,7 +31,8 @@ struct ConfirmedGroup {
     group_id: GroupId,
     group: GroupEntry,
     candidates: Vec<PurgeCandidate>,
-    /// Whether the other members confirmed all of this node's candidates.
+    /// Whether the other members confirmed all of this node's candidates, and no record waits for
+    /// an unclean mark to be cleared.
     is_complete: bool,
 }
 
@@ -121,6 +122,27 @@ impl Membership {
     }
 }
 
+impl NodeContext {
+    /// Returns whether repair leaves out `entry` for now: a new record without payload that would
+    /// take a row that a slot needs, in a group that cannot purge it.
+    pub fn is_record_repair_deferred(&self, entry: &Entry) -> bool {
+        if entry.state.record.kind == RecordKind::Payload
+            || self.store.get_state(entry.key).is_some()
+        {
+            return false;
+        }
+        let (usage, state) = (self.store.get_usage(), self.cluster.state());
+        let is_absent = |member| {
+            get_member_health(&state, member) != MemberHealth::Up
+                || self.cluster.is_node_suspected(member.node_id)
+        };
+        count_records_without_payload(self.store.get_required_counts()) + usage.capacity_slots
+            >= usage.max_row_count
+            && (state.get_group(self.compute_group_id(entry.key)))
+                .is_some_and(|group| group.members.into_iter().any(is_absent))
+    }
+}
+
 /// Purges a third of this node's groups once per `purge_interval`, and all of them when urgent.
 pub(super) async fn run_purges(node: Rc<NodeContext>) {
     let membership = &node.membership;
@@ -178,10 +200,11 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
     let is_up = |member| get_member_health(&node.cluster.state(), member) == MemberHealth::Up;
     let group = (node.get_voting_group(group_id))
         .filter(|group| group.change.is_none() && group.members.into_iter().all(is_up))?;
-    let mut local_candidates = Vec::new();
-    let visit = |key, state: BlockState| {
+    let (mut local_candidates, mut has_unclean_record) = (Vec::new(), false);
+    let visit = |key: BlockKey, state: BlockState| {
         if state.record.kind != RecordKind::Payload {
             local_candidates.extend(find_local_candidate(node, key));
+            has_unclean_record |= node.get_unclean_epoch(key.volume_id).is_some();
         }
     };
     node.visit_entries(&Scope::Group(group_id), visit).await;
@@ -197,7 +220,7 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
         }
         candidates.append(&mut request.0.candidates);
     }
-    let is_complete = candidates.len() == local_candidates.len();
+    let is_complete = candidates.len() == local_candidates.len() && !has_unclean_record;
     Some(ConfirmedGroup { group_id, group, candidates, is_complete })
 }
 

@@ -160,7 +160,10 @@ async fn repair_buckets(
     for (header, bucket_mask) in retain_different_buckets(node, partner_id, buckets).await {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
-        let apply = |node: &NodeContext, entry: &_| node.apply_partner_entry(entry).or(Ok(()));
+        let apply = |node: &NodeContext, entry: &_| {
+            node.repair_entry(entry);
+            Ok(())
+        };
         match apply_partner_listing(node, partner_id, header, selection, apply).await {
             Err(RepairError::EpochChanged | RepairError::Call(CallError::Refused(_))) => continue,
             result => result?,

@@ -96,8 +96,7 @@ pub(crate) async fn synchronize_keys(
             for &(ref entry, group_epoch) in entries {
                 let group_id = node.compute_group_id(entry.key);
                 if node.is_voting_in(GroupHeader { group_id, group_epoch }) {
-                    // The next digest comparison finds an entry that the store refuses now.
-                    node.apply_partner_entry(entry).ok();
+                    node.repair_entry(entry);
                 }
             }
             yield_now().await;

@@ -84,7 +84,7 @@ impl NodeContext {
         }
     }
 
-    fn refuse_for_space(&self, is_local_relief_expected: bool) -> BlockError {
+    pub(super) fn refuse_for_space(&self, is_local_relief_expected: bool) -> BlockError {
         self.reclaim_session_space();
         let relief = self.request_relief(is_local_relief_expected);
         BlockError::OutOfSpace {
@@ -154,7 +154,6 @@ impl Session {
         let staged_count = (self.space.borrow().staged.iter())
             .filter(|&(&(key, _), block)| block.has_slot && !store.has_slot(key))
             .count();
-        store.get_usage().reserved_slots as usize > staged_count
-            || store.get_required_counts().pending_count > 0
+        store.count_transient_slots() as usize > staged_count
     }
 }

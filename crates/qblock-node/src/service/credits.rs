@@ -100,7 +100,8 @@ impl Credits {
         }
         // The last slots stay free for staged writes, so credits alone cannot fill a node.
         let shared_count = (node.store.count_available_slots(SpaceClass::NewBlock) + held_count)
-            .saturating_sub(node.config.store.reserve_share_slots);
+            .saturating_sub(node.config.store.reserve_share_slots)
+            .saturating_sub(node.sum_earlier_demand(Duration::ZERO).slot_count);
         let allowance = (shared_count / CREDIT_SHARE_DIVISOR).min(MAX_CREDIT_COUNT);
         allowance.min(self.requested_count).saturating_sub(held_count)
     }

@@ -82,11 +82,7 @@ pub(super) async fn handle_locate_block(
     let create_key = |layer_id| BlockKey { volume_id, block_index, layer_id };
     let entries = (node.store.get_layers(volume_id, block_index).into_iter())
         .map(|(layer_id, state)| report_entry(node, create_key(layer_id), state));
-    let head_layer_id =
-        node.cluster.state().get_volume(volume_id).map(|volume| volume.head_layer_id);
-    let cached_copies = (0..=head_layer_id.unwrap_or_default().get())
-        .rev()
-        .filter_map(|layer_id| node.store.select_cached_copy(create_key(LayerId::new(layer_id))))
+    let cached_copies = (node.store.select_cached_layers(create_key(LayerId::MAX)).into_iter())
         .map(|copy| CopyReport {
             key: copy.key,
             class: CopyClass::Cached,

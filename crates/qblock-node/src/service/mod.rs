@@ -10,6 +10,7 @@ mod missed_blocks;
 mod patches;
 mod read;
 mod session;
+mod space_queue;
 mod stage;
 mod state;
 mod validation;

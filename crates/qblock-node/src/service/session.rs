@@ -10,6 +10,7 @@ use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, sleep};
 
 use super::credits::Credits;
+use super::space_queue::SpaceQueue;
 use super::stage::StagedBlock;
 use crate::context::NodeContext;
 
@@ -49,6 +50,7 @@ impl Session {
 pub(crate) struct SessionRegistry {
     spaces: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     last_reclaim_time: Cell<Option<Instant>>,
+    pub(super) space_queue: SpaceQueue,
 }
 
 impl SessionRegistry {

@@ -6,7 +6,7 @@ use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, Release, Stage, VoteResult, WriteReply,
 };
 use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
-use qblock_store::{LogSequence, Reservation, StagedContent, WriteError};
+use qblock_store::{LogSequence, Reservation, SpaceClass, StagedContent, WriteError};
 use tokio::time::Instant;
 
 use super::Session;
@@ -23,14 +23,25 @@ pub(super) struct StagedBlock {
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
     let node = &session.node;
-    let Stage { header, credits, proposals } = request;
+    let Stage { header, credits, age, proposals } = request;
     session.space.borrow_mut().credits.spend(credits, Instant::now());
     let volume = node.check_header(header)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    let new_keys: Vec<_> = (proposals.iter())
+        .filter(|proposal| node.lacks_payload(proposal) && !node.store.has_slot(proposal.key))
+        .map(|proposal| proposal.key)
+        .collect();
+    let earlier_demand = node.sum_earlier_demand(age);
     let mut results = Vec::with_capacity(proposals.len());
     for proposal in proposals {
-        results.push(session.stage_proposal(&volume, proposal).await);
+        let mut result = session.stage_proposal(&volume, proposal, earlier_demand.slot_count).await;
+        // The repair of a write that proceeds without this node would take freed space too.
+        if let Err(BlockError::OutOfSpace { is_repair_expected, .. }) = &mut result {
+            *is_repair_expected &= !earlier_demand.is_blocked;
+        }
+        results.push(result);
     }
+    node.record_space_demand(&new_keys, age, &results);
     node.count_refusals(&results);
     let credits = session.refill_credits(Instant::now());
     Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results }).await)
@@ -44,10 +55,12 @@ pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
 }
 
 impl Session {
+    /// A new block leaves `awaited_slots` to earlier writes.
     async fn stage_proposal(
         &self,
         volume: &VolumeEntry,
         proposal: Proposal,
+        awaited_slots: u32,
     ) -> Result<(), BlockError> {
         let node = &self.node;
         let Proposal { key, ballot, record, .. } = proposal;
@@ -63,6 +76,10 @@ impl Session {
         if reservation.slot_count() == 0 {
             node.admit_record(key)?;
             if node.lacks_payload(&proposal) && !has_base {
+                let available_slots = node.store.count_available_slots(SpaceClass::NewBlock);
+                if (1..=awaited_slots).contains(&available_slots) && !node.store.has_slot(key) {
+                    return Err(node.refuse_for_space(true));
+                }
                 reservation = self.reserve_slot(key, Admission::Unreserved).await?;
             }
         }

@@ -92,6 +92,7 @@ impl TestCluster {
             let endpoint = network.create_endpoint(Role::Node, &name);
             let listener = endpoint.listen(&name).unwrap();
             let disk = MemoryDisk::new(index as u64);
+            disk.set_latency(Duration::from_millis(1)..=Duration::from_millis(2));
             let config = create_config(&name, slot_count);
             let node =
                 Node::open(config, endpoint, Rc::new(disk.clone()), index as u64).await.unwrap();
@@ -195,7 +196,8 @@ impl TestCluster {
 
     pub async fn send_stage(&self, index: usize, proposal: &Proposal) -> Result<(), BlockError> {
         let (credits, proposals) = (UpdateCredits::default(), vec![proposal.clone()]);
-        let request = Stage { header: self.create_header(), credits, proposals };
+        let request =
+            Stage { header: self.create_header(), credits, age: Duration::ZERO, proposals };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 

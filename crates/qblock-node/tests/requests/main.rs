@@ -1,6 +1,7 @@
 //! Sends single protocol messages to real nodes, including ones that no client would send.
 
 mod credits;
+mod durability;
 mod floors;
 mod harness;
 mod listing;

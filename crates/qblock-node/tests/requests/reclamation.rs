@@ -1,9 +1,11 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::{Admission, BlockError, CacheCopy, ReadCopy};
+use qblock_protocol::message::inspect::LocateBlock;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
-    AttachEpoch, DeletedVolumes, LayerId, PageMask, Revised, Revision, StateUpdate, Version,
+    AttachEpoch, BlockIndex, DeletedVolumes, LayerId, PageMask, Revised, Revision, Role,
+    StateUpdate, Version,
 };
 use tokio::time::sleep;
 
@@ -102,5 +104,51 @@ fn ignores_volume_deletion_pushed_by_gateway() {
         cluster.connection(0).call(&PushState { update }).await.unwrap();
 
         assert!(!cluster.node(0).cluster().state().is_volume_deleted(VOLUME_ID));
+    });
+}
+
+#[test]
+fn keeps_cached_copies_when_required_copies_take_94_percent() {
+    run_test(400, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..376, 1).await;
+
+        for block_index in 376..380 {
+            cache_block(cluster, block_index).await;
+        }
+
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(cluster.get_usage(0).cached_slots, 4);
+    });
+}
+
+#[test]
+fn keeps_entry_of_volume_that_catalog_does_not_list() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        let node = cluster.node(0);
+        let mut unlisted_key = create_key(0, 0);
+        unlisted_key.volume_id = VOLUME_ID.next();
+        let record = cluster.create_proposal(0, 1).record;
+        node.store().accept_without_payload(unlisted_key, VERSION.to_ballot(), record).unwrap();
+        let mut update = StateUpdate::default();
+        update.deleted_volumes.get_or_insert_default().value.insert(VOLUME_ID);
+
+        node.cluster().merge_state(update);
+
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(node.store().list_volume_ids(), [unlisted_key.volume_id]);
+    });
+}
+
+#[test]
+fn locates_cached_copy_without_visiting_every_layer_id() {
+    run_test(32, async |cluster| {
+        cache_block(cluster, 0).await;
+        cluster.change_volume(&[0], |volume| volume.head_layer_id = LayerId::MAX).await;
+        let request = LocateBlock { volume_id: VOLUME_ID, block_index: BlockIndex::ZERO };
+
+        let copies = cluster.open_connection_as(Role::Admin, 0).call(&request).await.unwrap();
+
+        assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.key)), [create_key(0, 0)]);
     });
 }

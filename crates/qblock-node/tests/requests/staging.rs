@@ -1,10 +1,10 @@
 use std::time::Duration;
 
-use qblock_protocol::Content;
 use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release};
+use qblock_protocol::{Content, PageMask};
 use tokio::time::sleep;
 
-use crate::harness::{ALL_NODES, RESERVE_SLOTS, run_test, wait_until};
+use crate::harness::{ALL_NODES, RESERVE_SLOTS, create_pages, run_test, wait_until};
 
 fn omit_content(proposal: &Proposal) -> Proposal {
     Proposal { content: Content::Omitted, ..proposal.clone() }
@@ -65,5 +65,22 @@ fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
             result,
             Err(BlockError::OutOfSpace { is_relief_expected: false, is_repair_expected: false })
         );
+    });
+}
+
+#[test]
+fn reserves_slot_for_patch_only_on_member_without_its_base() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&[0, 1], 0..1, 1).await;
+        let base = cluster.create_proposal(0, 1);
+        let (base_version, pages) = (base.record.version, create_pages(base.key));
+        let content = Content::Patch { base_version, changed: PageMask::from_index(0), pages };
+        let patch = Proposal { content, ..cluster.create_proposal(0, 2) };
+
+        for index in ALL_NODES {
+            cluster.send_stage(index, &patch).await.unwrap();
+        }
+
+        assert_eq!(ALL_NODES.map(|index| cluster.get_usage(index).reserved_slots), [0, 0, 1]);
     });
 }

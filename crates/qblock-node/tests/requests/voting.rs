@@ -1,7 +1,7 @@
-use qblock_protocol::message::block::{Accept, Admission, BlockError, VoteError};
+use qblock_protocol::message::block::{Accept, Admission, BlockError, Prepare, VoteError};
 use qblock_protocol::{
-    AttachEpoch, BlockIndex, Content, GroupId, LayerId, PageMask, PayloadStatus, RecordKind,
-    Version, VolumeEntry, VolumeId,
+    AttachEpoch, BlockIndex, Content, GroupEpoch, GroupId, LayerId, PageMask, PayloadStatus,
+    RecordKind, Version, VolumeEntry, VolumeId,
 };
 
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, VOLUME_ID, create_key, create_pages, run_test};
@@ -111,5 +111,60 @@ fn accepts_without_payload_on_full_node_only_if_version_is_committed() {
         assert_eq!(state.payload_status, PayloadStatus::Missing);
         let overwrite = cluster.create_proposal(0, 2);
         assert_eq!(cluster.send_accept(0, Admission::Unreserved, &overwrite).await, Ok(()));
+    });
+}
+
+#[test]
+fn refuses_other_group_epoch_and_names_the_side_that_is_behind() {
+    run_test(64, async |cluster| {
+        let mut accept =
+            cluster.create_accept(Admission::Unreserved, vec![cluster.create_proposal(0, 1)]);
+
+        accept.header.group_epoch = accept.header.group_epoch.next();
+        let new_reply = cluster.connection(0).call(&accept).await.unwrap();
+        accept.header.group_epoch = GroupEpoch::ZERO;
+        let old_reply = cluster.connection(0).call(&accept).await.unwrap();
+
+        assert!(matches!(new_reply, Err(VoteError::NodeBehind)), "{new_reply:?}");
+        assert!(matches!(old_reply, Err(VoteError::SenderBehind(_))), "{old_reply:?}");
+    });
+}
+
+#[test]
+fn rejects_accept_below_prepared_ballot() {
+    run_test(64, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        let (header, proposal) = (cluster.create_header(), cluster.create_proposal(0, 2));
+        let prepare =
+            Prepare { header, key: proposal.key, ballot: proposal.ballot.to_next_round(1) };
+        cluster.connection(0).call(&prepare).await.unwrap().unwrap().value.unwrap();
+
+        let result = cluster.send_accept(0, Admission::Unreserved, &proposal).await;
+
+        assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");
+    });
+}
+
+#[test]
+fn rejects_prepare_below_accepted_ballot() {
+    run_test(64, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+
+        let result = cluster.send_prepare(0, create_key(0, 0)).await;
+
+        assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");
+    });
+}
+
+#[test]
+fn rejects_write_back_below_fence() {
+    run_test(64, async |cluster| {
+        let proposal = cluster.create_proposal(0, 1);
+        cluster.change_volume(&[0], |volume| volume.attach_epoch = AttachEpoch::new(2)).await;
+
+        let admission = Admission::WriteBack { is_version_committed: false };
+        let result = cluster.send_accept(0, admission, &proposal).await;
+
+        assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");
     });
 }

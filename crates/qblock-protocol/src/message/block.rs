@@ -1,6 +1,7 @@
 //! Messages that read and write blocks.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -176,6 +177,8 @@ pub struct Proposal {
 pub struct Stage {
     pub header: VoteHeader,
     pub credits: UpdateCredits,
+    /// Time since the write was submitted. A full node gives freed space to the oldest writes.
+    pub age: Duration,
     pub proposals: Vec<Proposal>,
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_disk::{DiskSnapshot, MemoryDisk};
 use qblock_protocol::{Member, PAGE_BYTES};
-use qblock_store::LogSequence;
+use qblock_store::{DATA_FILE_NAME, LogSequence};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -88,6 +88,12 @@ impl Cluster {
         let host = self.get_host(name);
         host.disk.flip_bit(file_name, offset_bytes, bit_index);
         host.damage.update(|damage| DiskDamage { has_bit_flips: true, ..damage });
+    }
+
+    /// Damages the payload in the highest slot that was ever written.
+    pub fn flip_last_payload_bit(&self, name: &str) {
+        let offsets = &self.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
+        self.flip_bit(name, DATA_FILE_NAME, *offsets.last().expect("the store is formatted"), 0);
     }
 
     /// Flips a bit in a page that is in use, more often near its start, where headers are.

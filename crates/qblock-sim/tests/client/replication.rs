@@ -11,9 +11,9 @@ use qblock_sim::{Cluster, RuleAction, RuleId, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, PAGE, TIMEOUT, assert_content, create_config, create_options, generate_data, get_entry,
-    get_head_key, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
-    write_data,
+    BLOCK, PAGE, TIMEOUT, assert_content, create_clone, create_config, create_options,
+    generate_data, get_entry, get_head_key, measure_duration, open_as, record_requests,
+    run_on_three_nodes, run_scenario, write_data,
 };
 
 /// Stops repair and resolution by the nodes.
@@ -205,5 +205,45 @@ fn detaches_uncleanly_with_unresolved_write() {
         client.detach_volumes().await;
 
         assert_eq!(get_entry(cluster, &volume).unclean_epoch, Some(attach_epoch));
+    });
+}
+
+#[test]
+fn never_returns_older_version_after_read_of_pending_write() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let old_data = write_data(&volume, 0, BLOCK, 1).await;
+        leave_write_on_first_node(cluster, &volume).await;
+        let partition = cluster.network().add_partition(&["second"], &["node-2"]);
+        let reader = open_as(cluster, "second", "disk").await;
+        let lost_write_backs = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Accept>() && message.is_to("node-1")
+        });
+        assert!(reader.read_bytes(0, BLOCK as usize).await.is_err());
+        cluster.network().remove_rule(lost_write_backs);
+
+        let seen_data = reader.read_bytes(0, BLOCK as usize).await.unwrap();
+
+        assert!(seen_data != old_data);
+        cluster.network().remove_rule(partition);
+        cluster.kill_process("node-0");
+        assert_content(&reader, 0, &seen_data).await;
+    });
+}
+
+#[test]
+fn reads_parent_after_resolution_of_unwritten_block_of_clone() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        create_clone(cluster, "disk", "clone").await;
+        let clone = client.open_volume("clone").await.unwrap();
+        clone.attach().await.unwrap();
+
+        client
+            .cluster()
+            .resolve_block(get_head_key(cluster, &clone, 0), Ballot::ZERO)
+            .await
+            .unwrap();
+
+        assert_content(&clone, 0, &data).await;
     });
 }

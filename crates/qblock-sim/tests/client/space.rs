@@ -9,12 +9,12 @@ use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, SyncCommit};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, assert_zeros, count_required_slots, create_config,
-    create_options, create_snapshot, generate_data, get_error_kind, get_head_key, measure_duration,
-    record_requests, run_on_three_nodes, run_scenario, write_data,
+    create_options, create_snapshot, create_volume, generate_data, get_error_kind, get_head_key,
+    measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
@@ -182,5 +182,38 @@ fn limits_blocks_that_full_member_misses_until_commit_marks_are_durable() {
         assert_eq!(acknowledged_count as u32, create_config("").reserve_share_blocks);
         cluster.network().remove_faults();
         cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
+    run_on_full_cluster(async |cluster, client, volume, end| {
+        // The cluster has room, but relocation makes no progress, so the members keep writes waiting.
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<OfferGroups>());
+        (0..3).for_each(|_| drop(cluster.add_node(400)));
+        sleep(Duration::from_secs(3)).await;
+        create_volume(cluster, "other", false).await;
+        let other = open_as(cluster, "second", "other").await;
+        volume.discard(0, 4 * BLOCK).await.unwrap();
+        let later_writers = join_all((0..4).map(async |index| {
+            loop {
+                write_data(&other, index * BLOCK, BLOCK, index).await;
+                sleep(Duration::from_millis(100 + 17 * index)).await;
+                other.discard(index * BLOCK, BLOCK).await.unwrap();
+            }
+        }));
+        let waiting_writer = async {
+            sleep(Duration::from_secs(3)).await;
+            write_data(volume, end, 3 * BLOCK, 9).await
+        };
+
+        let data = tokio::select! {
+            biased;
+            data = waiting_writer => data,
+            _ = later_writers => unreachable!("the loops never end"),
+        };
+
+        assert!(client.get_counters().space_wait_count > 0);
+        assert_content(volume, end, &data).await;
     });
 }

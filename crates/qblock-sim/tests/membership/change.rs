@@ -221,3 +221,40 @@ fn joining_node_takes_fence_and_absence_floor() {
         assert_eq!(fence, volume.attach_epoch);
     });
 }
+
+#[test]
+fn leaving_and_joining_members_keep_required_copies_but_do_not_vote_during_change() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        // The leaving member learns of the change from the request, and its vote decides nothing.
+        drop_requests::<VoteOnChanges>(&cluster, &roles.first);
+        drop_requests::<VoteOnChanges>(&cluster, &roles.second);
+        let voted = cluster.network().wait_for_message(Message::is_reply::<VoteOnChanges>);
+
+        drain_node(&cluster, &roles.leaving).await;
+        voted.await;
+
+        for name in [&roles.leaving, &roles.joining] {
+            assert!(!cluster.get_node(name).unwrap().is_voting(GROUP_ID), "{name} votes");
+            assert_eq!(get_usage(&cluster, name).required_slots, 1, "name={name}");
+        }
+    });
+}
+
+#[test]
+fn completes_activation_that_only_isolated_joining_node_knows_to_be_decided() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        let voted = cluster.network().wait_for_message(Message::is_reply::<VoteOnChanges>);
+        drain_node(&cluster, &roles.leaving).await;
+        voted.await;
+
+        let joining = roles.joining.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| message.is_from(&joining));
+
+        wait_until_member(&cluster, &roles.joining).await;
+        assert_eq!(sum_counters(&cluster, "aborted_changes"), 0);
+    });
+}

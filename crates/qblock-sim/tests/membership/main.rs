@@ -1,7 +1,11 @@
 //! Directed tests of replica set changes, rejoins, the planner and purges.
 
+mod admission;
+mod catch_up;
 mod change;
+mod full_table;
 mod planner;
+mod priority;
 mod purge;
 mod rejoin;
 mod support;

@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::message::block::{Accept, Commit, Read, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
-use qblock_protocol::{PAGES_PER_BLOCK, RecordKind};
+use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
-    drain_node, drop_requests, get_first_page, get_group, get_usage, list_states, read_block,
-    sum_counters, wait_until_member, wait_until_true, write_block,
+    discard_block, drain_node, drop_requests, get_first_page, get_group, get_usage, list_states,
+    read_block, sum_counters, wait_until_member, wait_until_true, write_block,
 };
 
 fn create_options() -> ClusterOptions {
@@ -22,11 +22,6 @@ fn create_options() -> ClusterOptions {
         configure_node: |config, _| config.membership.purge_interval = Duration::from_millis(500),
         ..ClusterOptions::default()
     }
-}
-
-async fn discard_block(cluster: &Cluster, volume: &str, block_index: u64) {
-    let page_index = get_first_page(block_index).start;
-    cluster.discard(WRITER, volume, page_index..page_index + PAGES_PER_BLOCK as u64).await.unwrap();
 }
 
 fn count_tombstones(cluster: &Cluster) -> usize {
@@ -205,6 +200,70 @@ fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
         let states = list_states(&cluster, &name);
         assert!(states.len() == 1 && states[0].is_committed, "states={states:?}");
         network.remove_rule(rule_id);
+        assert_eq!(read_block(&cluster, READER, 0).await, 0);
+    });
+}
+
+/// Delays the reply to `Delayed` that tells a member of a missed write until the block is purged.
+fn check_delayed_repair<Delayed: Method, Unused: Method>() {
+    Cluster::run(create_options(), async |cluster| {
+        let (roles, network) = (create_volume_and_assign_roles(&cluster).await, cluster.network());
+        let first = roles.first.clone();
+        network.add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<Unused>() && message.is_from(&first)
+        });
+        let first = roles.first.clone();
+        let is_delayed =
+            move |message: &Message| message.is_reply::<Delayed>() && message.is_to(&first);
+        let held_replies = network.add_rule(RuleAction::Hold, is_delayed.clone());
+        let replied = network.wait_for_message(is_delayed);
+        cluster.kill_process(&roles.first);
+        write_block(&cluster, 0).await;
+        cluster.start_process(&roles.first);
+        replied.await;
+
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| sum_counters(&cluster, "drops_purged") == 3).await;
+        network.remove_rule(held_replies);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(list_states(&cluster, &roles.first), []);
+    });
+}
+
+#[test]
+fn ignores_listing_from_epoch_before_purge() {
+    check_delayed_repair::<ListEntries, ReadEntries>();
+}
+
+#[test]
+fn ignores_hinted_entry_from_epoch_before_purge() {
+    check_delayed_repair::<ReadEntries, ListEntries>();
+}
+
+#[test]
+fn does_not_write_back_record_that_was_read_in_epoch_before_purge() {
+    Cluster::run(create_options(), async |cluster| {
+        let (roles, network) = (create_volume_and_assign_roles(&cluster).await, cluster.network());
+        let first = roles.first.clone();
+        let held_write = network.add_rule(RuleAction::Hold, move |message| {
+            message.is_request::<Accept>() && !message.is_to(&first)
+        });
+        let write = cluster.write(WRITER, VOLUME, get_first_page(0));
+        wait_until_true(|| !list_states(&cluster, &roles.first).is_empty()).await;
+        let lost_reads = drop_requests::<Read>(&cluster, &roles.leaving);
+        let held_payload = network.add_rule(RuleAction::Hold, Message::is_reply::<ReadCopy>);
+        let payload_sent = network.wait_for_message(Message::is_reply::<ReadCopy>);
+        let read = cluster.read(READER, VOLUME, get_first_page(0));
+        payload_sent.await;
+        [lost_reads, held_write].into_iter().for_each(|rule_id| network.remove_rule(rule_id));
+        write.await.unwrap();
+
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| sum_counters(&cluster, "drops_purged") == 3).await;
+        network.remove_rule(held_payload);
+        read.await.unwrap();
+
         assert_eq!(read_block(&cluster, READER, 0).await, 0);
     });
 }

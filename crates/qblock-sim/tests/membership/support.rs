@@ -41,6 +41,11 @@ pub async fn write_block(cluster: &Cluster, block_index: u64) -> u64 {
     cluster.write(WRITER, VOLUME, get_first_page(block_index)).await.unwrap()
 }
 
+pub async fn discard_block(cluster: &Cluster, volume: &str, block_index: u64) {
+    let page_index = get_first_page(block_index).start;
+    cluster.discard(WRITER, volume, page_index..page_index + PAGES_PER_BLOCK as u64).await.unwrap();
+}
+
 pub async fn read_block(cluster: &Cluster, gateway: &str, block_index: u64) -> u64 {
     cluster.read(gateway, VOLUME, get_first_page(block_index)).await.unwrap()[0]
 }

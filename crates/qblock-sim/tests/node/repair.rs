@@ -181,11 +181,8 @@ fn repairs_damaged_payload_that_only_scrub_reads() {
         cluster.create_volume(VOLUME, false).await.unwrap();
         write_blocks(&cluster, 0..40).await;
         cluster.wait_until_healed().await;
-        // The slots follow the log, so the last page in use belongs to a payload.
-        let files = cluster.get_disk("node-1").list_nonzero_pages();
-        let (file_name, offsets) = files.iter().max_by_key(|(_, offsets)| offsets.last()).unwrap();
 
-        cluster.flip_bit("node-1", file_name, *offsets.last().unwrap(), 0);
+        cluster.flip_last_payload_bit("node-1");
 
         cluster.wait_until_healed().await;
         assert_eq!(get_counters(&cluster, "node-1").repaired_block_count, 1);

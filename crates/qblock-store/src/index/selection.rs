@@ -47,6 +47,12 @@ impl Index {
         })
     }
 
+    pub fn select_cached_layers(&self, key: BlockKey) -> Vec<DropCandidate> {
+        (self.cached_copies.get(&key.volume_id).into_iter().flat_map(|map| map.iter_layers(key)))
+            .filter_map(|(layer_id, _)| self.select_cached_copy(BlockKey { layer_id, ..key }))
+            .collect()
+    }
+
     pub fn select_entry(&self, key: BlockKey) -> Option<DropCandidate> {
         self.select_copy(CopyKey::for_entry(key))
     }

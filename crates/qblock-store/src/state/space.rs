@@ -63,10 +63,26 @@ impl State {
     }
 
     pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
-        let slot_count = self.get_slot_limit(class).saturating_sub(self.count_admitted_slots());
+        let mut admitted_slots = self.count_admitted_slots();
+        // Overwrites use their own share. Continuous ones would otherwise starve the last new blocks.
+        if class == SpaceClass::NewBlock {
+            admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
+        }
+        let slot_count = self.get_slot_limit(class).saturating_sub(admitted_slots);
         let free_rows = self.get_max_row_count() - self.rows.used_count();
         self.count_spare_rows(class)
             .map_or(slot_count, |spare_rows| slot_count.min(free_rows.saturating_sub(spare_rows)))
+    }
+
+    pub fn count_transient_slots(&self) -> u32 {
+        self.count_promised_slots() + self.index.totals().pending_slots
+            - self.count_used_overwrite_share()
+    }
+
+    fn count_used_overwrite_share(&self) -> u32 {
+        let slot_count =
+            self.space.totals.overwrite_slots.get() + self.index.totals().pending_slots;
+        slot_count.min(self.get_share_slots(self.get_capacity_slots()))
     }
 
     pub fn check_admission(&self, class: SpaceClass, slot_count: u32) -> Result<(), WriteError> {
@@ -233,9 +249,7 @@ impl State {
         let (capacity_slots, settings) = (self.get_capacity_slots(), &self.space.settings);
         let total_slots = capacity_slots.max(self.slots.allocator.capacity());
         let share_slots = self.get_share_slots(capacity_slots);
-        let unused_overwrite_slots = share_slots
-            .saturating_sub(self.space.totals.overwrite_slots.get())
-            .saturating_sub(self.index.totals().pending_slots);
+        let unused_overwrite_slots = share_slots - self.count_used_overwrite_share();
         let fraction = match class {
             // Credits are mostly unspent, so they must not use up the space below high water.
             SpaceClass::Cached => {

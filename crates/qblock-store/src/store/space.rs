@@ -63,6 +63,11 @@ impl Store {
         self.engine.state().compute_share_slots(quota_bytes)
     }
 
+    /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.
+    pub fn count_transient_slots(&self) -> u32 {
+        self.engine.state().count_transient_slots()
+    }
+
     pub fn get_usage(&self) -> SpaceUsage {
         self.engine.state().get_usage()
     }
@@ -86,6 +91,11 @@ impl Store {
 
     pub fn is_group_surplus(&self, group_id: GroupId) -> bool {
         self.engine.state().index.is_group_surplus(group_id)
+    }
+
+    /// Selects the cached copies of `key`'s block, from `key.layer_id` down.
+    pub fn select_cached_layers(&self, key: BlockKey) -> Vec<DropCandidate> {
+        self.engine.state().index.select_cached_layers(key)
     }
 
     /// Selects the key's required or surplus entry.

@@ -1,7 +1,7 @@
 //! Bit flips, garbage and zeroed pages in every part of the files.
 
 use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
-use qblock_protocol::{PAGE_BYTES, PayloadStatus, RecordKind};
+use qblock_protocol::{Content, PAGE_BYTES, PayloadStatus, RecordKind};
 use qblock_store::{
     DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, TABLE_FILE_NAME,
 };
@@ -10,9 +10,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::support::{
-    cache_block, create_block, create_key, create_record, create_store, create_version,
-    list_all_entries, open_store, read_block, restart_store, run_seeded_test, run_test,
-    write_block,
+    accept_content, cache_block, create_block, create_key, create_record, create_store,
+    create_version, list_all_entries, open_store, read_block, restart_store, run_seeded_test,
+    run_test, write_block,
 };
 use crate::workload::Workload;
 
@@ -73,6 +73,22 @@ fn flags_damaged_payload_and_refills_it_by_install() {
         assert_eq!(read_block(&store, key, 1).await, Some(block));
         assert_eq!(store.get_required_counts().incomplete_count, 0);
         assert_eq!(store.get_counters().drops.rewritten, 1);
+    });
+}
+
+#[test]
+fn restores_previous_version_when_payload_of_unproven_record_is_torn() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        store.flush().await.unwrap();
+        accept_content(&store, key, 2, Some(Content::Block(create_block(key, 2)))).await.unwrap();
+        flip_last_payload_bit(&disk);
+
+        let (store, _) = restart_store(store, &disk).await;
+
+        assert_eq!(store.get_state(key).unwrap().record.version, create_version(1));
+        assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
     });
 }
 

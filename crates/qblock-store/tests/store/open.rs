@@ -55,6 +55,8 @@ fn keeps_log_space_across_more_restarts_than_log_has_pages() {
 
         for _ in 0..100 {
             store = restart_store(store, &disk).await.0;
+            store.wait_for_log_space(usize::MAX, 0).await.unwrap();
+            assert_eq!(store.get_counters().compaction_count, 0);
         }
 
         write_block(&store, create_key(0), 1).await.unwrap();

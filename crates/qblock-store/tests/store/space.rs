@@ -3,12 +3,13 @@
 use std::pin::pin;
 
 use futures::FutureExt;
-use qblock_protocol::{BLOCK_BYTES, ClusterId, Settings};
+use qblock_protocol::{BLOCK_BYTES, BlockState, ClusterId, PageMask, Settings};
 use qblock_store::{DropEvidence, SpaceClass, Store, StoreConfig, WriteError};
 
 use crate::support::{
-    cache_block, create_block, create_config, create_key, create_store, fill_store,
-    list_all_entries, read_block, restart_store, run_test, wait_until, write_block, write_content,
+    accept_content, cache_block, create_block, create_config, create_key, create_patch,
+    create_store, create_version, fill_store, list_all_entries, read_block, restart_store,
+    run_test, wait_until, write_block, write_content,
 };
 
 async fn overwrite_blocks(store: &Store, block_count: u32, sequence: u32) {
@@ -206,4 +207,43 @@ fn keeps_default_metadata_within_its_budget() {
 
         assert!(config.compute_quota_bytes(slot_count) <= quota_bytes, "config={config:?}");
     }
+}
+
+#[test]
+fn admits_last_new_blocks_while_overwrites_occupy_their_share() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        overwrite_blocks(&store, 18, 1).await;
+
+        let _overwrites = store.reserve(SpaceClass::Overwrite, 4).await.unwrap();
+
+        let _new_blocks = store.reserve(SpaceClass::NewBlock, 2).await.unwrap();
+        assert_eq!(store.count_available_slots(SpaceClass::NewBlock), 0);
+        assert!(store.reserve(SpaceClass::WriteBack, 4).await.is_ok());
+    });
+}
+
+#[test]
+fn compacts_log_with_pending_patches_after_mutations_have_filled_it() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        overwrite_blocks(&store, 6, 1).await;
+        for key in (0..6).map(create_key) {
+            let patch = create_patch(key, 1, PageMask::from_index(0), 2);
+            accept_content(&store, key, 2, Some(patch)).await.unwrap();
+        }
+        let prepare = |sequence| {
+            store.prepare(
+                create_key(6),
+                create_version(sequence).to_ballot(),
+                BlockState::UNWRITTEN,
+            )
+        };
+
+        let error = (1..100_000).find_map(|sequence| prepare(sequence).err());
+
+        assert!(matches!(error, Some(WriteError::Busy { .. })), "error={error:?}");
+        store.flush().await.unwrap();
+        overwrite_blocks(&store, 6, 3).await;
+    });
 }

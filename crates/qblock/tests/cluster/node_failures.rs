@@ -70,6 +70,32 @@ fn transfers_only_missed_blocks_and_leaks_nothing_when_node_flaps_100_times() {
 }
 
 #[test]
+fn bounds_repair_traffic_and_leaks_nothing_when_node_flaps_100_times_under_load() {
+    const FLAP_COUNT: usize = 100;
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut idle = VerifiedVolume::create(&cluster, "idle", 40);
+    let mut busy = VerifiedVolume::create(&cluster, "busy", 1);
+
+    busy.run_load(|_| {
+        for _ in 0..FLAP_COUNT {
+            cluster.kill_process("node-2");
+            cluster.start_process("node-2");
+        }
+    });
+
+    // A flap misses at most the 1 MiB of `busy`. Its repair can race with resent whole blocks.
+    let status = cluster.wait_for_live_bytes(41 * MIB);
+    let [disk_bytes, client_bytes] = ["/counters/payload_read_bytes", "/counters/read_bytes"]
+        .map(|field| sum_node_field(&status, field));
+    println!("disk_bytes={disk_bytes} client_bytes={client_bytes}");
+    assert!(disk_bytes <= client_bytes + 2 * FLAP_COUNT * MIB);
+    cluster.wait_until_replicated();
+    cluster.kill_process("node-0");
+    idle.verify_content();
+    busy.verify_content();
+}
+
+#[test]
 fn restores_nothing_from_node_that_missed_discard_deletion_and_recreation() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let mut busy = VerifiedVolume::create(&cluster, "busy", 8);

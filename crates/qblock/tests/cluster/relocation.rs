@@ -136,22 +136,25 @@ fn shrinks_files_when_third_of_nodes_lose_half_their_quota_and_controller_dies()
 
 #[test]
 fn finishes_repair_of_lost_rack_only_after_nodes_are_added() {
-    let cluster = TestCluster::start("--nodes 8 --racks 4 --quota 64MiB");
+    let cluster = TestCluster::start("--nodes 8 --racks 4 --quota 256MiB");
     cluster.run("config set replacement_grace_period 10s");
-    let volume = FilledVolume::create(&cluster, 0.8);
+    let mut volume = FilledVolume::create(&cluster, 0.9);
     cluster.wait_until_replicated();
 
-    ["node-0", "node-4"].iter().for_each(|name| cluster.kill_process(name));
+    volume.run_under_load(|| {
+        ["node-0", "node-4"].iter().for_each(|name| cluster.kill_process(name));
+        wait_until(
+            || cluster.run("status --json"),
+            |status| status.contains("cannot replace a lost member"),
+        );
+    });
 
-    wait_until(
-        || cluster.run("status --json"),
-        |status| status.contains("cannot replace a lost member"),
-    );
-    volume.assert_content();
-    assert_eq!(cluster.run_fsck()["below_quorum_count"], 0);
-    cluster.run("cluster add-node --quota 128MiB --rack spare");
-    cluster.wait_until_replicated();
-    volume.assert_content();
+    let report = cluster.run_fsck();
+    assert!(report["below_quorum_count"] == 0 && report["under_replicated_count"] != 0, "{report}");
+    volume.run_under_load(|| {
+        cluster.run("cluster add-node --quota 512MiB --rack spare");
+        cluster.wait_until_replicated();
+    });
 }
 
 #[test]

@@ -124,35 +124,41 @@ fn check_full_cluster(cluster: &TestCluster, limit_space: impl FnOnce()) {
 #[test]
 fn returns_to_same_usable_space_after_each_of_twenty_deletions_with_restart() {
     let cluster = TestCluster::start("--nodes 3 --quota 32MiB");
-    let kept_data = generate_data(1, MIB);
-    cluster.create_volume("kept", "1MiB").write_all(0, &kept_data);
+    let mut kept = VerifiedVolume::create(&cluster, "kept", 1);
     cluster.run("volume create scratch --size 32MiB");
     let mut filled_sizes = Vec::new();
 
-    for cycle_index in 0..20 {
-        let volume = cluster.open_volume(0, "scratch");
-        let content = fill_volume(&volume, cycle_index);
-        volume.assert_content(0, &content);
-        filled_sizes.push(content.len());
+    kept.run_load(|_| {
+        for cycle_index in 0..20 {
+            let volume = cluster.open_volume(0, "scratch");
+            let content = fill_volume(&volume, cycle_index);
+            volume.assert_content(0, &content);
+            filled_sizes.push(content.len());
 
-        let (is_trimmed, node_name) = (cycle_index % 2 == 0, format!("node-{}", cycle_index % 3));
-        if is_trimmed {
-            volume.trim(0, 32 * MIB).unwrap();
-            cluster.kill_process(&node_name);
-        } else {
-            volume.disconnect();
-            cluster.run("volume delete scratch --yes");
-            cluster.kill_process(&node_name);
-            cluster.run("volume create scratch --size 32MiB");
+            let (is_trimmed, node_name) =
+                (cycle_index % 2 == 0, format!("node-{}", cycle_index % 3));
+            if is_trimmed {
+                volume.trim(0, 32 * MIB).unwrap();
+                cluster.kill_process(&node_name);
+            } else {
+                volume.disconnect();
+                cluster.run("volume delete scratch --yes");
+                cluster.kill_process(&node_name);
+                cluster.run("volume create scratch --size 32MiB");
+            }
+            cluster.start_process(&node_name);
+            // The overwrites in progress take a varying part of up to another MiB.
+            let count_required_bytes =
+                || sum_node_field(&cluster.run_json("status"), "/required_bytes");
+            wait_until(count_required_bytes, |&required_bytes| required_bytes <= 3 * 2 * MIB);
+            cluster.wait_until_replicated();
         }
-        cluster.start_process(&node_name);
-        cluster.wait_until_replicated();
-        cluster.wait_for_live_bytes(MIB);
-    }
+    });
 
     let is_constant = filled_sizes.iter().all(|&size| size == filled_sizes[0]);
     assert!(is_constant && filled_sizes[0] >= 19 * MIB, "filled_sizes={filled_sizes:?}");
-    cluster.open_volume(0, "kept").assert_content(0, &kept_data);
+    cluster.wait_for_live_bytes(MIB);
+    kept.verify_content();
 }
 
 #[test]

@@ -120,6 +120,18 @@ async fn send_offer(cluster: &Rc<Cluster>, offer: &Offer) -> OfferResult {
         let request = OfferGroups { update, offer: offer.clone() };
         let reply = cluster.call_node(offer.change.joining.node_id, &request).await?;
         cluster.merge_state(reply.update);
+        let has_leaving_member = |group_id| {
+            cluster
+                .state()
+                .get_group(group_id)
+                .is_some_and(|group| group.members.contains(&offer.change.leaving))
+        };
+        // The planner would repeat a completed offer without delay.
+        if reply.status == OfferStatus::Completed && offer.iter_group_ids().any(has_leaving_member)
+        {
+            let reason = "the receiver's cluster map conflicts with this node's".into();
+            return Ok((OfferStatus::Failed(reason), reply.space));
+        }
         if reply.status != OfferStatus::InProgress {
             return Ok((reply.status, reply.space));
         }

@@ -67,7 +67,7 @@ impl Drop for StopOnDrop<'_> {
 }
 
 impl<'a> VerifiedVolume<'a> {
-    /// Creates a volume of at least 8 MiB and writes all of it.
+    /// Creates a volume and writes all of it.
     pub fn create(cluster: &'a TestCluster, name: &'a str, size_mib: usize) -> Self {
         let volume = cluster.create_volume(name, &format!("{size_mib}MiB"));
         let range_bytes = size_mib * MIB / CONNECTION_COUNT;
@@ -127,6 +127,7 @@ impl VerifiedRange {
     ) -> Result<(), ClientError> {
         while !progress.is_stopped.load(Ordering::SeqCst) {
             let length = REQUEST_PAGE_COUNTS.choose(&mut self.random).unwrap() * PAGE_BYTES;
+            let length = length.min(self.content.len());
             let start =
                 self.random.random_range(0..=self.content.len() - length) / PAGE_BYTES * PAGE_BYTES;
             let (offset, expected) = (self.offset + start, &self.content[start..][..length]);

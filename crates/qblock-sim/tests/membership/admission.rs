@@ -1,0 +1,88 @@
+//! The receiver's decision on an offer, whatever the sender has predicted (R13).
+
+use qblock_protocol::ReplicaSetChange;
+use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferStatus};
+use qblock_protocol::message::repair::ListEntries;
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use tokio::time::sleep;
+
+use crate::support::{
+    GROUP_ID, OBSERVATION_PERIOD, Roles, create_volume_and_assign_roles, get_group, get_usage,
+    set_slot_count, write_block,
+};
+
+/// Slots below the write limit of a default node, which has 200.
+const AVAILABLE_SLOTS: u32 = 188;
+
+async fn offer_group(
+    cluster: &Cluster,
+    roles: &Roles,
+    slot_count: u32,
+    max_fill: f64,
+) -> OfferStatus {
+    let [leaving, joining] = [&roles.leaving, &roles.joining]
+        .map(|name| cluster.borrow_state().find_node(name).unwrap().to_member());
+    let offer = Offer {
+        change: ReplicaSetChange { leaving, joining },
+        reason: ChangeReason::HighWater,
+        groups: vec![(GROUP_ID, slot_count)],
+        max_fill,
+    };
+    let request = OfferGroups { update: Default::default(), offer };
+    let sender = cluster.get_node(&roles.leaving).unwrap().cluster().clone();
+    sender.call_node(joining.node_id, &request).await.unwrap().status
+}
+
+#[test]
+fn refuses_relocation_above_write_limit() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+
+        assert_eq!(
+            offer_group(&cluster, &roles, AVAILABLE_SLOTS + 1, 1.0).await,
+            OfferStatus::NoRoom
+        );
+        assert_eq!(
+            offer_group(&cluster, &roles, AVAILABLE_SLOTS, 1.0).await,
+            OfferStatus::Completed
+        );
+    });
+}
+
+#[test]
+fn refuses_relocation_that_reaches_fill_of_source() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+
+        assert_eq!(offer_group(&cluster, &roles, 50, 0.25).await, OfferStatus::NoRoom);
+        assert_eq!(offer_group(&cluster, &roles, 49, 0.25).await, OfferStatus::Completed);
+    });
+}
+
+#[test]
+fn counts_admitted_slots_as_used_during_transfer() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<ListEntries>);
+
+        assert_eq!(offer_group(&cluster, &roles, 100, 1.0).await, OfferStatus::InProgress);
+
+        assert_eq!(get_usage(&cluster, &roles.joining).reserved_slots, 100);
+    });
+}
+
+#[test]
+fn keeps_group_whose_move_would_leave_receiver_fuller_than_source() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        for block_index in 0..30 {
+            write_block(&cluster, block_index).await;
+        }
+        let group = get_group(&cluster);
+
+        set_slot_count(&cluster, &roles.leaving, 36).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(get_group(&cluster), group);
+    });
+}

@@ -1,0 +1,100 @@
+//! A record table that tombstones have filled during an outage, in which none is purged (R10, R14).
+
+use std::rc::Rc;
+
+use qblock_client::ErrorKind;
+use qblock_protocol::PAGES_PER_BLOCK;
+use qblock_protocol::message::control::VolumeCommand;
+use qblock_sim::{Cluster, ClusterOptions};
+use tokio::time::sleep;
+
+use crate::support::{
+    OBSERVATION_PERIOD, READER, VOLUME, WRITER, discard_block, get_first_page, get_usage,
+    kill_controllers, read_block, wait_until_true, write_block,
+};
+
+/// These blocks hold data. They follow the tombstones in every listing.
+const LIVE_BLOCK_INDEXES: std::ops::Range<u64> = 1000..1016;
+
+/// Stops node-2, and writes and discards blocks until the other nodes have no row for a new one.
+/// Returns the values of the live blocks.
+async fn fill_table_during_outage(cluster: &Rc<Cluster>) -> Vec<u64> {
+    cluster.create_volume(VOLUME, false).await.unwrap();
+    cluster.kill_process("node-2");
+    let mut values = Vec::new();
+    for block_index in LIVE_BLOCK_INDEXES {
+        values.push(write_block(cluster, block_index).await);
+    }
+    for block_index in 0..LIVE_BLOCK_INDEXES.start {
+        if let Err(error) = cluster.write(WRITER, VOLUME, get_first_page(block_index)).await {
+            assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
+            assert_eq!(get_usage(cluster, "node-0").required_slots as usize, values.len());
+            return values;
+        }
+        discard_block(cluster, VOLUME, block_index).await;
+    }
+    panic!("the record table never filled");
+}
+
+async fn assert_live_values(cluster: &Cluster, values: &[u64]) {
+    for (block_index, &value) in LIVE_BLOCK_INDEXES.zip(values) {
+        assert_eq!(read_block(cluster, READER, block_index).await, value);
+    }
+}
+
+#[test]
+fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge() {
+    let options = ClusterOptions { node_slot_counts: vec![48; 3], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        let values = fill_table_during_outage(&cluster).await;
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.cut_power("node-0");
+        cluster.start_process("node-0");
+
+        assert_live_values(&cluster, &values).await;
+        let discarded = cluster.read(READER, VOLUME, 0..200 * PAGES_PER_BLOCK as u64).await;
+        assert!(discarded.unwrap().iter().all(|&value| value == 0));
+        for block_index in LIVE_BLOCK_INDEXES {
+            write_block(&cluster, block_index).await;
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
+
+        wait_until_true(|| get_usage(&cluster, "node-0").required_slots == 0).await;
+        cluster.start_process("node-2");
+        write_block(&cluster, LIVE_BLOCK_INDEXES.end).await;
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn frees_rows_by_volume_deletion_during_outage() {
+    let options = ClusterOptions { node_slot_counts: vec![48; 3], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        fill_table_during_outage(&cluster).await;
+
+        cluster.administer_volume(VOLUME, VolumeCommand::Delete { is_forced: true }).await.unwrap();
+
+        cluster.create_volume("other", false).await.unwrap();
+        cluster.write(WRITER, "other", 0..1).await.unwrap();
+    });
+}
+
+#[test]
+fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        let values = fill_table_during_outage(&cluster).await;
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+
+        cluster.kill_process("node-0");
+        cluster.start_process("node-2");
+        sleep(OBSERVATION_PERIOD).await;
+        kill_controllers(&cluster);
+
+        assert_live_values(&cluster, &values).await;
+        cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
+        cluster.wait_until_healed().await;
+        write_block(&cluster, LIVE_BLOCK_INDEXES.end).await;
+    });
+}

@@ -1,0 +1,51 @@
+# Writes that wait for space, and a full record table
+
+Unless noted, each fault below has a directed test, and a mutant in `scripts/mutants/mutants.toml`
+that restores it. None of the fixes was timed.
+
+## Later writes starved a waiting one
+
+A refused write releases everything (R2) and retries after up to 250 ms, while a new write tries at
+once. In the simulator, four writers that kept reusing four free slots made a write of three blocks
+fail with `ENOSPC` after 20 s, with three empty nodes in the cluster.
+
+| Option | Assessment (reasoning) |
+| --- | --- |
+| A queue in the client | Does not order the writes of different gateways |
+| A strict queue on the node | Each write waits for the retry delay of every earlier one |
+| A queue in arrival order on each node | Two writes can each be first on one node |
+| `Stage` carries the write's age, and a write defers to those at least 1 s older | Chosen |
+
+A node keeps free slots for the older writes. It also withholds permission to proceed without it,
+since the repair of the missed block would take the same slots. The cost: after a waiting write gives
+up, the slots stay set aside for up to 500 ms.
+
+Overwrites in progress had a similar effect. They counted against the write limit although they have
+their own share, so under continuous overwrites the last new blocks did not fit. They no longer count.
+They also made a node promise relief to a write that could never fit, which then waited 20 s for its
+`ENOSPC`. Running the refill test under load showed this; it has no mutant.
+
+## Tombstones fill the record table during an outage
+
+No tombstone is purged while a member is away (R10), and the table has two rows per slot. Once it is
+full, new blocks get `ENOSPC` although slots are free. Reads, overwrites, discards, restart and volume
+deletion keep working. The tests found two faults:
+
+- **`ENOSPC` outlasted the outage.** The urgent purge ran before the volume's unclean mark was cleared,
+  found no candidate, and counted every tombstone as unpurgeable until the hourly purge. Such a purge
+  now counts as incomplete and is repeated.
+- **Repair filled a returning member's table with tombstones.** With another member down after an
+  unclean detach, reads of acknowledged blocks failed, because resolving them needs a row. Repair now
+  leaves one row per slot to payload records while the group cannot purge.
+
+**Still open.** After an unclean detach, with one member down, each block that is read needs a row on
+both others, and an absence floor needs one for every key of the volume in the group. A member that
+has missed more keys than it has rows cannot supply them. Reads then fail until the absent member
+returns or is replaced; they never return wrong data. Letting the table take quota from free slots
+would raise this limit. It was not built, because the table cannot shrink again.
+
+## Order and pace of replacement
+
+Replacement paced every block, including those of which one survivor held the last copy. These are now
+copied at once. The survivor that coordinates a replica set ranks it by its own missing copies only.
+Copies that the other survivor lacks rely on that node's own repair, which fetches last copies first.
