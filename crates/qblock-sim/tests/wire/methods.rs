@@ -1,0 +1,61 @@
+//! The methods of `qblock-protocol`, without their types.
+
+use qblock_protocol::message::{authority, block, change, control, inspect, repair, session};
+use qblock_protocol::{Method, Role};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::samples::{Sample, generate_sample};
+
+pub struct MethodInfo {
+    pub id: u16,
+    pub name: &'static str,
+    pub roles: &'static [Role],
+    pub request: MessageType,
+    pub reply: MessageType,
+    pub format_request: fn(&[u8]) -> String,
+}
+
+pub struct MessageType {
+    pub generate_sample: fn(u64) -> Sample,
+    /// Decodes a body and encodes it again. Returns `None` if it is malformed.
+    pub recode_body: fn(&[u8]) -> Option<Vec<u8>>,
+}
+
+const fn describe_type<T: Serialize + DeserializeOwned>() -> MessageType {
+    MessageType {
+        generate_sample: generate_sample::<T>,
+        recode_body: |body| match postcard::take_from_bytes::<T>(body) {
+            Ok((value, [])) => postcard::to_stdvec(&value).ok(),
+            _ => None,
+        },
+    }
+}
+
+macro_rules! describe_methods {
+    ($($module:ident: $($method:ident),*;)*) => {
+        &[$($(MethodInfo {
+            id: $module::$method::ID,
+            name: $module::$method::NAME,
+            roles: $module::$method::ROLES,
+            request: describe_type::<$module::$method>(),
+            reply: describe_type::<<$module::$method as Method>::Reply>(),
+            format_request: |body| format!("{:?}", postcard::from_bytes::<$module::$method>(body)),
+        },)*)*]
+    };
+}
+
+pub const METHODS: &[MethodInfo] = describe_methods! {
+    session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries;
+    block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
+        ReadCopy, CacheCopy, SyncCommit, AcquirePermit, ReleasePermit;
+    control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
+        RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
+        RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
+        PrepareRebuild, RestoreState, RemoveController;
+    repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;
+    change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
+        ConfirmPurge, PurgeRecords, CollectCopies;
+    authority: RequestCertificate;
+};
