@@ -1,0 +1,178 @@
+#!/usr/bin/env python3
+"""Checks that each mutant in mutants.toml makes its named test fail.
+
+All mutants are applied to one copy of the workspace under target/, each guarded by an environment
+variable, so one build serves them all. Each named test must also pass without its mutant.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import sys
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
+TARGET_DIRECTORY = ROOT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target")
+COPY_DIRECTORY = TARGET_DIRECTORY / "mutants"
+MUTANT_VARIABLE = "QBLOCK_MUTANT"
+TEST_TIMEOUT_SECONDS = 120
+
+GUARD_SOURCE = f"""
+extern crate self as qblock_protocol;
+pub fn is_mutant(name: &str) -> bool {{
+    static NAME: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("{MUTANT_VARIABLE}").unwrap_or_default());
+    *NAME == name
+}}
+"""
+
+
+@dataclass(frozen=True)
+class Mutant:
+    name: str
+    test: str
+    edits: list[list[str]]
+
+
+def load_mutants() -> list[Mutant]:
+    tables = tomllib.loads(Path(__file__).with_name("mutants.toml").read_text())
+    return [
+        Mutant(f"{rule}.{name}", **fields)
+        for rule, mutants in tables.items()
+        for name, fields in mutants.items()
+    ]
+
+
+def read_workspace() -> dict[Path, bytes]:
+    paths = [*ROOT_DIRECTORY.glob("Cargo.*"), *ROOT_DIRECTORY.glob("crates/**/*")]
+    return {path.relative_to(ROOT_DIRECTORY): path.read_bytes() for path in paths if path.is_file()}
+
+
+def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
+    """Exits with a list of the anchors that do not match exactly once."""
+    errors = []
+    for mutant in mutants:
+        for short_path, anchor, replacement in mutant.edits:
+            crate, _, module_path = short_path.partition("/")
+            path = Path(f"crates/qblock-{crate}/src/{module_path}")
+            source = files.get(path, b"").decode()
+            pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", anchor)))
+            matches = list(re.finditer(pattern, source))
+            if len(matches) != 1:
+                errors.append(f"{mutant.name}: {len(matches)} matches in {path} for: {anchor}")
+                continue
+            guard = f'qblock_protocol::is_mutant("{mutant.name}")'
+            text = replacement.replace("$MUTANT", guard).replace("$ANCHOR", matches[0][0])
+            files[path] = (
+                source[: matches[0].start()] + text + source[matches[0].end() :]
+            ).encode()
+    if errors:
+        sys.exit("\n".join([*errors, "Update these anchors in scripts/mutants/mutants.toml."]))
+    files[Path("crates/qblock-protocol/src/lib.rs")] += GUARD_SOURCE.encode()
+    # Another version gives the mutated crates their own artifacts beside the shared dependencies.
+    manifest = Path("Cargo.toml")
+    files[manifest] = re.sub(rb'(?m)^(version = "[^"]*)', rb"\1-mutants", files[manifest], count=1)
+    # Cargo would put a mutated executable at the path of the real one.
+    for path in [path for path in files if path.match("src/main.rs")]:
+        del files[path]
+
+
+def write_copy(files: dict[Path, bytes]) -> None:
+    """Leaves unchanged files alone, so that Cargo does not rebuild them."""
+    for path in COPY_DIRECTORY.glob("crates/**/*"):
+        if path.is_file() and path.relative_to(COPY_DIRECTORY) not in files:
+            path.unlink()
+    for relative_path, content in files.items():
+        path = COPY_DIRECTORY / relative_path
+        if not path.exists() or path.read_bytes() != content:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_bytes(content)
+
+
+def build_tests(mutants: list[Mutant]) -> dict[str, str]:
+    """Returns the executable of each `CRATE/TARGET` that a mutant names."""
+    command = ["cargo", "test", "--no-run", "--message-format=json-render-diagnostics"]
+    for suite in sorted({mutant.test.split()[0] for mutant in mutants}):
+        crate, target = suite.split("/")
+        command += ["--package", f"qblock-{crate}", "--test", target]
+    command += ["--target-dir", str(TARGET_DIRECTORY)]
+    build = subprocess.run(
+        command, cwd=COPY_DIRECTORY, stdout=subprocess.PIPE, text=True, check=False
+    )
+    if build.returncode != 0:
+        sys.exit(f"The mutated workspace in {COPY_DIRECTORY} does not build.")
+    executables = {}
+    for message in map(json.loads, build.stdout.splitlines()):
+        if message.get("executable"):
+            crate = Path(message["manifest_path"]).parent.name.removeprefix("qblock-")
+            executables[f"{crate}/{message['target']['name']}"] = message["executable"]
+    return executables
+
+
+def run_test(executables: dict[str, str], test: str, mutant_name: str) -> str:
+    """Returns the test's output."""
+    suite, test_name = test.split()
+    try:
+        return subprocess.run(
+            [executables[suite], "--exact", test_name],
+            env=os.environ | {MUTANT_VARIABLE: mutant_name, "RUST_BACKTRACE": "0"},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+            check=False,
+            timeout=TEST_TIMEOUT_SECONDS,
+        ).stdout
+    except subprocess.TimeoutExpired as error:
+        return str(error)
+
+
+def check_mutant(executables: dict[str, str], mutant: Mutant) -> tuple[bool, str]:
+    """Returns whether the named test detects `mutant`, and the test's failure or the problem."""
+    output = run_test(executables, mutant.test, "")
+    if " 1 passed;" not in output:
+        return False, f"the test is missing or fails without the mutant:\n{output}"
+    output = run_test(executables, mutant.test, mutant.name)
+    failure = re.search(r"panicked at .*\n.*", output)
+    if " 1 failed;" not in output or not failure:
+        return False, f"the test does not fail: {output.strip().splitlines()[-1]}"
+    return True, " ".join(failure[0].split())[:300]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("prefixes", nargs="*", help="names to check, such as R8. [default: all]")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent tests")
+    parser.add_argument("--anchors-only", action="store_true", help="check the anchors and exit")
+    parser.add_argument("--verbose", action="store_true", help="print how each test failed")
+    arguments = parser.parse_args()
+
+    mutants, files = load_mutants(), read_workspace()
+    prefixes = tuple(arguments.prefixes or [""])
+    selected = [mutant for mutant in mutants if mutant.name.startswith(prefixes)]
+    if not selected:
+        parser.error(f"no mutant's name starts with any of {prefixes}")
+    apply_mutants(files, mutants)
+    if arguments.anchors_only:
+        return
+    write_copy(files)
+    executables = build_tests(mutants)
+
+    detected_count = 0
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = executor.map(lambda mutant: check_mutant(executables, mutant), selected)
+        for mutant, (is_detected, detail) in zip(selected, results, strict=True):
+            print(f"{'detected' if is_detected else 'FAILED  '} {mutant.name}: {mutant.test}")
+            if arguments.verbose or not is_detected:
+                print(f"         {detail}")
+            detected_count += is_detected
+    print(f"{detected_count} of {len(selected)} mutants detected")
+    sys.exit(detected_count != len(selected))
+
+
+if __name__ == "__main__":
+    main()
