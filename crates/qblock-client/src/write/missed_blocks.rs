@@ -11,11 +11,11 @@ use qblock_protocol::message::block::{
 };
 use qblock_protocol::{NodeId, RecordKind};
 use qblock_quorum::NodeConnection;
-use smallvec::smallvec;
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::round::{Round, Voter};
+use super::voter_call::Phase;
 use crate::VolumeError;
 use crate::attachment::Attachment;
 use crate::volume_state::VolumeState;
@@ -53,15 +53,19 @@ impl VolumeState {
             round.send_release();
             let mut error = round.create_space_error(node_id);
             *round = loop {
-                if matches!(error, VolumeError::Fenced { .. }) || !backoff.wait_for_retry().await {
+                if !backoff.wait_for_retry().await {
                     return Err(error);
                 }
-                let stripes = smallvec![Rc::clone(&round.blocks)];
-                match self.reserve_stripes(attachment, stripes, start_time, deadline).await {
-                    Ok(mut rounds) => break rounds.remove(0),
+                // Other stripes may be committed, so the limit for new blocks no longer applies (R2).
+                let mut next_round = Round::new(self, attachment, Rc::clone(&round.blocks))?;
+                next_round.flag_unreachable_voters();
+                let phase = Phase::Stage { submit_time: start_time, is_admitted: true };
+                match next_round.stage_blocks(phase, deadline).await {
+                    Ok(()) => break next_round,
                     Err(attempt_error) => error = attempt_error.error,
                 }
             };
+            self.check_attachment(attachment)?;
         }
         Ok(None)
     }

@@ -58,9 +58,10 @@ impl VolumeState {
         let is_staged = self.context.config.write_path == WritePath::Staged
             || !rounds.iter().all(Round::is_covered_by_credits);
         if is_staged {
+            let phase = Phase::Stage { submit_time, is_admitted: false };
             // Boxed to keep the future of the common case small.
             let staging =
-                try_join_stripes(&mut rounds, |round| round.stage_blocks(submit_time, deadline));
+                try_join_stripes(&mut rounds, |round| round.stage_blocks(phase, deadline));
             let result = Box::pin(staging).await;
             if let Err(error) = result.and_then(|_| Ok(self.check_attachment(attachment)?)) {
                 rounds.into_iter().for_each(Round::release_staged_blocks);
@@ -120,13 +121,13 @@ impl Round {
             && self.blocks.iter().any(|block| !block.is_overwrite)
     }
 
-    async fn stage_blocks(
+    pub async fn stage_blocks(
         &mut self,
-        submit_time: Instant,
+        phase: Phase,
         deadline: Instant,
     ) -> Result<(), AttemptError> {
-        self.start_phase(|_| Phase::Stage { submit_time });
-        let result = self.wait_for_quorum(Phase::Stage { submit_time }, deadline).await;
+        self.start_phase(|_| phase);
+        let result = self.wait_for_quorum(phase, deadline).await;
         let is_awaited = |voter: &&Voter| voter.is_waiting() && self.needs_reservation(voter);
         if result.is_ok()
             && let Some(voter) = self.voters.iter().find(is_awaited)
@@ -138,6 +139,7 @@ impl Round {
             }
         }
         match (result, self.find_space_refusal()) {
+            (Ok(()), _) if matches!(phase, Phase::Stage { is_admitted: true, .. }) => Ok(()),
             (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => Ok(()),
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })

@@ -18,7 +18,7 @@ use crate::context::ClientContext;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
-    Stage { submit_time: Instant },
+    Stage { submit_time: Instant, is_admitted: bool },
     Accept(Admission),
 }
 
@@ -68,8 +68,9 @@ impl VoterCall {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
         let (credits, proposal_count) = (credit_use.update, proposals.len());
         let reply = match self.phase {
-            Phase::Stage { submit_time } => {
-                let request = Stage { header, credits, age: submit_time.elapsed(), proposals };
+            Phase::Stage { submit_time, is_admitted } => {
+                let request =
+                    Stage { header, is_admitted, credits, age: submit_time.elapsed(), proposals };
                 context.cluster.request_vote(connection, member, &request).await?
             }
             Phase::Accept(admission) => {

@@ -23,7 +23,7 @@ pub(super) struct StagedBlock {
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
     let node = &session.node;
-    let Stage { header, credits, age, proposals } = request;
+    let Stage { header, is_admitted, credits, age, proposals } = request;
     session.space.borrow_mut().credits.spend(credits, Instant::now());
     let volume = node.check_header(header)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
@@ -32,9 +32,13 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
         .map(|proposal| proposal.key)
         .collect();
     let earlier_demand = node.sum_earlier_demand(age);
+    let (admission, awaited_slots) = match is_admitted {
+        true => (Admission::Reserved, 0),
+        false => (Admission::Unreserved, earlier_demand.slot_count),
+    };
     let mut results = Vec::with_capacity(proposals.len());
     for proposal in proposals {
-        let mut result = session.stage_proposal(&volume, proposal, earlier_demand.slot_count).await;
+        let mut result = session.stage_proposal(&volume, proposal, awaited_slots, admission).await;
         // The repair of a write that proceeds without this node would take freed space too.
         if let Err(BlockError::OutOfSpace { is_repair_expected, .. }) = &mut result {
             *is_repair_expected &= !earlier_demand.is_blocked;
@@ -61,6 +65,7 @@ impl Session {
         volume: &VolumeEntry,
         proposal: Proposal,
         awaited_slots: u32,
+        admission: Admission,
     ) -> Result<(), BlockError> {
         let node = &self.node;
         let Proposal { key, ballot, record, .. } = proposal;
@@ -74,13 +79,15 @@ impl Session {
             None => self.take_credit_slot(&proposal),
         };
         if reservation.slot_count() == 0 {
-            node.admit_record(key)?;
+            if admission == Admission::Unreserved {
+                node.admit_record(key)?;
+            }
             if node.lacks_payload(&proposal) && !has_base {
                 let available_slots = node.store.count_available_slots(SpaceClass::NewBlock);
                 if (1..=awaited_slots).contains(&available_slots) && !node.store.has_slot(key) {
                     return Err(node.refuse_for_space(true));
                 }
-                reservation = self.reserve_slot(key, Admission::Unreserved).await?;
+                reservation = self.reserve_slot(key, admission).await?;
             }
         }
         self.insert_staged(key, record.version, proposal.content, reservation)

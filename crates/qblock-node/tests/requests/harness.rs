@@ -196,8 +196,13 @@ impl TestCluster {
 
     pub async fn send_stage(&self, index: usize, proposal: &Proposal) -> Result<(), BlockError> {
         let (credits, proposals) = (UpdateCredits::default(), vec![proposal.clone()]);
-        let request =
-            Stage { header: self.create_header(), credits, age: Duration::ZERO, proposals };
+        let request = Stage {
+            header: self.create_header(),
+            is_admitted: false,
+            credits,
+            age: Duration::ZERO,
+            proposals,
+        };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 

@@ -176,6 +176,8 @@ pub struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub header: VoteHeader,
+    /// Whether a majority had reserved the write before, so that it may use the recovery reserve.
+    pub is_admitted: bool,
     pub credits: UpdateCredits,
     /// Time since the write was submitted. A full node gives freed space to the oldest writes.
     pub age: Duration,

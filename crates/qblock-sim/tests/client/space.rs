@@ -6,15 +6,17 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
-use qblock_protocol::message::block::{Accept, SyncCommit};
+use qblock_protocol::message::block::{Accept, AcquirePermit, SyncCommit};
 use qblock_protocol::message::change::OfferGroups;
+use qblock_protocol::message::control::{AdminCommand, Setting};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, count_required_slots, create_config,
-    create_options, create_snapshot, create_volume, generate_data, get_error_kind, get_head_key,
-    measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
+    BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
+    create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
+    get_head_key, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
+    write_data,
 };
 
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
@@ -215,5 +217,30 @@ fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
 
         assert!(client.get_counters().space_wait_count > 0);
         assert_content(volume, end, &data).await;
+    });
+}
+
+#[test]
+fn completes_admitted_write_whose_holders_fill_while_its_permit_fails() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, STRIPE, 1).await;
+        cluster.cut_power("node-2");
+        write_data(&volume, STRIPE, BLOCK, 2).await;
+        sleep(TIMEOUT / 4).await;
+        let network = cluster.network();
+        let rule_id =
+            network.add_rule(RuleAction::Drop, |message| message.is_request::<AcquirePermit>());
+        let permit_request =
+            network.wait_for_message(|message| message.is_request::<AcquirePermit>());
+
+        let (data, ()) = join(write_data(&volume, 3 * STRIPE - BLOCK, 2 * BLOCK, 3), async {
+            permit_request.await;
+            let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.03));
+            cluster.administer(command).await.unwrap();
+            network.remove_rule(rule_id);
+        })
+        .await;
+
+        assert_content(&volume, 3 * STRIPE - BLOCK, &data).await;
     });
 }
