@@ -33,13 +33,14 @@ def create_parser() -> argparse.ArgumentParser:
         nargs="+",
         choices=SYSTEMS,
         default=["hardware", "ceph", "qblock"],
-        help="what each round measures; `pressure` is `qblock bench pressure`, and `paths` is "
+        help="what each round measures; `full` fills qblock nodes of 4 GiB, "
+        "`pressure` is `qblock bench pressure`, and `paths` is "
         "the other operations that users wait for",
     )
     add("--jobs", nargs="+", default=["*"], metavar="GLOB", help="names of the jobs to run")
     add("--rounds", type=int, default=3, help="runs of each job; 0 only reports")
-    add("--seconds", type=float, default=5, help="duration of a throughput job")
-    add("--node-mib", type=int, default=4096, help="size of each of the six nodes or OSDs")
+    add("--seconds", type=float, default=4, help="duration of a throughput job")
+    add("--node-mib", type=int, default=2048, help="size of each of the six nodes or OSDs")
     add("--directory", type=Path, default="/var/tmp", help="parent of the temporary clusters")
     add("--program", type=Path, default=DEFAULT_PROGRAM, help="the qblock binary")
     add("--no-plot", action="store_true", help="do not draw the plot, which needs Matplotlib")

@@ -21,6 +21,8 @@ from harness.processes import wait_until
 
 # Both systems report their health from heartbeats.
 HEALTH_REPORT_DELAY_SECONDS = 2
+# Lets file growth, repair and the disk's own write-back end after a fill.
+SETTLING_SECONDS = 5
 # The second parameter gives every run the same hot offsets.
 ZIPF = ("--random_distribution=zipf:1.1:0.5",)
 POISSON_RATES = (400, 1600, 3200, 4800, 6400)
@@ -72,6 +74,7 @@ def create_filled_volumes(cluster: Cluster, layout: Layout) -> list[Target]:
     names = (f"volume{index}" for index in range(VOLUME_COUNT))
     targets = [cluster.create_volume(name, layout.volume_bytes) for name in names]
     fill_targets(targets)
+    time.sleep(SETTLING_SECONDS)
     return targets
 
 

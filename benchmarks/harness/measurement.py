@@ -21,11 +21,13 @@ class Measurement:
     client_cpu_seconds_per_gb: float | None = None
     write_amplification: float | None = None
     fill_percent: float | None = None
+    read_p99_ms: float | None = None
+    demotion_count: float | None = None
 
     def format_row(self) -> str:
         system, job, *figures = astuple(self)
         cells = ["" if figure is None else format_figure(figure) for figure in figures]
-        return ",".join([system, job, *cells])
+        return ",".join([system, job, *cells]).rstrip(",")
 
 
 def format_figure(figure: float) -> str:

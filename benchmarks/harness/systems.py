@@ -7,16 +7,16 @@ from dataclasses import replace
 from pathlib import Path
 
 from harness.ceph_cluster import start_ceph
-from harness.cluster import MIB
+from harness.cluster import MIB, Layout
 from harness.fio import Target, Workload, fill_targets, run_workload
 from harness.hardware import measure_hardware
 from harness.jobs import (
     HEALTH_REPORT_DELAY_SECONDS,
     JOBS,
+    SETTLING_SECONDS,
     RunOptions,
     create_filled_volumes,
     run_jobs,
-    wait_until_recovered,
 )
 from harness.measurement import Measurement
 from harness.processes import run_command
@@ -24,9 +24,11 @@ from harness.qblock_cluster import QblockCluster, start_qblock
 from harness.user_paths import USER_PATH_JOBS, measure_user_paths
 
 NEARLY_FULL_FRACTION = 0.94
+# Log and metadata take at most 1% of a node of this size.
+FULL_CLUSTER_LAYOUT = Layout(4096 * MIB)
 PRESSURE_JOBS = {
     "pressure-85": "--fill 85%",
-    "pressure-50": "--fill 50% --quota 4GiB",
+    "pressure-50": "--fill 50%",
     "pressure-94": "--fill 94% --quota 4GiB",
 }
 
@@ -38,11 +40,15 @@ def measure_ceph(directory: Path, options: RunOptions) -> Iterator[Measurement]:
 
 def measure_qblock(directory: Path, options: RunOptions) -> Iterator[Measurement]:
     with start_qblock(options.program, directory, options.layout) as cluster:
+        yield from run_jobs(cluster, create_filled_volumes(cluster, options.layout), options)
+
+
+def measure_full_qblock(directory: Path, options: RunOptions) -> Iterator[Measurement]:
+    options = replace(options, layout=FULL_CLUSTER_LAYOUT)
+    with start_qblock(options.program, directory, options.layout) as cluster:
         targets = create_filled_volumes(cluster, options.layout)
-        yield from run_jobs(cluster, targets, options)
         for name, measure in FULL_CLUSTER_JOBS.items():
             if options.is_selected(name):
-                wait_until_recovered(cluster)
                 yield replace(measure(cluster, targets, options), job=name)
 
 
@@ -51,7 +57,7 @@ def measure_nearly_full_writes(
 ) -> Measurement:
     missing_bytes = (NEARLY_FULL_FRACTION - cluster.measure_fill()) * options.layout.usable_bytes
     fill_targets([cluster.create_volume("filler", int(missing_bytes) // MIB * MIB)])
-    wait_until_recovered(cluster)
+    time.sleep(SETTLING_SECONDS)
     fill_percent = 100 * cluster.measure_fill()
     workload, process_ids = JOBS["write-64k"].workload, cluster.list_process_ids()
     measurement = run_workload(workload, targets, options.duration_seconds, process_ids)
@@ -97,6 +103,8 @@ def measure_pressure(directory: Path, options: RunOptions) -> Iterator[Measureme
             server_cpu_seconds_per_gb=report["cpu_seconds_per_gigabyte"],
             write_amplification=report["disk_bytes_per_client_byte"],
             fill_percent=100 * report["fill"],
+            read_p99_ms=result["reads"]["p99_ms"],
+            demotion_count=sum(report["drop_counts"].get(key, 0) for key in ("cached", "surplus")),
         )
 
 
@@ -104,6 +112,7 @@ SYSTEMS: dict[str, Callable[[Path, RunOptions], Iterator[Measurement]]] = {
     "hardware": measure_hardware,
     "ceph": measure_ceph,
     "qblock": measure_qblock,
+    "full": measure_full_qblock,
     "pressure": measure_pressure,
     "paths": measure_user_paths,
 }

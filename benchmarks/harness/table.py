@@ -83,7 +83,7 @@ def format_comparison(measurements: Sequence[Measurement]) -> str:
     """Leaves out the rows whose job did not run."""
     rows = []
     for row in ROWS:
-        qblock = list_figures(measurements, ["qblock", "pressure"], row.job, row.field)
+        qblock = list_figures(measurements, ["qblock", "full", "pressure"], row.job, row.field)
         ceph = list_figures(measurements, ["ceph"], row.job, row.field)
         limit_job = row.job if row.limit_job is None else row.limit_job
         limits = list_figures(measurements, ["hardware"], limit_job, row.field)
