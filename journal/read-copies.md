@@ -32,5 +32,5 @@ single block, and only if the handle's previous read fell through.
 | When to copy | On the first read: an export would write a copy of every block. | After 3 reads of one version. An overwrite restarts the count. |
 | Which node | The least loaded: each client would create its own copy and know only that one. | Rendezvous hashing per block over the rack, so clients find each other's copies and a stripe is spread. |
 | A busy or slow copy node | Always use the copy: with one node per rack, that node serves all hot payload. | Use the members while it has 16 more pending calls than they do, or after the hedge delay. |
-| Head blocks in memory | Never. | After 12 reads of one version. A quorum still confirms the version on every read, so only the payload transfer is saved. |
+| Head blocks in memory | Never. | The requested pages from the second read of one version, and the whole block after 12 (see `cpu-and-wake-ups.md`). A quorum still confirms the version on every read, so only the payload transfer is saved. |
 | Hot blocks exceed the memory | Fetch the whole block on each miss: 16 times the bytes for 4 KiB reads. | The count restarts when a block enters memory, so at most every third read of a snapshot block is a whole one. |
