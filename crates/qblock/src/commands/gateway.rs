@@ -63,6 +63,10 @@ pub struct RunOptions {
     /// two write paths
     #[arg(long, env = "QBLOCK_STAGED_WRITES", value_parser = BoolishValueParser::new())]
     staged_writes: bool,
+    /// Rewrite a whole block when a write changes more of its 16 pages. A lower value writes fewer
+    /// bytes to the disks, but adds a read to such writes
+    #[arg(long, value_name = "COUNT", env = "QBLOCK_MAX_PATCH_PAGES", default_value_t = ClientConfig::default().max_patch_pages)]
+    max_patch_pages: usize,
     #[command(flatten)]
     _config: ConfigFileOption,
 }
@@ -97,6 +101,7 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         } else {
             WritePath::default()
         },
+        max_patch_pages: run_options.max_patch_pages,
         block_cache_bytes: usize::try_from(cache_size)? / worker_count,
         ..ClientConfig::default()
     };
