@@ -21,11 +21,11 @@ LOAD_OPTIONS = "--volumes 40 --size 16MiB --threads 4 --duration 6s"
 LOAD_BYTES = 40 * 16 << 20
 # Counters whose sum shows that the background work took place.
 WORK_COUNTERS = (
-    "store_drops_deleted_volume",
-    "store_drops_surplus",
+    "drops_deleted_volume",
+    "drops_surplus",
     "scrubbed_block_count",
     "repaired_block_count",
-    "store_prewritten_bytes",
+    "prewritten_bytes",
 )
 
 
@@ -50,7 +50,8 @@ def run_scenarios(cluster: QblockCluster, gateways: list[str], request_rate: int
         report = load.result()
         worst_p99_ms = max(second["small_writes"]["p99_ms"] for second in report["seconds"])
         latencies = [report["small_writes"][field] for field in ("p50_ms", "p99_ms", "max_ms")]
-        counts = [new - old for new, old in zip(after, before, strict=True)]
+        # A restart resets the node's counters.
+        counts = [max(new - old, 0) for new, old in zip(after, before, strict=True)]
         print(name, *latencies, worst_p99_ms, report["error_count"], *counts, sep=",", flush=True)
 
     def run_qemu_io(*commands: str) -> None:
@@ -82,7 +83,7 @@ def run_scenarios(cluster: QblockCluster, gateways: list[str], request_rate: int
     measure_load("repair after a restart", cluster.restart_first_node)
     wait_until(cluster.is_healthy)
     measure_load("lowered quota", lambda: cluster.run("node", "set-quota", "node-1", "768MiB"))
-    wait_until_unchanged(cluster, "store_block_written_bytes")
+    wait_until_unchanged(cluster, "block_written_bytes")
     cluster.run("node", "set-quota", "node-1", "2GiB")
     measure_load("deletion of 2 GiB", lambda: cluster.run("volume", "delete", "bulk", "--yes"))
 

@@ -17,6 +17,9 @@ use crate::{SpaceClass, StoreFailed};
 
 /// Interval between probes of a full filesystem, and between attempts to shrink further.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Pause between the steps of a truncation, each of which blocks all I/O on the file.
+const TRUNCATION_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_TRUNCATION_STEP_SLOTS: u32 = 64;
 const MAX_CONCURRENT_MOVES: usize = 8;
 
 impl Engine {
@@ -53,7 +56,9 @@ impl Engine {
                 self.move_blocks_below(SlotIndex(target_slots)).await;
                 self.flush().await?;
             }
-            self.truncate_free_slots().await?;
+            while self.truncate_free_slots().await? {
+                sleep(TRUNCATION_INTERVAL).await;
+            }
             sleep(RETRY_INTERVAL).await;
         }
     }
@@ -135,7 +140,8 @@ impl Engine {
         self.wait_until_durable(sequence).await.ok()
     }
 
-    async fn truncate_free_slots(&self) -> Result<(), StoreFailed> {
+    /// Performs one step of truncation. Returns `false` if none is needed or possible.
+    async fn truncate_free_slots(&self) -> Result<bool, StoreFailed> {
         let _guard = self.resize_lock.lock().await;
         let slot_count = {
             let mut state = self.state.borrow_mut();
@@ -145,14 +151,17 @@ impl Engine {
             let slot_count =
                 slot_count.max(allocator.used_count() + state.get_usage().reserved_slots);
             if slot_count >= allocator.capacity() {
-                return Ok(());
+                return Ok(false);
             }
+            let step_slots = (self.config.growth_step_slots / 4).max(MIN_TRUNCATION_STEP_SLOTS);
+            let slot_count = slot_count.max(allocator.capacity().saturating_sub(step_slots));
             state.slots.allocator.set_capacity(slot_count);
             slot_count
         };
         self.update_superblock(|superblock| superblock.slot_count = slot_count).await?;
         let length_bytes = self.files.layout.compute_data_bytes(slot_count);
-        self.check_io("file truncation", self.files.data.set_length(length_bytes).await)
+        self.check_io("file truncation", self.files.data.set_length(length_bytes).await)?;
+        Ok(true)
     }
 }
 
