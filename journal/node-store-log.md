@@ -58,8 +58,8 @@ write, find other pages, and discard acknowledged frames. Reuse and compaction w
 which under load is the next frame.
 
 Syncs of one file never overlap. An error is reported to one sync, so a concurrent one could succeed
-and be acknowledged first. The next frame's writes still overlap the sync. The cost in latency is
-not measured.
+and be acknowledged first. The next frame's writes still overlap the sync. Most frames now use
+durable writes instead: see `write-path.md`.
 
 Each guard was removed once, and the random crash test was run on seeds from 0 (measured):
 
