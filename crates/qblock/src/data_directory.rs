@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use qblock_protocol::Role;
 use qblock_rpc::{CertificateInfo, PeerIdentity, write_private_file};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use serde::{Deserialize, Serialize};
 
 use crate::provisioning::create_private_directory;
@@ -52,10 +53,19 @@ impl DataDirectoryLock {
                 }
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
+            disable_copy_on_write(&directory);
             Ok(Self { _directory: directory })
         };
         lock_directory().with_context(|| format!("cannot use the data directory {path:?}"))
     }
+}
+
+/// Makes btrfs overwrite the files later created in `directory` in place. Otherwise each log write
+/// needs free space, and a full filesystem stops the process (R14). Other filesystems refuse the flag.
+fn disable_copy_on_write(directory: &File) {
+    let result = ioctl_getflags(directory)
+        .and_then(|flags| ioctl_setflags(directory, flags | IFlags::NOCOW));
+    tracing::debug!(?result, "requested FS_NOCOW_FL for the data directory");
 }
 
 fn check_owner(path: &Path, certificate: &CertificateInfo) -> Result<()> {

@@ -53,14 +53,31 @@ fn refuses_whole_requests_and_keeps_working_at_its_quota() {
 #[test]
 #[ignore = "requires root, loop devices and e2fsprogs"]
 fn refuses_whole_requests_and_keeps_working_on_filesystem_filled_by_another_program() {
+    check_full_filesystem("truncate --size 256M nodes.img; mkfs.ext4 -q -m 0 -b 4096 nodes.img");
+}
+
+#[test]
+#[ignore = "requires root, loop devices and xfsprogs"]
+fn refuses_whole_requests_and_keeps_working_on_full_xfs() {
+    check_full_filesystem("truncate --size 300M nodes.img; mkfs.xfs -q nodes.img");
+}
+
+#[test]
+#[ignore = "requires root, loop devices and btrfs-progs"]
+fn refuses_whole_requests_and_keeps_working_on_full_btrfs() {
+    check_full_filesystem("truncate --size 300M nodes.img; mkfs.btrfs -q nodes.img");
+}
+
+/// Creates the nodes anew on the image `nodes.img` that `format_script` creates, and fills it.
+fn check_full_filesystem(format_script: &str) {
     let cluster = TestCluster::start("--nodes 3 --quota 256MiB");
     cluster.run("cluster down");
     let _unmount = UnmountOnDrop(&cluster);
+    cluster.run_script(format_script);
     cluster.run_script(
-        "truncate --size 256M nodes.img; mkfs.ext4 -q -m 0 -b 4096 nodes.img
-         mkdir mount; mount -o loop nodes.img mount
+        "mkdir mount; mount -o loop nodes.img mount; rm -r cluster/{controller,node}-*/data
          for name in node-0 node-1 node-2; do
-             mv cluster/$name/data mount/$name; ln -s $PWD/mount/$name cluster/$name/data
+             mkdir mount/$name; ln -s $PWD/mount/$name cluster/$name/data
          done",
     );
     cluster.run("cluster up --detach");
