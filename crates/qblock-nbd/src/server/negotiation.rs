@@ -54,8 +54,12 @@ pub async fn negotiate<C: ExportCatalog>(
                 None
             }
         };
-        stream.write_all(&std::mem::take(&mut negotiation.output)).await?;
-        stream.flush().await?;
+        let send_replies = async {
+            stream.write_all(&std::mem::take(&mut negotiation.output)).await?;
+            stream.flush().await
+        };
+        // A client need not wait for the reply to `OPT_ABORT`.
+        let Some(()) = ignore_hangup(send_replies.await)? else { break };
         stream = match (transition, stream) {
             (Some(Transition::Abort), _) => break,
             (Some(Transition::Transmit(parameters)), stream) => {

@@ -112,6 +112,14 @@ pub fn validate_request(
         let message = format!("offset={offset} plus length={length} exceeds size={size_bytes}");
         return reject(code, message);
     }
+    // Zeroing a part of a block takes as long as writing that part.
+    let block_bytes = u64::from(parameters.export.preferred_block_bytes);
+    if flags & command_flag::FAST_ZERO != 0
+        && offset.next_multiple_of(block_bytes) + block_bytes > offset + u64::from(length)
+    {
+        let message = format!("offset={offset} and length={length} cover no whole block");
+        return reject(ErrorCode::NotSupported, message);
+    }
     Ok(())
 }
 

@@ -47,7 +47,8 @@ for use_structured_replies in (False, True):
     client = connect_client(use_structured_replies)
     size = client.get_size()
     client.pwrite(b"abcdef", 4097, nbd.CMD_FLAG_FUA)
-    client.zero(2, 4099, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FAST_ZERO)
+    client.zero(2, 4099, nbd.CMD_FLAG_NO_HOLE)
+    client.zero(65536, 65536, nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FAST_ZERO)
     client.cache(4096, 0)
     assert client.pread(10, 4094) == b"\0\0\0ab\0\0ef\0"
     assert_error("EINVAL", client.pread, 2, size - 1)

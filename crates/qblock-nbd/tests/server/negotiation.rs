@@ -1,4 +1,5 @@
-use qblock_nbd::{ClientError, NbdClient};
+use qblock_nbd::{ClientError, NbdClient, Socket, negotiate};
+use tokio::net::UnixStream;
 
 use crate::memory_device::DEVICE_BYTES;
 use crate::raw_client::{
@@ -119,6 +120,24 @@ async fn reports_server_message_when_connecting_to_unknown_export() {
 
         let ClientError::ExportRefused { message, .. } = error else { panic!("error={error:?}") };
         assert_eq!(message, "no export is named \"missing\"");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn reports_no_error_when_client_closes_before_reply_to_abort() {
+    run_with_server(async |server| {
+        let (server_socket, client_socket) = UnixStream::pair().unwrap();
+        let abort_and_close = async {
+            let mut client = RawClient { socket: Socket::Right(client_socket) };
+            client.receive_bytes(18).await;
+            client.send_bytes(&[vec![0, 0, 0, 0b11], encode_option(OPT_ABORT, &[])].concat()).await;
+        };
+
+        let (result, ()) =
+            tokio::join!(negotiate(Socket::Right(server_socket), server, None), abort_and_close);
+
+        assert!(result.unwrap().is_none());
     })
     .await;
 }

@@ -35,9 +35,12 @@ pub const CMD_CACHE: u16 = 5;
 pub const CMD_WRITE_ZEROES: u16 = 6;
 pub const CMD_BLOCK_STATUS: u16 = 7;
 
+pub const CMD_FLAG_FAST_ZERO: u16 = 1 << 4;
+
 pub const EPERM: u32 = 1;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
+pub const ENOTSUP: u32 = 95;
 
 const COOKIE: u64 = 0x0102_0304_0506_0708;
 

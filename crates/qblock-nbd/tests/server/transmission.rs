@@ -3,8 +3,8 @@ use qblock_nbd::MAX_PAYLOAD_BYTES;
 
 use crate::memory_device::DEVICE_BYTES;
 use crate::raw_client::{
-    CMD_BLOCK_STATUS, CMD_CACHE, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES,
-    EINVAL, ENOSPC, EPERM, RawClient, encode_request, encode_write,
+    CMD_BLOCK_STATUS, CMD_CACHE, CMD_FLAG_FAST_ZERO, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE,
+    CMD_WRITE_ZEROES, EINVAL, ENOSPC, ENOTSUP, EPERM, RawClient, encode_request, encode_write,
 };
 use crate::test_server::{generate_data, run_with_server, wait_until};
 
@@ -114,6 +114,25 @@ async fn stops_starting_reads_while_client_receives_no_replies() {
         server.connect_client().await.flush().await.unwrap();
         let read_count = server.device.started_read_count.get();
         assert!(read_count <= 3, "read_count={read_count}");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_fast_zero_unless_range_covers_whole_block() {
+    const BLOCK_BYTES: u32 = 64 << 10;
+    run_with_server(async |server| {
+        let mut client = RawClient::open_export(&server.unix_address, "disk").await;
+        for (offset, length, expected) in [
+            (0, BLOCK_BYTES - 1, ENOTSUP),
+            (1, 2 * BLOCK_BYTES - 2, ENOTSUP),
+            (0, BLOCK_BYTES, 0),
+            (1, 2 * BLOCK_BYTES - 1, 0),
+        ] {
+            let request = encode_request(CMD_WRITE_ZEROES, CMD_FLAG_FAST_ZERO, offset, length);
+            let error_number = client.send_request(&request).await;
+            assert_eq!(error_number, expected, "offset={offset} length={length}");
+        }
     })
     .await;
 }
