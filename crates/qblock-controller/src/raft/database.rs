@@ -15,7 +15,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use redb::{ReadableTable, TableDefinition};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use crate::DecodeError;
 
@@ -129,6 +129,10 @@ impl Database {
         options.read(true).write(true).create(true).truncate(false).mode(0o600);
         let reserve = SpaceReserve(options.open(directory.join(FILE_NAME))?);
         File::open(directory)?.sync_all()?;
+        // After a failed sync Linux keeps the unwritten pages in its cache and marks them clean.
+        // The integrity check must read what the disk holds.
+        reserve.0.sync_data()?;
+        fadvise(&reserve.0, 0, None, Advice::DontNeed).map_err(io::Error::from)?;
         let mut builder = redb::Database::builder();
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
         let tables = builder.create(directory.join(FILE_NAME)).map_err(redb::Error::from)?;
