@@ -15,8 +15,11 @@ struct Shape {
 
 /// Executes random requests in order, then widens their intervals.
 fn generate_valid_history(rng: &mut SmallRng, shape: &Shape) -> History {
-    let mut pages = vec![0; shape.page_count];
+    // A clone starts with its parent's values, which no write uses.
+    let mut pages =
+        Vec::from_iter((0..shape.page_count).map(|_| u64::MAX * rng.random_range(0..2)));
     let mut history = History::default();
+    history.initial_values.insert(0, (0..).zip(pages.clone()).collect());
     let mut epoch = 0;
     for time in shape.max_delay..shape.max_delay + shape.request_count {
         epoch += u64::from(rng.random_bool(shape.attach_probability));
@@ -96,6 +99,7 @@ fn agrees_with_brute_force_on_mutated_histories() {
         for request in &mut history.requests {
             match (rng.random_range(0..12), &mut request.action) {
                 (0, Action::Read { values }) => values[0] = 0,
+                (4, Action::Read { values }) => values[0] = u64::MAX,
                 (1, _) => request.attach_epochs = 1..=1,
                 (2 | 3, _) => {
                     let start = rng.random_range(0..12);
@@ -104,12 +108,13 @@ fn agrees_with_brute_force_on_mutated_histories() {
                 _ => {}
             }
         }
-        let expected = is_linearizable(&Vec::from_iter(&history.requests), &[0; 3], 0);
+        let initial_pages = Vec::from_iter(history.initial_values[&0].values().copied());
+        let expected = is_linearizable(&Vec::from_iter(&history.requests), &initial_pages, 0);
         let violations = history.find_violations();
         assert_eq!(violations.is_empty(), expected, "seed={seed} history={history:#?}");
         for violation in violations {
             assert!(
-                !is_linearizable(&Vec::from_iter(&violation.requests), &[0; 3], 0),
+                !is_linearizable(&Vec::from_iter(&violation.requests), &initial_pages, 0),
                 "seed={seed}"
             );
         }

@@ -9,6 +9,7 @@ use qblock_protocol::{
     QUORUM_SIZE, Record, RecordKind,
 };
 use qblock_store::{DropCounts, LogSequence};
+use tokio::time::Instant;
 
 use super::groups::{Activation, GroupLog};
 use super::votes::Acceptance;
@@ -29,6 +30,7 @@ struct NodeView {
     obligations: BTreeMap<(BlockKey, Ballot), Obligation>,
     sequence: Option<LogSequence>,
     drops: Option<DropCounts>,
+    last_purge_time: Option<Instant>,
 }
 
 struct Obligation {
@@ -44,8 +46,8 @@ struct KeyHistory {
     ballots: BTreeMap<Rc<str>, Ballot>,
     /// The newest record that a node has treated as committed, and the group's epoch at that time.
     committed: Option<(Record, GroupEpoch)>,
-    /// Whether that record was durable on such a node. Until then a crash can undo the commit.
-    is_commit_durable: bool,
+    /// The newest such record that was durable on that node. A crash can undo a later one.
+    durably_committed: Option<(Record, GroupEpoch)>,
 }
 
 impl KeyHistory {
@@ -54,21 +56,39 @@ impl KeyHistory {
         *highest = ballot.max(*highest);
     }
 
+    fn record_commit(&mut self, record: Record, group_epoch: GroupEpoch, is_durable: bool) {
+        let is_older = |(other, _): (Record, GroupEpoch)| other.version < record.version;
+        if self.committed.is_none_or(is_older) {
+            self.committed = Some((record, group_epoch));
+        }
+        if is_durable && self.durably_committed.is_none_or(is_older) {
+            let first_commit = self.committed.filter(|(newest, _)| *newest == record);
+            self.durably_committed = first_commit.or(Some((record, group_epoch)));
+        }
+    }
+
     fn count_holders(&self, is_counted: impl Fn(Ballot) -> bool) -> usize {
         self.ballots.values().filter(|ballot| is_counted(**ballot)).count()
     }
 }
 
 impl CopyMonitor {
-    pub(crate) fn record_vote(&mut self, node: &RunningNode, acceptance: Acceptance) {
+    pub(crate) fn record_vote(
+        &mut self,
+        node: &RunningNode,
+        acceptance: Acceptance,
+        request_time: Instant,
+    ) {
         self.keys.entry(acceptance.key).or_default().record_ballot(&node.name, acceptance.ballot);
+        let view = self.nodes.entry(node.name.clone()).or_default();
         // A purge can remove the record while its reply waits for a sync.
+        let has_purged_since_request = view.last_purge_time >= Some(request_time)
+            || node.store().get_counters().drops.purged > view.drops.unwrap_or_default().purged;
         let is_purged = acceptance.record.kind != RecordKind::Payload
-            && node.store().get_counters().drops.purged > 0
+            && has_purged_since_request
             && node.store().get_state(acceptance.key).is_none();
         if !is_purged && let Some(member) = node.get_member() {
-            let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
-            obligations.insert(
+            view.obligations.insert(
                 (acceptance.key, acceptance.ballot),
                 Obligation { acceptance, member, is_durable: true },
             );
@@ -92,7 +112,10 @@ impl CopyMonitor {
         let previous_drops = self.nodes.entry(node.name.clone()).or_default().drops.replace(drops);
         if previous_drops != Some(drops) {
             let has_purged = drops.purged > previous_drops.unwrap_or_default().purged;
-            self.scan_node(&cluster.groups.borrow(), node);
+            let view = self.scan_node(&cluster.groups.borrow(), node);
+            if has_purged {
+                view.last_purge_time = Some(Instant::now());
+            }
             self.check_obligations(cluster, node, has_purged);
         }
         if previous_drops.is_none() {
@@ -155,15 +178,10 @@ impl CopyMonitor {
                 view.entries.insert(key, BlockState { payload_status, ..state });
                 let history = self.keys.entry(key).or_default();
                 history.record_ballot(&node.name, ballot);
-                if let Some((_, committed)) = node.store().get_committed_record(key)
-                    && history.committed.is_none_or(|(old, _)| old.version <= committed.version)
-                {
-                    if history.committed.is_none_or(|(old, _)| old != committed) {
-                        (history.committed, history.is_commit_durable) =
-                            (Some((committed, group.epoch)), false);
-                    }
-                    history.is_commit_durable |=
+                if let Some((_, committed)) = node.store().get_committed_record(key) {
+                    let is_durable =
                         node.store().get_block_sequence(key) <= node.store().get_durable_sequence();
+                    history.record_commit(committed, group.epoch, is_durable);
                 }
                 if let Some(member) = member {
                     let acceptance = Acceptance::from_state(key, state, group.epoch);
@@ -251,7 +269,7 @@ impl CopyMonitor {
         catalog: &'a ClusterState,
     ) -> impl Iterator<Item = (BlockKey, Record, GroupEpoch)> + 'a {
         self.keys.iter().filter_map(|(&key, history)| {
-            let (record, group_epoch) = history.committed.filter(|_| history.is_commit_durable)?;
+            let (record, group_epoch) = history.durably_committed?;
             (record.kind == RecordKind::Payload && self.is_reachable(catalog, key)).then_some((
                 key,
                 record,

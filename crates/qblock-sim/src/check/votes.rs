@@ -12,6 +12,7 @@ use qblock_protocol::{
     PayloadStatus, QUORUM_SIZE, Record, RecordKind, Version, VolumeId,
 };
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::Message;
 
@@ -40,6 +41,8 @@ pub(crate) struct VoteLog {
     calls: FxHashMap<(u64, u64), Vec<Acceptance>>,
     /// Each `Read`, by connection and call.
     reads: FxHashMap<(u64, u64), Read>,
+    /// The time at which each `Accept` and `Read` was first sent.
+    request_times: FxHashMap<(u64, u64), Instant>,
     /// The values in each staged version.
     staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
     /// The first version that was proposed with each written value in each block.
@@ -95,6 +98,7 @@ impl VoteLog {
                 Acceptance { key, ballot, record, has_payload, group_epoch: header.group_epoch }
             });
             self.calls.insert(call_id, acceptances.collect());
+            self.request_times.entry(call_id).or_insert_with(Instant::now);
         } else if let Some(Ok(vote)) = message.decode_reply::<Accept>() {
             let results = self.calls[&call_id].iter().zip(vote.value.results);
             let acceptances = Vec::from_iter(
@@ -109,10 +113,15 @@ impl VoteLog {
             return acceptances;
         } else if let Some(read) = message.decode_request() {
             self.reads.insert(call_id, read);
+            self.request_times.entry(call_id).or_insert_with(Instant::now);
         } else if let Some(Ok(vote)) = message.decode_reply::<Read>() {
             return list_reported_records(&self.reads[&call_id], &vote.value);
         }
         Vec::new()
+    }
+
+    pub(crate) fn get_request_time(&self, reply: &Message) -> Instant {
+        self.request_times[&reply.get_call_id().unwrap_or_default()]
     }
 
     fn record_values(&mut self, proposals: &[Proposal]) {

@@ -20,7 +20,7 @@ use crate::process::Process;
 /// A machine that runs one process. Its disk outlives the process.
 pub(super) struct Host {
     pub(super) name: Rc<str>,
-    role: Role,
+    pub(super) role: Role,
     pub(super) rack: String,
     pub(super) slot_count: u32,
     pub(super) disk: MemoryDisk,

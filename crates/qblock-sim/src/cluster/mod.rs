@@ -142,9 +142,11 @@ impl Cluster {
         });
         let cluster = self.clone();
         self.network.add_observer(move |message| {
-            for acceptance in cluster.votes.borrow_mut().observe_message(message) {
+            let mut votes = cluster.votes.borrow_mut();
+            for acceptance in votes.observe_message(message) {
                 let node = cluster.get_node(&message.sender).expect("a voter is running");
-                cluster.copies.borrow_mut().record_vote(&node, acceptance);
+                let request_time = votes.get_request_time(message);
+                cluster.copies.borrow_mut().record_vote(&node, acceptance, request_time);
             }
         });
     }

@@ -8,7 +8,9 @@ use std::time::Duration;
 use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig, NodeError};
 use qblock_protocol::message::control::NodeDescription;
-use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member, NodeMode};
+use qblock_protocol::{
+    BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member, NodeMode, Role,
+};
 use qblock_rpc::{Listener, Network};
 use qblock_store::{LogSequence, RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
@@ -161,9 +163,13 @@ impl Cluster {
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            let rollback = Some((member, self.has_later_witness(member, recovery.sequence)));
+            let witness_roles = self.list_witness_roles(member, recovery.sequence);
+            let rollback = Some((member, !witness_roles.is_empty()));
             host.damage.set(DiskDamage { rollback, ..damage });
-            if self.options.are_witnesses_reachable {
+            if self.options.are_witnesses_reachable
+                && witness_roles.contains(&Role::Gateway)
+                && !witness_roles.contains(&Role::Node)
+            {
                 // A gateway reports its witness only once its connection has ended.
                 sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
             }
@@ -206,15 +212,17 @@ impl Cluster {
         }
     }
 
-    fn has_later_witness(&self, member: Member, sequence: LogSequence) -> bool {
+    /// Returns the role of each process that has seen a position of `member` after `sequence`.
+    fn list_witness_roles(&self, member: Member, sequence: LogSequence) -> Vec<Role> {
         let hosts = self.hosts.borrow();
-        let mut witnesses = hosts.iter().filter_map(|host| {
+        let roles = hosts.iter().filter_map(|host| {
             let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
             let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
-            view.get_witness(member.node_id)
+            let witness = view.get_witness(member.node_id)?;
+            (witness.member == member && witness.position.sequence > sequence.get())
+                .then_some(host.role)
         });
-        witnesses
-            .any(|witness| witness.member == member && witness.position.sequence > sequence.get())
+        roles.collect()
     }
 
     pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {

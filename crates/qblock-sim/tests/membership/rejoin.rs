@@ -8,6 +8,7 @@ use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::change::{CompareWitnesses, DecisionBallot, VoteOnChanges};
 use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BLOCK_BYTES, Member};
+use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::TABLE_FILE_NAME;
 use tokio::time::sleep;
@@ -120,6 +121,41 @@ fn detects_rollback_from_hello_of_gateway_without_partners_or_controllers() {
         write_block(&cluster, 1).await;
 
         wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
+    });
+}
+
+#[test]
+fn detects_rollback_from_witness_in_commit_mark_while_gateway_is_paused() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, ..) = write_around_snapshot(&cluster).await;
+        let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+        kill_controllers(&cluster);
+        cluster.pause_process(&roles.leaving);
+        write_block(&cluster, 0).await;
+        sleep(2 * ClusterConfig::default().commit_delay).await;
+        cluster.pause_process(WRITER);
+
+        cluster.roll_back_disk(&roles.first, &snapshot);
+        cluster.start_process(&roles.first);
+
+        wait_until_true(|| sum_counters(&cluster, "detected_rollbacks") == 1).await;
+    });
+}
+
+#[test]
+fn node_rejoins_again_after_its_rollback_is_undone() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, older_snapshot, _) = write_around_snapshot(&cluster).await;
+        let newer_snapshot = cluster.get_disk(&roles.first).take_snapshot();
+        cluster.roll_back_disk(&roles.first, &older_snapshot);
+        assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
+        let value = write_block(&cluster, 0).await;
+
+        cluster.roll_back_disk(&roles.first, &newer_snapshot);
+
+        assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
+        cluster.cut_power(&roles.second);
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
     });
 }
 
