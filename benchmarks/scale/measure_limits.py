@@ -14,7 +14,9 @@ import statistics
 import struct
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from multiprocessing import Process
 
 HEADER = struct.Struct("<I?")
@@ -24,7 +26,7 @@ DURATION_SECONDS = 1.5
 CONNECT_TIMEOUT_SECONDS = 60
 
 
-def serve_peer(listener):
+def serve_peer(listener: socket.socket) -> None:
     """Reads length-prefixed messages from one connection, and acknowledges those that ask for it."""
     connection, _ = listener.accept()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -36,7 +38,7 @@ def serve_peer(listener):
             connection.sendall(b"\0")
 
 
-def connect_to_peer(address):
+def connect_to_peer(address: tuple[str, int]) -> socket.socket:
     deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
     while True:
         try:
@@ -47,7 +49,7 @@ def connect_to_peer(address):
             time.sleep(0.1)
 
 
-def measure_latencies(operation):
+def measure_latencies(operation: Callable[[], None]) -> list[float]:
     """Repeats `operation` for DURATION_SECONDS and returns each duration in milliseconds."""
     latencies = []
     end_time = time.perf_counter() + DURATION_SECONDS
@@ -57,20 +59,20 @@ def measure_latencies(operation):
     return latencies
 
 
-def measure_medians(name, operation):
+def measure_medians(name: str, operation: Callable[[int], None]) -> dict[str, float]:
     return {
         f"{name}_{size_kib}k_p50_ms": statistics.median(
-            measure_latencies(lambda: operation(size_kib << 10))
+            measure_latencies(partial(operation, size_kib << 10))
         )
         for size_kib in (4, 64)
     }
 
 
-def measure_network(connection):
+def measure_network(connection: socket.socket) -> dict[str, float]:
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     payload = os.urandom(MIB)
 
-    def send_message(size_bytes, needs_reply=True):
+    def send_message(size_bytes: int, needs_reply: bool = True) -> None:
         connection.sendall(HEADER.pack(size_bytes, needs_reply) + payload[:size_bytes])
         if needs_reply:
             connection.recv(1)
@@ -82,7 +84,7 @@ def measure_network(connection):
     return results | {"network_megabytes_per_second": message_count * MIB / 1e6 / DURATION_SECONDS}
 
 
-def measure_disk(directory):
+def measure_disk(directory: str) -> dict[str, float]:
     buffer = memoryview(mmap.mmap(-1, MIB))
     buffer[:] = os.urandom(MIB)
     with tempfile.NamedTemporaryFile(dir=directory) as file:
@@ -90,7 +92,7 @@ def measure_disk(directory):
         for offset in range(0, FILE_BYTES, MIB):
             os.pwrite(descriptor, buffer, offset)
 
-        def overwrite_range(size_bytes=MIB):
+        def overwrite_range(size_bytes: int = MIB) -> None:
             os.pwrite(descriptor, buffer[:size_bytes], random.randrange(0, FILE_BYTES, size_bytes))
 
         results = measure_medians("durable_write", overwrite_range)
@@ -100,7 +102,7 @@ def measure_disk(directory):
     return results | {"disk_megabytes_per_second": write_count * MIB / 1e6 / DURATION_SECONDS}
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("peer", help="host name of the peer")
     parser.add_argument("directory", help="directory on the disk to measure")

@@ -9,9 +9,12 @@ import statistics
 import sys
 from itertools import zip_longest
 from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
 
 
-def merge_latencies(reports):
+def merge_latencies(reports: list[Report]) -> Report:
     summaries = [report["small_writes"] for report in reports]
     return {
         "median_p50_ms": statistics.median_high(summary["p50_ms"] for summary in summaries),
@@ -21,17 +24,17 @@ def merge_latencies(reports):
     }
 
 
-def sum_field(reports, name):
+def sum_field(reports: list[Report], name: str) -> int:
     return round(sum(report[name] for report in reports))
 
 
-def merge_second(seconds):
-    seconds = [second for second in seconds if second]
+def merge_second(padded_seconds: tuple[Report | None, ...]) -> Report:
+    seconds = [second for second in padded_seconds if second]
     megabytes = round(sum_field(seconds, "written_bytes") / 1e6)
     return {"write_megabytes_per_second": megabytes} | merge_latencies(seconds)
 
 
-def merge_phase(name, phases):
+def merge_phase(name: str, phases: list[Report]) -> Report:
     fields = ["write_megabytes_per_second", "write_iops", "error_count", "out_of_space_count"]
     merged = {field: sum_field(phases, field) for field in fields} | merge_latencies(phases)
     if name == "growth":
@@ -41,7 +44,7 @@ def merge_phase(name, phases):
     return merged
 
 
-def main():
+def main() -> None:
     reports = [json.loads(Path(path).read_text()) for path in sys.argv[1:]]
     if not reports:
         sys.exit(f"usage: {sys.argv[0]} REPORT...")

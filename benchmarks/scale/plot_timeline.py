@@ -3,24 +3,29 @@
 
 import argparse
 import json
+from collections.abc import Sequence
 from pathlib import Path
 
+from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 # Each panel has an axis label, a factor, and a legend for each field.
-FAILURE_PANELS = [
-    ("required copies (% of capacity)", 100, {"max_fill": "fullest node", "mean_fill": "mean"}),
+Panel = tuple[str, float, dict[str, str]]
+FAILURE_PANELS: list[Panel] = [
+    ("required copies (%)", 100, {"max_fill": "fullest node", "mean_fill": "mean"}),
     ("repair backlog (groups)", 1, {"degraded_group_count": "groups with a dead member"}),
     ("moved (GB)", 1e-9, {"replaced_bytes": "repair", "relocated_bytes": "relocation"}),
 ]
-GROWTH_PANELS = [
+GROWTH_PANELS: list[Panel] = [
     ("new blocks (GB/s)", 1e-3, {"write_megabytes_per_second": "all machines"}),
     ("write p99 (ms)", 1, {"median_p99_ms": "median machine", "worst_p99_ms": "worst machine"}),
 ]
 
 
-def draw_panels(figure, panels, times, samples):
-    all_axes = figure.subplots(len(panels), sharex=True)
+def draw_panels(
+    figure: Figure, panels: list[Panel], times: Sequence[float], samples: list[dict[str, float]]
+) -> list[Axes]:
+    all_axes = list(figure.subplots(len(panels), sharex=True))
     for axes, (axis_label, factor, legends) in zip(all_axes, panels, strict=True):
         for field, legend in legends.items():
             axes.plot(times, [sample[field] * factor for sample in samples], label=legend)
@@ -30,7 +35,7 @@ def draw_panels(figure, panels, times, samples):
     return all_axes
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
     parser.add_argument("image", type=Path)

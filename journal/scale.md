@@ -1,0 +1,89 @@
+# What 1,000 nodes and 60 machines showed
+
+Hardware and current figures are in `docs/scale.md`. High water and the six-machine runs are from
+`cc3f4e0`, rack loss from `4428455`, and footprint, boot storm and growth from `8cd19e3` plus the change
+that became `9d5b805`. The first two were built just before their rebase.
+
+## An admitted write hung on a full cluster
+
+The first run from 80% to full on 60 machines (`cc3f4e0`) refused 21,836 writes with `ENOSPC`. Another 57
+waited for a minute and failed with `EIO`. The logs were gone, so the cause comes from reading the code. A
+write that a full member will miss asks both holders for a permit. If a holder has just closed the
+connection to revoke credits (544 times in that run), the write released its reservation and reserved
+again as a new block, which a full node never grants. Other stripes of the request could be committed by
+then, so it broke promise 4.
+
+| Option | Problem (reasoning) |
+| --- | --- |
+| Take all permits before the first accept | A request larger than the write-back share waits for itself |
+| Fail with `ENOSPC` | Correct only for a request of one stripe |
+| Stage again from the space for admitted writes (chosen) | One more field in `Stage` |
+
+A simulator test fails without the change. The next run had 20,081 refusals and no other error.
+
+## Repair caused relocation
+
+After the loss of a rack at 90%, the survivors are 93.8% full on average, so none needs to cross high
+water, and each planner already preferred receivers below the water marks. We expected no relocation. But
+hundreds of planners chose from reports up to 5 s old, and a receiver accepted up to its repair limit.
+
+| | Fullest receiver | Above high water | Relocated | Repair |
+| --- | --- | --- | --- | --- |
+| The receiver checks the repair limit | 97.7% | 131 nodes | 653 MiB | 11.0 s |
+| The offer carries the mark that the planner expects (chosen) | 94.9% | 0 | 0 | 10.9 s |
+
+Fresher reports were rejected by reasoning: every planner fetches one entry per node, which is already
+quadratic. A refusal returns the receiver's current space, so the planner corrects itself for one message.
+
+## Startup
+
+A profile of `cluster up` with 1,000 nodes under heavy other load (32 s) showed three things.
+
+- "Ready" was wrong. A node without the map belongs to no group, so it abstained from none and counted as
+  up. It now reports that it needs the map.
+- The leader built and encoded 65,536 entries for each node. The controllers had used 12 CPU seconds when
+  the command returned, and use 4.7 to 6.2 now that they encode once per revision. Fetching the map from
+  other nodes would scale further, but a node's first map should not depend on a peer's word.
+- About 40% of all CPU time was the TLS library's entropy initialization, 35 ms per process. Nobody had
+  guessed that. It is linear, so it stays.
+
+## Found by reading, gains not measured separately
+
+- Each NBD connection looked up the catalog by itself. A restarted gateway with 100 guests could fetch the
+  whole map 100 times. Concurrent lookups now share one call.
+- A planner walked all groups in one step on the thread that serves writes. It now yields every 1,024.
+- A node stopped for good once the cluster state outgrew its journal's snapshot area: 2 MiB on small nodes,
+  while the catalog's limit was 100,000 entries. Growing the area would take space that a full node lacks,
+  so the leader refuses new volumes and snapshots instead. A node that joins later with too small an area
+  still stops.
+- fsck missed a change that the members had decided but the controllers had not yet recorded, and would
+  have counted the leaving member's copies as missing.
+
+## Measuring
+
+Listing every node in turn and merging the lists gives false alarms: a copy can move from a node not yet
+listed to one already listed. The tracker uses fsck's check of one group, which repeats if the members
+changed. A missed write also looks like a lost copy, so half of the volumes get no writes and must be exact.
+
+The first condition for the end of the high-water scenario, "no node is above high water", never became
+true on an overloaded machine, although every node was below it at rest. The likely cause is overwrites in
+flight: one of 1 MiB takes 2% of a 64 MiB node. Each pressured node now has to be seen relieved once.
+
+## One round trip against stage-then-accept
+
+With a 2.2 ms round trip, staging costs 1.6x in 4 KiB latency and 1.5x at 64 KiB, where the second round
+trip carries no payload. Uniform 64 KiB throughput falls only 7%, because the network's bandwidth limits
+it. The skewed mix loses 34%, presumably because a hot block has one version in flight, so latency limits
+its rate. Credits have a price on small nodes: while 25 gateways filled 1,000 nodes of 256 MiB,
+reservations took up to 8% of the capacity.
+
+## Open
+
+- CPU per request is 2.9x that of 6 nodes. Nothing was tried. Candidates are credits that outlast the 2 s
+  return interval, and the witness record that every written node syncs once a second.
+- Repair does not yield to a saturated network: p99 rose from 15 to 129 ms.
+- The throughput runs on 15, 30 and 60 machines were spoiled by their driver, which stopped each machine's
+  node while others still verified. The instances that finished reached 81 MB/s (11 of 15) and 88 MB/s
+  (13 of 60) each, against 95 on six. They are the fastest ones, so this proves nothing.
+- The machine that was to be destroyed at the peak was destroyed 6 s after the writes had ended. All data
+  was then verified without it.
