@@ -29,7 +29,7 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 /// The first write attaches the volume. Other clients' writes then fail with
 /// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
 pub struct Volume {
-    _client: Client,
+    client: Client,
     state: Rc<VolumeState>,
     target: ReadTarget,
     initial_size_bytes: u64,
@@ -52,7 +52,7 @@ impl Volume {
             }
         };
         let is_parent_expected = Cell::new(true);
-        Self { _client: client, state, target, initial_size_bytes, is_parent_expected }
+        Self { client, state, target, initial_size_bytes, is_parent_expected }
     }
 
     pub fn volume_id(&self) -> VolumeId {
@@ -141,7 +141,7 @@ impl Volume {
     pub async fn close(self) {
         let state = (!self.is_read_only()).then(|| Rc::clone(&self.state));
         // The session must stay alive, or the controllers could end the attachment uncleanly.
-        let _client = self._client.clone();
+        let _client = self.client.clone();
         drop(self);
         if let Some(state) = state {
             state.flush_and_detach(DetachMode::ReleaseIfClosed).await;
@@ -154,8 +154,14 @@ impl Volume {
         }
         Ok(Reader {
             is_parent_expected: Some(&self.is_parent_expected),
+            handle: Some(self),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
         })
+    }
+
+    /// Returns whether this client has no attachment and cannot reach the controllers to take one.
+    pub(crate) fn is_unable_to_attach(&self) -> bool {
+        self.state.get_held_epoch().is_none() && self.client.is_leader_silent()
     }
 
     fn get_current_size(&self) -> Option<u64> {

@@ -135,7 +135,12 @@ impl<'a, T> Votes<'a, T> {
 
     /// Waits for one request to end. Returns `None` if it failed or none is outstanding.
     pub async fn receive_vote(&mut self) -> Option<(Member, T)> {
-        self.calls.next().await?.map_err(|error| self.last_error = Some(error)).ok()
+        let result = self.calls.next().await?;
+        // The caller acts on this refusal, so another member's failure must not replace it.
+        if matches!(self.last_error, Some(CallError::Refused(VoteError::FloorOutOfSpace))) {
+            return result.ok();
+        }
+        result.map_err(|error| self.last_error = Some(error)).ok()
     }
 
     /// Fails if `vote_count` and the outstanding requests cannot form a majority, or if a failure

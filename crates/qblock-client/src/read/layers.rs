@@ -106,7 +106,9 @@ impl Reader<'_> {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        Ok(self.context.cluster.read_blocks(self.volume_id, self.target, queries).await?.blocks)
+        let may_skip_r5 = || self.handle.is_some_and(|handle| handle.is_unable_to_attach());
+        let cluster = &self.context.cluster;
+        Ok(cluster.read_blocks(self.volume_id, self.target, queries, may_skip_r5).await?.blocks)
     }
 
     async fn read_copies(self, reads: &mut [BlockRead]) {

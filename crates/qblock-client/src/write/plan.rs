@@ -136,7 +136,8 @@ impl VolumeState {
             .collect();
         self.context.counters.borrow_mut().version_read_count += 1;
         let cluster = &self.context.cluster;
-        for value in cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries).await?.blocks {
+        let read = cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries, || false);
+        for value in read.await?.blocks {
             let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;
             entry.bases[key.block_index.to_stripe_offset()] = Some(match kind {
                 RecordKind::Payload if key.layer_id == attachment.layer_id => {

@@ -45,14 +45,16 @@ impl NodeContext {
             && !self.store.has_payload(proposal.key, proposal.record.version)
     }
 
-    /// Admits the record of a write that has no reservation. Each reserved slot may need a row, and
-    /// the recovery reserve has rows too.
-    pub(super) fn admit_record(&self, key: BlockKey) -> Result<(), BlockError> {
+    /// Each reserved slot may need a row, and the recovery reserve has rows too.
+    pub(super) fn has_free_rows(&self) -> bool {
         let usage = self.store.get_usage();
         let protected_rows = usage.reserved_slots + 2 * self.config.store.reserve_share_slots;
-        if usage.row_count + protected_rows < usage.max_row_count
-            || self.store.get_state(key).is_some()
-        {
+        usage.row_count + protected_rows < usage.max_row_count
+    }
+
+    /// Admits the record of a write that has no reservation.
+    pub(super) fn admit_record(&self, key: BlockKey) -> Result<(), BlockError> {
+        if self.has_free_rows() || self.store.get_state(key).is_some() {
             return Ok(());
         }
         Err(self.refuse_for_space(false))
@@ -89,7 +91,9 @@ impl NodeContext {
         let relief = self.request_relief(is_local_relief_expected);
         BlockError::OutOfSpace {
             is_relief_expected: relief != Relief::None,
-            is_repair_expected: relief == Relief::Sufficient,
+            // A write that proceeds without this node can need its whole write-back share.
+            is_repair_expected: relief == Relief::Sufficient
+                && self.store.is_write_back_share_free(),
         }
     }
 

@@ -44,6 +44,10 @@ impl Credits {
         self.unspent.slot_count()
     }
 
+    pub fn count_slots(&self) -> u32 {
+        self.count_unspent() + self.spent.slot_count()
+    }
+
     pub fn has_credits_older_than(&self, age: Duration, now: Instant) -> bool {
         self.count_unspent() > 0 && now >= self.grant_time + age
     }

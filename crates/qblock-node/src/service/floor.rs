@@ -27,15 +27,21 @@ pub(super) async fn handle_raise_floor(
         let max_floor_count = node.config.store.snapshot_area_bytes / SNAPSHOT_BYTES_PER_FLOOR;
         let group = node.get_voting_group(group_id).ok_or(VoteError::Abstained)?;
         let partner_ids = node.list_voting_partners(&group);
-        if node.journal.count_floors() as u64 >= max_floor_count || partner_ids.is_empty() {
+        if node.journal.count_floors() as u64 >= max_floor_count {
+            return Err(VoteError::FloorOutOfSpace);
+        }
+        if partner_ids.is_empty() {
             return Err(VoteError::Abstained);
         }
         let attempts = (partner_ids.into_iter())
             .map(|partner_id| Box::pin(obtain_partner_keys(node, header, partner_id)));
         // A caller whose timeout expires closes its connection, so the refusal must come earlier.
         let result = timeout(node.config.cluster.call_timeout / 2, select_ok(attempts)).await;
-        if !matches!(result, Ok(Ok(_))) {
+        let Ok(Ok((has_all_keys, _))) = result else {
             return Err(node.check_header(header).err().unwrap_or(VoteError::Abstained));
+        };
+        if !has_all_keys {
+            return Err(VoteError::FloorOutOfSpace);
         }
         if needs_floor(node, header)? {
             node.journal.append(Change::Floor { volume_id, group_id, floor: attach_epoch });
@@ -53,16 +59,20 @@ fn needs_floor(node: &NodeContext, header: VoteHeader) -> Result<bool, VoteError
     Ok(node.journal.get_floor(header.volume_id, header.group_id) < header.attach_epoch)
 }
 
-/// Gives this node an entry for each reachable key for which the fenced partner has one.
+/// Gives this node an entry for each reachable key for which the fenced partner has one. Returns
+/// `false` if the record table has too few rows.
 async fn obtain_partner_keys(
     node: &NodeContext,
     header: VoteHeader,
     partner_id: NodeId,
-) -> Result<(), RepairError> {
+) -> Result<bool, RepairError> {
     let VoteHeader { group_id, group_epoch, volume_id, attach_epoch } = header;
     let group = GroupHeader { group_id, group_epoch };
     let selection = Selection::Volume { volume_id, attach_epoch };
-    apply_partner_listing(node, partner_id, group, selection, obtain_entry).await
+    match apply_partner_listing(node, partner_id, group, selection, obtain_entry).await {
+        Err(RepairError::Write(WriteError::TableFull { .. })) if !node.has_free_rows() => Ok(false),
+        result => result.map(|()| true),
+    }
 }
 
 /// The partner may have dropped the layers that one of its committed records hides. Installing that

@@ -46,10 +46,20 @@ impl Session {
     }
 }
 
+impl Drop for Session {
+    fn drop(&mut self) {
+        let space = self.space.borrow();
+        let staged_count = space.staged.values().filter(|block| block.has_slot).count();
+        self.node.retain_slots(space.credits.count_slots() + staged_count as u32);
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct SessionRegistry {
     spaces: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     last_reclaim_time: Cell<Option<Instant>>,
+    /// Expiry time and slot count of each ended connection's reservations.
+    retained_slots: RefCell<Vec<(Instant, u32)>>,
     pub(super) space_queue: SpaceQueue,
 }
 
@@ -92,7 +102,25 @@ impl NodeContext {
         });
     }
 
+    /// Keeps the slots that an ended connection had reserved free for write-back (promise 3). The
+    /// other members may have acknowledged writes that relied on them and never arrived here.
+    fn retain_slots(&self, slot_count: u32) {
+        if slot_count > 0 {
+            let now = Instant::now();
+            let expiry_time = now + self.config.get_resolution_period();
+            self.sessions.retained_slots.borrow_mut().push((expiry_time, slot_count));
+            self.update_retained_slots(now);
+        }
+    }
+
+    fn update_retained_slots(&self, now: Instant) {
+        let mut retained_slots = self.sessions.retained_slots.borrow_mut();
+        retained_slots.retain(|&(expiry_time, _)| now < expiry_time);
+        self.store.set_retained_slots(retained_slots.iter().map(|&(_, count)| count).sum());
+    }
+
     fn expire_staged_space(&self, now: Instant) {
+        self.update_retained_slots(now);
         let timeout = self.config.stage_timeout;
         self.sessions.visit_spaces(|space| {
             space.staged.retain(|_, block| now < block.stage_time + timeout);

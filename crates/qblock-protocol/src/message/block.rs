@@ -92,6 +92,8 @@ pub enum VoteError {
     Abstained,
     #[error("invalid request: {0}")]
     Invalid(String),
+    #[error("the node has no space for an absence floor or for its entries")]
+    FloorOutOfSpace,
 }
 
 /// Refusal of one block. It changed nothing on the node.

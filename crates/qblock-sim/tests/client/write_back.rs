@@ -1,5 +1,6 @@
 //! Promise 3 when a full member must store writes whose commit marks were lost.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,20 +20,43 @@ const FAILING_NODE: &str = "node-0";
 /// Shorter than the time after which the holders would resolve the writes themselves.
 const BURST_DURATION: Duration = Duration::from_millis(500);
 
+fn list_members(cluster: &Cluster, volume: &Volume, offset: u64) -> [String; 3] {
+    cluster.list_member_names(cluster.compute_group_id(get_head_key(cluster, volume, offset)))
+}
+
 /// Returns one offset in each stripe that `FAILING_NODE` shares with `full_node`.
 fn iter_offsets(cluster: &Cluster, volume: &Volume, full_node: &str) -> impl Iterator<Item = u64> {
+    iter_shared_offsets(cluster, volume, vec![FAILING_NODE.to_owned(), full_node.to_owned()])
+}
+
+/// Returns one offset in each stripe whose replica set includes all of `node_names`.
+fn iter_shared_offsets(
+    cluster: &Cluster,
+    volume: &Volume,
+    node_names: Vec<String>,
+) -> impl Iterator<Item = u64> {
     (0..).map(|index| index * STRIPE).filter(move |&offset| {
-        let group_id = cluster.compute_group_id(get_head_key(cluster, volume, offset));
-        let names = cluster.list_member_names(group_id);
-        [FAILING_NODE, full_node].iter().all(|&name| names.contains(&name.to_owned()))
+        let members = list_members(cluster, volume, offset);
+        node_names.iter().all(|name| members.contains(name))
     })
 }
 
-/// Writes all `blocks` at once, and loses their commit marks. Then cuts off the writers, and kills
-/// `FAILING_NODE` and the controllers. Returns the acknowledged blocks.
-async fn crash_during_burst(cluster: &Cluster, blocks: Vec<(&Volume, u64)>) -> Vec<(String, u64)> {
-    cluster.network().add_rule(RuleAction::Hold, |message| {
-        message.sender.starts_with("writer")
+/// Creates the volume `name` and opens it through a new client of the same name.
+async fn create_writer(cluster: &Cluster, name: &str) -> Volume {
+    create_volume(cluster, name, false).await;
+    open_as(cluster, name, name).await
+}
+
+/// Writes all `blocks` at once, loses their commit marks, and cuts off the clients whose names start
+/// with `client_prefix`. Returns the acknowledged blocks.
+async fn write_without_marks(
+    cluster: &Cluster,
+    client_prefix: &'static str,
+    blocks: Vec<(&Volume, u64)>,
+) -> Vec<(String, u64)> {
+    let network = cluster.network();
+    network.add_rule(RuleAction::Hold, move |message| {
+        message.sender.starts_with(client_prefix)
             && (message.is_request::<Commit>() || message.is_request::<SyncCommit>())
     });
     let writes = blocks.into_iter().map(async |(volume, offset)| {
@@ -40,11 +64,21 @@ async fn crash_during_burst(cluster: &Cluster, blocks: Vec<(&Volume, u64)>) -> V
         timeout(BURST_DURATION, write).await.ok()?.unwrap();
         Some((get_entry(cluster, volume).name, offset))
     });
-    let acknowledged_blocks: Vec<_> = join_all(writes).await.into_iter().flatten().collect();
-    assert!(!acknowledged_blocks.is_empty());
-    cluster.network().add_rule(RuleAction::Hold, |message| message.sender.starts_with("writer"));
-    cluster.kill_process(FAILING_NODE);
+    let acknowledged_blocks = join_all(writes).await.into_iter().flatten().collect();
+    network.add_rule(RuleAction::Hold, move |message| message.sender.starts_with(client_prefix));
+    acknowledged_blocks
+}
+
+fn kill_node_and_controllers(cluster: &Cluster, node_name: &str) {
+    cluster.kill_process(node_name);
     cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+}
+
+/// Like [`write_without_marks`], and then kills `FAILING_NODE` and the controllers.
+async fn crash_during_burst(cluster: &Cluster, blocks: Vec<(&Volume, u64)>) -> Vec<(String, u64)> {
+    let acknowledged_blocks = write_without_marks(cluster, "writer", blocks).await;
+    assert!(!acknowledged_blocks.is_empty());
+    kill_node_and_controllers(cluster, FAILING_NODE);
     acknowledged_blocks
 }
 
@@ -56,8 +90,15 @@ async fn assert_readable(cluster: &Cluster, blocks: Vec<(String, u64)>) {
 }
 
 /// Runs `scenario` with an unwritten offset of a group whose member `node-3` is full.
-fn run_with_full_member(scenario: impl AsyncFnOnce(&Cluster, &Volume, u64)) {
-    let options = ClusterOptions { group_count: 256, ..create_options(&[400, 400, 400, 48]) };
+fn run_with_full_member(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Volume, u64)) {
+    run_with_slot_counts(&[400, 400, 400, 48], scenario);
+}
+
+fn run_with_slot_counts(
+    slot_counts: &[u32],
+    scenario: impl AsyncFnOnce(&Rc<Cluster>, &Volume, u64),
+) {
+    let options = ClusterOptions { group_count: 256, ..create_options(slot_counts) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<OfferGroups>());
         let mut offsets = iter_offsets(cluster, &volume, "node-3");
@@ -73,8 +114,7 @@ fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
     run_with_full_member(async |cluster, _, _| {
         let mut volumes = Vec::new();
         for name in (0..6).map(|index| format!("writer-{index}")) {
-            create_volume(cluster, &name, false).await;
-            volumes.push(open_as(cluster, &name, &name).await);
+            volumes.push(create_writer(cluster, &name).await);
         }
         let blocks = volumes.iter().flat_map(|volume| {
             iter_offsets(cluster, volume, "node-3").take(4).map(move |offset| (volume, offset))
@@ -127,5 +167,96 @@ fn leaves_share_of_full_member_free_while_other_two_can_commit() {
         assert_content(&open_as(cluster, "reader", "disk").await, offset, &data).await;
         let free_slots = node.store().count_available_slots(SpaceClass::WriteBack);
         assert!(free_slots >= create_config("").reserve_share_blocks, "free_slots={free_slots}");
+    });
+}
+
+#[test]
+fn reads_blocks_missed_by_member_that_fills_after_revoking_their_credits() {
+    let options = create_options(&[400, 400, 150]);
+    run_scenario(options, create_config("writer"), async |cluster, client, volume| {
+        let other_volume = create_writer(cluster, "other").await;
+        write_data(&other_volume, 0, BLOCK, 1).await;
+        // Raises the number of credits that the client requests.
+        for seed in 0..4 {
+            write_data(&volume, 0, STRIPE, seed).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        let network = cluster.network();
+        network.add_rule(RuleAction::Hold, |message| {
+            message.is_from("writer") && message.is_to("node-2")
+        });
+        let permit_count = client.get_counters().permit_count;
+        let blocks = (1..=14).map(|index| (&volume, index * STRIPE));
+        let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
+        assert_eq!(acknowledged_blocks.len(), 14);
+        assert_eq!(client.get_counters().permit_count, permit_count);
+
+        // New blocks win their race with the resolution of the pending ones.
+        let rule_id = network.add_rule(RuleAction::Hold, |message| message.is_request::<Prepare>());
+        let fill = async {
+            let mut offset = BLOCK;
+            while other_volume.write(offset, generate_data(1, BLOCK)).await.is_ok() {
+                offset += BLOCK;
+            }
+        };
+        timeout(Duration::from_secs(4), fill).await.ok();
+        assert!(cluster.get_node("node-2").unwrap().get_counters().credit_revocation_count > 0);
+        network.remove_rule(rule_id);
+
+        assert_readable(cluster, acknowledged_blocks).await;
+    });
+}
+
+#[test]
+fn reads_blocks_when_earlier_failures_have_used_the_share() {
+    run_with_full_member(async |cluster, volume, offset| {
+        let start_processes =
+            || cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
+        let mut acknowledged_blocks = Vec::new();
+        for name in ["writer-0", "writer-1", "writer-2", "writer-3"] {
+            let writer = create_writer(cluster, name).await;
+            let offsets = iter_offsets(cluster, &writer, "node-3").take(4);
+            let blocks = offsets.map(|offset| (&writer, offset)).collect();
+            acknowledged_blocks.extend(write_without_marks(cluster, name, blocks).await);
+            kill_node_and_controllers(cluster, FAILING_NODE);
+
+            assert!(!acknowledged_blocks.is_empty());
+            assert_readable(cluster, acknowledged_blocks.clone()).await;
+            start_processes();
+            sleep(Duration::from_secs(10)).await;
+        }
+
+        cluster.network().remove_faults();
+        write_data(volume, offset, BLOCK, 2).await;
+    });
+}
+
+#[test]
+fn reads_blocks_that_full_member_missed_when_nodes_of_two_groups_are_down() {
+    run_with_slot_counts(&[400, 400, 400, 48, 400], async |cluster, volume, _| {
+        let offsets = iter_shared_offsets(cluster, volume, vec!["node-3".to_owned()]).take(100);
+        let partner_pairs = Vec::from_iter(offsets.map(|offset| {
+            let members = list_members(cluster, volume, offset);
+            Vec::from_iter(members.into_iter().filter(|name| name != "node-3"))
+        }));
+        let disjoint_pairs = (partner_pairs.iter())
+            .flat_map(|first| partner_pairs.iter().map(move |second| [first, second]))
+            .find(|[first, second]| first.iter().all(|name| !second.contains(name)))
+            .unwrap();
+        let mut writers = Vec::new();
+        for (index, &pair) in disjoint_pairs.iter().cycle().take(8).enumerate() {
+            let writer = create_writer(cluster, &format!("writer-{index}")).await;
+            let node_names = [&pair[..], &["node-3".to_owned()]].concat();
+            let offset = iter_shared_offsets(cluster, &writer, node_names).next().unwrap();
+            writers.push((writer, offset));
+        }
+        let blocks = writers.iter().map(|(writer, offset)| (writer, *offset)).collect();
+
+        let acknowledged_blocks = write_without_marks(cluster, "writer", blocks).await;
+        kill_node_and_controllers(cluster, &disjoint_pairs[0][0]);
+        cluster.kill_process(&disjoint_pairs[1][0]);
+
+        assert!(acknowledged_blocks.len() >= 4, "acknowledged_blocks={acknowledged_blocks:?}");
+        assert_readable(cluster, acknowledged_blocks).await;
     });
 }

@@ -98,3 +98,31 @@ fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows
         write_block(&cluster, LIVE_BLOCK_INDEXES.end).await;
     });
 }
+
+#[test]
+fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_without_rows() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        let values = fill_table_during_outage(&cluster).await;
+        cluster.kill_process("node-0");
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.start_process("node-2");
+        sleep(OBSERVATION_PERIOD).await;
+        let pages = 0..200 * PAGES_PER_BLOCK as u64;
+        // R5 applies while the controllers are reachable, and needs more rows than node-2 has.
+        cluster.read(READER, VOLUME, pages.clone()).await.unwrap_err();
+
+        kill_controllers(&cluster);
+        let gateway = cluster.add_gateway();
+
+        let discarded = cluster.read(&gateway, VOLUME, pages).await;
+        assert!(discarded.unwrap().iter().all(|&value| value == 0));
+        for (block_index, &value) in LIVE_BLOCK_INDEXES.zip(&values) {
+            assert_eq!(read_block(&cluster, &gateway, block_index).await, value);
+        }
+        cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
+        cluster.wait_until_healed().await;
+        assert_live_values(&cluster, &values).await;
+    });
+}

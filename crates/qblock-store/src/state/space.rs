@@ -1,5 +1,6 @@
 //! Admission of reservations (R13), and the file lengths that they require.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use qblock_protocol::{Content, Settings};
@@ -23,6 +24,8 @@ pub(crate) struct Space {
     pub settings: Settings,
     pub totals: Rc<ReservationTotals>,
     pub is_filesystem_full: bool,
+    /// Slots that stay free for write-back in addition to its share.
+    pub retained_slots: Cell<u32>,
     quota_bytes: u64,
     quota_slots: u32,
     /// Largest numbers of slots and rows for which a caller waits until the files have grown.
@@ -63,7 +66,7 @@ impl State {
     }
 
     pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
-        let mut admitted_slots = self.count_admitted_slots();
+        let mut admitted_slots = self.count_admitted_slots() + self.count_withheld_slots(class);
         // Overwrites use their own share. Continuous ones would otherwise starve the last new blocks.
         if class == SpaceClass::NewBlock {
             admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
@@ -77,6 +80,27 @@ impl State {
     pub fn count_transient_slots(&self) -> u32 {
         self.count_promised_slots() + self.index.totals().pending_slots
             - self.count_used_overwrite_share()
+            + self.count_withheld_slots(SpaceClass::NewBlock)
+    }
+
+    /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
+    fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
+        let retained_slots = self.space.retained_slots.get();
+        if retained_slots == 0
+            || matches!(
+                class,
+                SpaceClass::AdmittedWrite | SpaceClass::Overwrite | SpaceClass::WriteBack
+            )
+        {
+            return 0;
+        }
+        (self.get_slot_limit(class) + retained_slots)
+            .saturating_sub(self.get_slot_limit(SpaceClass::AdmittedWrite))
+    }
+
+    pub fn is_write_back_share_free(&self) -> bool {
+        self.count_available_slots(SpaceClass::WriteBack)
+            >= self.get_share_slots(self.get_capacity_slots())
     }
 
     fn count_used_overwrite_share(&self) -> u32 {
@@ -241,7 +265,8 @@ impl State {
     fn is_relief_expected(&self, class: SpaceClass, lacking_slots: u32) -> bool {
         let excess_slots = self.count_admitted_slots().saturating_sub(self.get_slot_limit(class));
         let transient_slots = self.get_reserved_slots() + self.index.totals().pending_slots;
-        transient_slots >= excess_slots.saturating_add(lacking_slots)
+        transient_slots + self.count_withheld_slots(class)
+            >= excess_slots.saturating_add(lacking_slots)
     }
 
     /// Returns the number of required and reserved slots up to which `class` is admitted.

@@ -63,6 +63,16 @@ impl Store {
         self.engine.state().compute_share_slots(quota_bytes)
     }
 
+    pub fn is_write_back_share_free(&self) -> bool {
+        self.engine.state().is_write_back_share_free()
+    }
+
+    /// Keeps `slot_count` slots beyond the write-back share from new blocks, cached copies,
+    /// relocation and repair.
+    pub fn set_retained_slots(&self, slot_count: u32) {
+        self.engine.state().space.retained_slots.set(slot_count);
+    }
+
     /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.
     pub fn count_transient_slots(&self) -> u32 {
         self.engine.state().count_transient_slots()
