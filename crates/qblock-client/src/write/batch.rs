@@ -148,7 +148,6 @@ impl VolumeState {
         let (attachment, _drain_guard) = self.acquire_attachment(deadline).await?;
         let stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
-        let result = self.commit_stripes(&attachment, rounds).await;
-        Ok(result.map_err(VolumeError::into_indeterminate)?)
+        Ok(self.commit_stripes(&attachment, rounds).await?)
     }
 }

@@ -22,6 +22,7 @@ const RETRY_PHASE: Phase = Phase::Accept(Admission::Reserved);
 
 impl VolumeState {
     /// Commits the blocks of reserved rounds. The failure of one stripe does not stop the others.
+    /// The error is indeterminate if any stripe has sent an accept (R2).
     pub(super) async fn commit_stripes(
         self: &Rc<Self>,
         attachment: &Attachment,
@@ -30,7 +31,10 @@ impl VolumeState {
         let commit_stripe =
             async |round| Ok::<_, Infallible>(self.commit_stripe(attachment, round).await);
         let Ok(results) = try_join_stripes(rounds, &commit_stripe).await;
-        results.into_iter().collect()
+        let has_sent_accept = (results.iter())
+            .any(|result| result.as_ref().err().is_none_or(VolumeError::is_indeterminate));
+        let result: Result<(), _> = results.into_iter().collect();
+        result.map_err(|error| if has_sent_accept { error.into_indeterminate() } else { error })
     }
 
     async fn commit_stripe(
@@ -70,6 +74,7 @@ impl VolumeState {
                 } else {
                     Err(error.into())
                 };
+            let next_round = next_round.map_err(VolumeError::into_indeterminate);
             round = next_round.inspect_err(|_| self.record_indeterminate_writes(&blocks))?;
             round.start_phase(|_| RETRY_PHASE);
             self.context.counters.borrow_mut().write_retry_count += 1;

@@ -3,6 +3,7 @@
 mod allocation;
 mod attachment;
 mod model;
+mod permits;
 mod read_copies;
 mod replication;
 mod requests;
