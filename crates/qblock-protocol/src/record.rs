@@ -91,3 +91,16 @@ pub enum Content {
     /// `pages` leaves out become zeros. The sender knows that `base_version` is committed.
     Patch { base_version: Version, changed: PageMask, pages: Pages },
 }
+
+impl Content {
+    pub fn get_pages(&self) -> Option<&Pages> {
+        match self {
+            Self::Omitted => None,
+            Self::Block(pages) | Self::Patch { pages, .. } => Some(pages),
+        }
+    }
+
+    pub fn count_page_bytes(&self) -> usize {
+        self.get_pages().map_or(0, |pages| pages.data().len())
+    }
+}

@@ -130,11 +130,7 @@ impl StagedContent {
         content: Content,
         reservation: Reservation,
     ) -> Option<Self> {
-        let page_bytes = match &content {
-            Content::Omitted => 0,
-            Content::Block(pages) | Content::Patch { pages, .. } => pages.data().len(),
-        };
-        let content_bytes = (size_of::<Self>() + page_bytes) as u64;
+        let content_bytes = (size_of::<Self>() + content.count_page_bytes()) as u64;
         let staged_bytes = totals.staged_bytes.get() + content_bytes;
         (staged_bytes <= limit_bytes).then(|| {
             totals.staged_bytes.set(staged_bytes);

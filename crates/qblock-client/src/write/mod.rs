@@ -1,6 +1,6 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
 //! (`credits`, `shares`, `reserve`) and committing (`round`, `voter_call`, `commit`,
-//! `third_member`).
+//! `missed_blocks`, `third_member`).
 
 mod batch;
 mod commit;

@@ -3,12 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::{Content, PAGE_BYTES};
+use qblock_protocol::PAGE_BYTES;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::missed_blocks::MissedBlockPermit;
-use super::plan::BlockWrite;
 use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
 
@@ -56,10 +55,6 @@ impl VolumeState {
 
 impl Round {
     fn count_payload_bytes(&self) -> usize {
-        let count_bytes = |block: &BlockWrite| match &block.proposal.content {
-            Content::Omitted => 0,
-            Content::Block(pages) | Content::Patch { pages, .. } => pages.data().len(),
-        };
-        self.blocks.iter().map(count_bytes).sum()
+        self.blocks.iter().map(|block| block.proposal.content.count_page_bytes()).sum()
     }
 }

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::Session;
-use super::admission::{get_pages, verify_content};
+use super::admission::verify_content;
 use super::validation::{validate_ballot, validate_blocks, validate_proposals};
 use crate::context::NodeContext;
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
@@ -207,9 +207,7 @@ impl Session {
             }
         }
         match self.node.store.accept(key, ballot, record, &content, &mut reservation) {
-            Ok(sequence) => {
-                Ok((sequence, get_pages(&content).map_or(0, |pages| pages.data().len())))
-            }
+            Ok(sequence) => Ok((sequence, content.count_page_bytes())),
             Err(error) => {
                 // The write stays admitted (R2), so its slot is kept for the repeated proposal.
                 if reservation.slot_count() > 0

@@ -1,24 +1,15 @@
 //! Decides whether a proposal may be stored, and from which space (R2, R3, R14).
 
 use qblock_protocol::message::block::{Admission, BlockError, Proposal};
-use qblock_protocol::{
-    Ballot, BallotRejected, BlockKey, BlockState, Content, Pages, RecordKind, VolumeEntry,
-};
+use qblock_protocol::{Ballot, BallotRejected, BlockKey, BlockState, RecordKind, VolumeEntry};
 use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use super::Session;
 use crate::context::NodeContext;
 use crate::membership::Relief;
 
-pub(super) fn get_pages(content: &Content) -> Option<&Pages> {
-    match content {
-        Content::Omitted => None,
-        Content::Block(pages) | Content::Patch { pages, .. } => Some(pages),
-    }
-}
-
 pub(super) fn verify_content(proposal: &Proposal) -> Result<(), BlockError> {
-    get_pages(&proposal.content)
+    (proposal.content.get_pages())
         .map_or(Ok(()), |pages| pages.verify(proposal.key))
         .map_err(|_| BlockError::BlockRequired)
 }
