@@ -64,11 +64,4 @@ impl BlockState {
         let promise = self.get_promise(fence);
         if ballot < promise { Err(BallotRejected { promise }) } else { Ok(()) }
     }
-
-    /// Returns whether repair should install a record that is committed under `committed_ballot`.
-    /// The promise does not apply, and stays in force afterwards (R3's exception).
-    pub fn needs_repair(&self, committed_ballot: Ballot) -> bool {
-        self.ballot < committed_ballot
-            || (self.ballot == committed_ballot && self.payload_status != PayloadStatus::Present)
-    }
 }

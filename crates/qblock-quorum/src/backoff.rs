@@ -21,10 +21,6 @@ impl Backoff {
         Self { deadline: Instant::now() + timeout, delay: INITIAL_DELAY, random }
     }
 
-    pub fn get_remaining_time(&self) -> Duration {
-        self.deadline.saturating_duration_since(Instant::now())
-    }
-
     /// Sleeps before the next attempt. Returns `false` if the deadline has passed.
     pub async fn wait_for_retry(&mut self) -> bool {
         let delay = self.delay.mul_f64(self.random.random_range(0.5..1.0));

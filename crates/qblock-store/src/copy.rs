@@ -1,15 +1,7 @@
 //! Classes of copies, and the selection and evidence that a drop requires (R11, R12).
 
+pub use qblock_protocol::message::inspect::CopyClass;
 use qblock_protocol::{Ballot, BlockKey, LayerId, Version, VolumeId};
-use serde::{Deserialize, Serialize};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum CopyClass {
-    Required,
-    Surplus,
-    Cached,
-}
 
 /// A key's entry, or its cached copy, as it was when selected for a drop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
