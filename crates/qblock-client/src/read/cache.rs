@@ -1,4 +1,4 @@
-//! What the client remembers about recently read blocks, and the payload source that follows.
+//! The history and payload of recently read blocks, and the payload source that follows.
 //!
 //! Payload is keyed by block key and version, so it is never stale. Whether that version is still
 //! the current one is confirmed by a quorum on every read, except in a snapshot.
@@ -171,7 +171,7 @@ impl ReadCache {
         self.blocks.insert_pages(located_record, mask, pages);
     }
 
-    /// Forgets a block that this client has overwritten.
+    /// Evicts a block that this client has overwritten.
     pub fn remove_head_block(&mut self, volume_id: VolumeId, block_index: BlockIndex) {
         self.remove_block((volume_id, ReadTarget::Head, block_index));
     }

@@ -220,7 +220,7 @@ impl Leader {
         Ok(HolderOutcome::Ended)
     }
 
-    /// Forgets the silent sessions. A session without an entry counts as silent too.
+    /// Removes the silent sessions. A session without an entry counts as silent too.
     pub fn remove_silent_sessions(&self) {
         self.sessions.borrow_mut().sessions.retain(|_, session| {
             let heard_at = session.contact.as_ref().map(|&(heard_at, _)| heard_at);

@@ -15,7 +15,7 @@ use qblock_protocol::{
     PayloadStatus, RecordKind, VolumeId,
 };
 use qblock_store::{
-    DIGEST_BUCKET_COUNT, DropEvidence, ReadError, Reservation, Scope, SpaceClass, WriteError,
+    DIGEST_BUCKET_COUNT, DropEvidence, Reservation, Scope, SpaceClass, WriteError,
     compute_bucket_index,
 };
 
@@ -30,7 +30,7 @@ use crate::repair::{EntryPager, find_different_buckets};
 const KEYS_PER_CHUNK: usize = 4096;
 const CONCURRENT_BLOCK_COUNT: usize = 8;
 /// A fetch is repeated only if the member's state changed to one without an intact payload.
-const MAX_FETCH_COUNT: usize = 8;
+pub(super) const MAX_FETCH_COUNT: usize = 8;
 
 type Floors = BTreeMap<VolumeId, AttachEpoch>;
 /// A key's entry on each remaining member.
@@ -349,32 +349,6 @@ pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
             node.store.read_block_uncached(key, version).await.ok();
         })
         .await;
-}
-
-pub(super) async fn handle_fetch_current_block(
-    node: &NodeContext,
-    request: FetchCurrentBlock,
-) -> Option<CurrentBlock> {
-    let FetchCurrentBlock { group_epoch, key } = request;
-    let header = GroupHeader { group_id: node.compute_group_id(key), group_epoch };
-    for _ in 0..MAX_FETCH_COUNT {
-        node.check_group(header).ok()?;
-        let (state, sequence) = (node.store.get_state(key), node.store.get_block_sequence(key));
-        let stored = state.filter(|state| {
-            state.record.kind == RecordKind::Payload
-                && state.payload_status == PayloadStatus::Present
-        });
-        let pages = match stored {
-            Some(state) => match node.read_block_uncached(key, state.record.version).await {
-                Ok(pages) => Some(pages),
-                Err(ReadError::NotFound { .. } | ReadError::Damaged { .. }) => continue,
-            },
-            None => None,
-        };
-        node.wait_until_durable(sequence).await;
-        return Some(CurrentBlock { state, pages });
-    }
-    None
 }
 
 #[cfg(test)]

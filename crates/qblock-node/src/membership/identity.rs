@@ -96,7 +96,7 @@ pub(super) fn request_incarnation(node: &NodeContext, replaces: Option<Member>) 
     identity.member_lost.notify_waiters();
 }
 
-/// Gives up the incarnation if `witness` shows that the disk was rolled back.
+/// Retires the incarnation if `witness` shows that the disk was rolled back.
 pub(super) fn check_witness(node: &NodeContext, witness: Witness) {
     let durable_sequence = node.store.get_durable_sequence().get();
     if node.membership.get_member() == Some(witness.member)
@@ -107,7 +107,7 @@ pub(super) fn check_witness(node: &NodeContext, witness: Witness) {
     check_incarnation(node, witness.member);
 }
 
-/// Gives up the incarnation if `other` is a later incarnation of this node.
+/// Retires the incarnation if `other` is a later incarnation of this node.
 pub(super) fn check_incarnation(node: &NodeContext, other: Member) {
     if let Some(member) = node.membership.get_member()
         && member.node_id == other.node_id

@@ -19,7 +19,7 @@ use super::outcome::{handle_extend_changes, record_outcomes};
 use super::witness::compare_with_partner;
 use crate::context::NodeContext;
 
-/// Attempts after which a join gives up. An attempt reuses the copies of the earlier ones, and
+/// Attempts after which a join fails. An attempt reuses the copies of the earlier ones, and
 /// usually fails because another member of the group was replaced first.
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Background passes are repeated, up to this count, until one copies few blocks. That keeps the

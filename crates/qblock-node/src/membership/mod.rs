@@ -2,7 +2,7 @@
 //!
 //! `identity`, `witness` and `heartbeat` establish the node's incarnation. `planner` offers groups
 //! to other nodes. The receiver admits them in `admission`, and `join` performs the change with
-//! `catch_up`, `decision` and `outcome`.
+//! `catch_up`, `decision` and `outcome`. `source` supplies the payload.
 
 mod admission;
 mod catch_up;
@@ -18,6 +18,7 @@ mod outcome;
 mod planner;
 mod purge;
 mod rebuild;
+mod source;
 mod witness;
 
 use std::cell::{Cell, RefCell};
@@ -170,7 +171,7 @@ pub(crate) fn add_routes(router: Router<Session>) -> Router<Session> {
             admission::handle_offer_groups(&session.node, request).await
         })
         .route(async |session, request| {
-            catch_up::handle_fetch_current_block(&session.node, request).await
+            source::handle_fetch_current_block(&session.node, request).await
         })
         .route(async |session, request| outcome::handle_extend_changes(&session.node, &request))
         .route(async |session, request| {

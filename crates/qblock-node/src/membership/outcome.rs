@@ -80,7 +80,7 @@ pub(super) fn publish_outcomes(
     }
 }
 
-/// Reports decided changes to the controllers, and forgets those that they have recorded.
+/// Reports decided changes to the controllers, and removes those that they have recorded.
 pub(super) async fn record_outcomes(node: &NodeContext) {
     let mut recorded_ids = Vec::new();
     let mut changes = Vec::new();

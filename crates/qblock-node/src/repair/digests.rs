@@ -109,7 +109,7 @@ pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
     }
 }
 
-/// Returns the groups to compare with each partner, and forgets former groups and partners.
+/// Returns the groups to compare with each partner, and removes former groups and partners.
 fn select_due_groups(node: &NodeContext) -> BTreeMap<NodeId, Vec<GroupHeader>> {
     let mut comparisons = node.repair.comparisons.borrow_mut();
     let previous = mem::take(&mut *comparisons);

@@ -24,7 +24,7 @@ impl Driver {
         let node_names = cluster.list_node_names();
         let absent_name = match cluster.count_damaged_nodes() {
             0 => self.pick_item(&node_names),
-            _ => self.victim.borrow().clone(),
+            _ => self.faulty_node_name.borrow().clone(),
         };
         tracing::info!(absent_name, "checking availability");
         for name in cluster.list_process_names() {

@@ -148,7 +148,7 @@ impl Driver {
             FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback | FaultKind::NodeRemoval
         );
         if loses_data || (self.schedule.is_always_available && kind != FaultKind::Drain) {
-            self.victim.borrow().clone()
+            self.faulty_node_name.borrow().clone()
         } else if names.contains(&preferred_name) && self.draw_bool(0.7) {
             preferred_name
         } else {

@@ -118,7 +118,7 @@ impl Schedule {
                 cluster,
                 schedule: self.clone(),
                 writer_index: Cell::new(0),
-                victim: RefCell::default(),
+                faulty_node_name: RefCell::default(),
                 name_count: Cell::new(0),
                 requests: RefCell::default(),
                 disk_replacement_count: Cell::new(0),
@@ -165,7 +165,7 @@ struct Driver {
     /// Selects the gateway that writes to each volume.
     writer_index: Cell<usize>,
     /// The only node that may lose data in this round.
-    victim: RefCell<String>,
+    faulty_node_name: RefCell<String>,
     /// Number of snapshot and clone names so far.
     name_count: Cell<u32>,
     /// The requests of all bursts.
@@ -182,7 +182,7 @@ impl Driver {
         self.create_volumes().await;
         for faults in rounds {
             if self.cluster.count_damaged_nodes() == 0 {
-                self.victim.replace(self.pick_item(&self.cluster.list_node_names()));
+                self.faulty_node_name.replace(self.pick_item(&self.cluster.list_node_names()));
             }
             self.run_round(faults).await;
             if !self.schedule.is_always_available && self.draw_bool(0.3) {

@@ -29,10 +29,10 @@ const STEPS: [fn(&Message) -> bool; 7] = [
 
 #[test]
 fn new_gateway_reads_when_controllers_and_any_node_fail_at_any_step_of_change() {
-    for (step_index, victim_index) in
-        (0..STEPS.len()).flat_map(|step| (0..4).map(move |victim| (step, victim)))
+    for (step_index, node_index) in
+        (0..STEPS.len()).flat_map(|step| (0..4).map(move |node_index| (step, node_index)))
     {
-        println!("step_index={step_index} victim_index={victim_index}");
+        println!("step_index={step_index} node_index={node_index}");
         Cluster::run(ClusterOptions::default(), async |cluster| {
             let Roles { first, second, leaving, joining } =
                 create_volume_and_assign_roles(&cluster).await;
@@ -42,7 +42,7 @@ fn new_gateway_reads_when_controllers_and_any_node_fail_at_any_step_of_change() 
             step_reached.await;
 
             kill_controllers(&cluster);
-            cluster.cut_power([&first, &second, &leaving, &joining][victim_index]);
+            cluster.cut_power([&first, &second, &leaving, &joining][node_index]);
 
             assert_eq!(read_block(&cluster, &cluster.add_gateway(), 0).await, value);
             write_block(&cluster, 1).await;

@@ -45,7 +45,7 @@ pub struct BeginChangesReply {
 }
 
 /// Records decided outcomes. The reply has the groups' current entries, each with an epoch above
-/// `change_epoch`, after which the members may forget the decision.
+/// `change_epoch`, after which the members may delete the decision.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecordOutcomes {
     pub changes: Vec<DecidedChange>,

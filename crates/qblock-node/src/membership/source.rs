@@ -1,0 +1,35 @@
+//! The remaining members' side of a catch-up: a key's durable state with its payload (R8).
+
+use qblock_protocol::message::change::{CurrentBlock, FetchCurrentBlock};
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::{PayloadStatus, RecordKind};
+use qblock_store::ReadError;
+
+use super::catch_up::MAX_FETCH_COUNT;
+use crate::context::NodeContext;
+
+pub(super) async fn handle_fetch_current_block(
+    node: &NodeContext,
+    request: FetchCurrentBlock,
+) -> Option<CurrentBlock> {
+    let FetchCurrentBlock { group_epoch, key } = request;
+    let header = GroupHeader { group_id: node.compute_group_id(key), group_epoch };
+    for _ in 0..MAX_FETCH_COUNT {
+        node.check_group(header).ok()?;
+        let (state, sequence) = (node.store.get_state(key), node.store.get_block_sequence(key));
+        let stored = state.filter(|state| {
+            state.record.kind == RecordKind::Payload
+                && state.payload_status == PayloadStatus::Present
+        });
+        let pages = match stored {
+            Some(state) => match node.read_block_uncached(key, state.record.version).await {
+                Ok(pages) => Some(pages),
+                Err(ReadError::NotFound { .. } | ReadError::Damaged { .. }) => continue,
+            },
+            None => None,
+        };
+        node.wait_until_durable(sequence).await;
+        return Some(CurrentBlock { state, pages });
+    }
+    None
+}
