@@ -100,3 +100,15 @@ it is not: the silent member can hold a dead writer's block, which appears after
 acknowledged. An absence floor outranks that block only where the others have no entry, so a committed
 tombstone from the unclean epoch is unsafe too. Nodes now also list unstable entries, and the client
 needs all three replies, or two from members that have raised their floors.
+
+## Errors during the wait for a permit
+
+`attempt_write` treated every error of `commit_stripes` as indeterminate, which was right while that
+function began with the accepts. The wait for a missed-block permit was later added in front of them. A
+timeout or a fence in that wait then gave `EIO` although nothing had been sent. This was found by reading;
+the history checker cannot find it, because an indeterminate write may always have no effect. The error
+is now indeterminate only if some stripe has sent an accept (tests in `permits::`).
+
+Taking all stripes' permits before the first accept would also make a request of several stripes
+refusable. It was not built: by reasoning, requests that hold one permit while they wait for another
+can deadlock.
