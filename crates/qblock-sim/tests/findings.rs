@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{Accept, Commit, SyncCommit};
-use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::{GroupId, PayloadStatus};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction, RuleId, wait_until};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
 use qblock_store::DropEvidence;
 use tokio::time::{sleep, timeout};
 
@@ -144,6 +144,25 @@ fn joins_with_payload_that_member_holds_below_pending_record() {
         };
         let entries = wait_until(Duration::from_secs(60), find_voter).await.list_entries(GROUP_ID);
         assert_eq!(entries[0].1.payload_status, PayloadStatus::Present);
+    });
+}
+
+#[test]
+fn scrubs_damaged_payload_after_heartbeat_was_lost() {
+    let options = ClusterOptions { silence_timeout: Duration::from_secs(60), ..create_options() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        cluster.wait_until_healed().await;
+        let is_heartbeat =
+            |message: &Message| message.is_from("node-0") && message.is_request::<Heartbeat>();
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, is_heartbeat);
+        cluster.network().wait_for_message(is_heartbeat).await;
+        cluster.network().remove_rule(rule_id);
+
+        cluster.flip_last_payload_bit("node-0");
+
+        cluster.wait_until_healed().await;
     });
 }
 

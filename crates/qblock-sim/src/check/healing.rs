@@ -13,8 +13,10 @@ use crate::{Cluster, RunningNode, wait_until};
 
 const HEALING_TIMEOUT: Duration = Duration::from_secs(600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
-/// Time in which the new interval reaches the node and it completes a whole pass.
-const SCRUB_DURATION: Duration = Duration::from_secs(4);
+/// A heartbeat that was lost during the faults delays the next one by its call timeout.
+const SETTING_TIMEOUT: Duration = Duration::from_secs(15);
+/// Time in which a node that has the new interval completes a whole pass.
+const SCRUB_DURATION: Duration = Duration::from_secs(3);
 
 macro_rules! require {
     ($condition:expr, $($message:tt)*) => {
@@ -31,6 +33,7 @@ impl Cluster {
         wait_until(HEALING_TIMEOUT, || self.check_healed()).await;
         if self.list_node_names().iter().any(|name| self.has_bit_flips(name)) {
             self.set_scrub_interval(SCRUB_INTERVAL).await;
+            wait_until(SETTING_TIMEOUT, || self.check_scrub_interval()).await;
             sleep(SCRUB_DURATION).await;
             self.set_scrub_interval(Settings::default().scrub_interval).await;
             wait_until(HEALING_TIMEOUT, || self.check_healed()).await;
@@ -43,6 +46,14 @@ impl Cluster {
     async fn set_scrub_interval(&self, interval: Duration) {
         let command = AdminCommand::ChangeSetting(Setting::ScrubInterval(interval));
         self.administer(command).await.expect("the interval is valid");
+    }
+
+    fn check_scrub_interval(&self) -> Result<(), String> {
+        for node in self.list_running_nodes().iter().filter(|node| self.has_bit_flips(&node.name)) {
+            let interval = node.cluster().state().settings().scrub_interval;
+            require!(interval == SCRUB_INTERVAL, "{} has scrub_interval={interval:?}", node.name);
+        }
+        Ok(())
     }
 
     /// Checks that all members of all groups vote under the committed cluster map.

@@ -19,9 +19,17 @@ pub(super) struct DiskDamage {
     pub(super) has_bit_flips: bool,
     /// The node's incarnation and durable log position when it last stopped.
     pub(super) last_position: Option<(Member, LogSequence)>,
-    /// An incarnation that recovered less than it had made durable, without seeing any damage,
-    /// and whether a running process had witnessed a lost position.
-    pub(super) rollback: Option<(Member, bool)>,
+    /// Set until the node votes or has a new incarnation.
+    pub(super) rollback: Option<Rollback>,
+}
+
+/// An incarnation that recovered less than it had made durable, without seeing any damage.
+#[derive(Clone, Copy)]
+pub(super) struct Rollback {
+    /// The highest position that had been durable.
+    pub(super) lost_position: (Member, LogSequence),
+    /// Whether a running process had witnessed a lost position.
+    pub(super) has_witness: bool,
 }
 
 impl Cluster {
@@ -80,6 +88,20 @@ impl Cluster {
         host.damage.update(|damage| DiskDamage {
             lost_member: lost_member.max(damage.lost_member),
             ..damage
+        });
+    }
+
+    pub(crate) fn has_pending_rollback(&self, name: &str) -> bool {
+        self.get_host(name).damage.get().rollback.is_some()
+    }
+
+    /// Lets the next recovery decide whether the pending rollback still exists. A snapshot from
+    /// before that rollback can contain the log entries that a bit flip has removed.
+    pub(crate) fn reevaluate_rollback(&self, name: &str) {
+        self.get_host(name).damage.update(|damage| {
+            let lost_position = damage.rollback.map(|rollback| rollback.lost_position);
+            let last_position = damage.last_position.max(lost_position);
+            DiskDamage { last_position, rollback: None, ..damage }
         });
     }
 

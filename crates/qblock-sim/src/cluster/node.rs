@@ -17,7 +17,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep_until;
 
 use super::Cluster;
-use super::disk_faults::DiskDamage;
+use super::disk_faults::{DiskDamage, Rollback};
 use super::host::{Host, format_address};
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
@@ -157,14 +157,16 @@ impl Cluster {
         let (_, recovery) =
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
-        if let Some((member, sequence)) = damage.last_position
+        if let Some(position @ (member, sequence)) = damage.last_position
             && recovery.outcome == RecoveryOutcome::Intact
             && recovery.sequence < sequence
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
             let witness_roles = self.list_witness_roles(member, recovery.sequence);
-            let rollback = Some((member, !witness_roles.is_empty()));
+            let lost_position =
+                damage.rollback.map_or(position, |earlier| earlier.lost_position.max(position));
+            let rollback = Some(Rollback { lost_position, has_witness: !witness_roles.is_empty() });
             host.damage.set(DiskDamage { rollback, ..damage });
             if self.options.are_witnesses_reachable
                 && witness_roles.contains(&Role::Gateway)
@@ -192,7 +194,9 @@ impl Cluster {
     /// Checks that an incarnation does not vote after a rollback that has a witness (R9).
     fn check_rollback(&self, host: &Host, node: &RunningNode) {
         let damage = host.damage.get();
-        let Some((member, has_witness)) = damage.rollback else { return };
+        let Some(Rollback { lost_position: (member, _), has_witness }) = damage.rollback else {
+            return;
+        };
         let is_replaced = node.get_member() > Some(member);
         if !is_replaced
             && !(0..self.options.group_count).any(|index| node.is_voting(GroupId::new(index)))

@@ -207,6 +207,7 @@ impl Driver {
             FaultKind::Rollback => {
                 let (snapshot, replacement_count) =
                     (disk.take_snapshot(), self.disk_replacement_count.get());
+                let is_snapshot_rolled_back = cluster.has_pending_rollback(name);
                 self.hold_fault().await;
                 // After another rollback, this snapshot could be the newer state.
                 if self.disk_replacement_count.get() != replacement_count {
@@ -214,6 +215,9 @@ impl Driver {
                 }
                 self.disk_replacement_count.set(replacement_count + 1);
                 cluster.roll_back_disk(name, &snapshot);
+                if !is_snapshot_rolled_back {
+                    cluster.reevaluate_rollback(name);
+                }
                 self.stop_processes(&[name.into()], false).await;
             }
             FaultKind::QuotaChange => {
