@@ -1,6 +1,7 @@
 //! The service's view of the Raft instance.
 
 use std::cell::Ref;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -12,6 +13,7 @@ use qblock_protocol::message::control::{ControlError, ControllerInfo, Controller
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_rpc::MAX_BODY_BYTES;
 
+use super::peers::Peers;
 use super::state_store::StateStore;
 use super::{Raft, TypeConfig};
 use crate::log::ReplicatedLog;
@@ -27,6 +29,7 @@ const MAX_COMMAND_BYTES: usize = MAX_BODY_BYTES - (1 << 20);
 pub(super) struct RaftLog {
     pub raft: Raft,
     pub state_store: StateStore,
+    pub peers: Rc<Peers>,
 }
 
 impl RaftLog {
@@ -34,13 +37,36 @@ impl RaftLog {
         read(&self.raft.metrics().borrow_watched())
     }
 
+    /// Returns the controllers with the addresses that the Raft membership stores.
+    pub fn list_members(&self) -> Vec<ControllerInfo> {
+        self.read_metrics(|metrics| {
+            let membership = &metrics.membership_config;
+            let controllers = membership.nodes().map(|(&raft_id, node)| ControllerInfo {
+                raft_id,
+                name: node.name.clone(),
+                address: node.address.clone(),
+                is_leader: metrics.current_leader == Some(raft_id),
+                is_voter: membership.voter_ids().any(|voter_id| voter_id == raft_id),
+                is_reachable: metrics.heartbeat.as_ref().map(|contacts| {
+                    raft_id == metrics.id
+                        || is_contact_recent(contacts.get(&raft_id).copied().flatten())
+                }),
+            });
+            let mut controllers: Vec<_> = controllers.collect();
+            controllers.sort_by(|first, second| first.name.cmp(&second.name));
+            controllers
+        })
+    }
+
     /// Returns the refusal that names the leader, if that is another controller.
     pub fn create_redirect(&self) -> NotLeader {
         self.read_metrics(|metrics| {
             let leader_id = metrics.current_leader.filter(|&leader_id| leader_id != metrics.id);
-            let leader =
-                leader_id.and_then(|leader_id| metrics.membership_config.get_node(&leader_id));
-            NotLeader { leader_address: leader.map(|leader| leader.address.clone()) }
+            let leader_address = leader_id.and_then(|leader_id| {
+                let leader = metrics.membership_config.get_node(&leader_id)?;
+                Some(self.peers.resolve_address(leader_id, &leader.address))
+            });
+            NotLeader { leader_address }
         })
     }
 }
@@ -85,22 +111,10 @@ impl ReplicatedLog for RaftLog {
     }
 
     fn list_controllers(&self) -> ControllerList {
-        self.read_metrics(|metrics| {
-            let membership = &metrics.membership_config;
-            let controllers = membership.nodes().map(|(&raft_id, node)| ControllerInfo {
-                raft_id,
-                name: node.name.clone(),
-                address: node.address.clone(),
-                is_leader: metrics.current_leader == Some(raft_id),
-                is_voter: membership.voter_ids().any(|voter_id| voter_id == raft_id),
-                is_reachable: metrics.heartbeat.as_ref().map(|contacts| {
-                    raft_id == metrics.id
-                        || is_contact_recent(contacts.get(&raft_id).copied().flatten())
-                }),
-            });
-            let mut controllers: Vec<_> = controllers.collect();
-            controllers.sort_by(|first, second| first.name.cmp(&second.name));
-            ControllerList { controllers }
-        })
+        let mut controllers = self.list_members();
+        for ControllerInfo { raft_id, address, .. } in &mut controllers {
+            *address = self.peers.resolve_address(*raft_id, address);
+        }
+        ControllerList { controllers }
     }
 }

@@ -108,13 +108,13 @@ impl Membership {
         ProbeReply {
             report: self.peers.create_report(),
             node: ControllerAddress { name: name.clone(), address: advertised_address.clone() },
-            controllers: self.log.list_controllers().controllers,
+            controllers: self.log.list_members(),
         }
     }
 
     /// Returns the replies of the other configured or known controllers that are reachable.
     async fn probe_controllers(&self) -> Vec<ProbeReply> {
-        let known = self.log.list_controllers().controllers.into_iter();
+        let known = self.log.list_members().into_iter();
         let addresses: BTreeSet<String> = (known.map(|known| (known.name, known.address)))
             .chain(self.config.initial_controllers.iter().cloned())
             .filter_map(|(name, address)| (name != self.config.name).then_some(address))
@@ -122,6 +122,7 @@ impl Membership {
         let request = Probe { report: self.peers.create_report() };
         let probes = addresses.iter().map(async |address| {
             let reply = self.peers.call_peer(address, &request, PROBE_TIMEOUT).await.ok()?;
+            self.peers.record_address(reply.report.raft_id, reply.node.address.clone());
             self.peers.verify_report(&reply.report).then_some(reply)
         });
         join_all(probes).await.into_iter().flatten().collect()
@@ -130,7 +131,7 @@ impl Membership {
     /// Takes the next step towards being a voter. The error says what prevents it.
     async fn maintain_membership(&self, replies: Vec<ProbeReply>) -> Result<(), String> {
         let (raft_id, address) = (self.peers.raft_id(), self.config.advertised_address.clone());
-        let own_view = self.log.list_controllers().controllers;
+        let own_view = self.log.list_members();
         let has_joined = {
             let mut metadata = self.log.state_store.storage().borrow_metadata();
             metadata.has_joined |=
@@ -151,6 +152,7 @@ impl Membership {
                 ))
             })
             .ok_or("the controllers have no leader; a majority must run with intact data")?;
+        let leader_address = self.peers.resolve_address(leader.raft_id, &leader.address);
         match leader_view.iter().find(|own| own.raft_id == raft_id) {
             Some(own) if own.is_voter && own.address == address => Ok(()),
             None if has_joined => {
@@ -158,7 +160,7 @@ impl Membership {
             }
             _ => match self
                 .peers
-                .call_peer(&leader.address, &Join { raft_id, address }, CHANGE_TIMEOUT * 2)
+                .call_peer(&leader_address, &Join { raft_id, address }, CHANGE_TIMEOUT * 2)
                 .await
             {
                 Ok(reply) => reply.map_err(|_| "the leader could not change the membership".into()),
@@ -207,7 +209,7 @@ impl Membership {
         self.change_members(ChangeMembers::SetNodes([(raft_id, node.clone())].into())).await?;
         let learner = self.log.raft.add_learner(raft_id, node.clone(), true).await;
         learner.map_err(|_| self.log.create_redirect())?;
-        let earlier_ids = (self.log.list_controllers().controllers.iter())
+        let earlier_ids = (self.log.list_members().iter())
             .filter(|other| other.name == node.name && other.raft_id != raft_id)
             .map(|other| other.raft_id)
             .collect();
@@ -217,7 +219,7 @@ impl Membership {
     }
 
     async fn remove_controller(&self, raft_id: RaftId) -> ControlReply<()> {
-        let mut voters = self.log.list_controllers().controllers;
+        let mut voters = self.log.list_members();
         voters.retain(|other| other.is_voter && other.raft_id != raft_id);
         let reachable_count =
             voters.iter().filter(|voter| voter.is_reachable == Some(true)).count();

@@ -118,7 +118,8 @@ async fn run_until_rollback(
     state_store: StateStore,
 ) -> Result<(), ControllerError> {
     let storage = state_store.storage().clone();
-    let peers = Rc::new(Peers::new(network.clone(), storage.clone()));
+    let peers =
+        Rc::new(Peers::new(network.clone(), storage.clone(), config.advertised_address.clone()));
     let raft = Raft::new(
         storage.raft_id(),
         Arc::new(create_raft_config()),
@@ -127,7 +128,7 @@ async fn run_until_rollback(
         state_store.clone(),
     );
     let raft = raft.await.map_err(|error| ControllerError::Raft(error.into()))?;
-    let log = Rc::new(RaftLog { raft: raft.clone(), state_store });
+    let log = Rc::new(RaftLog { raft: raft.clone(), state_store, peers: peers.clone() });
     let membership = Membership::new(config.clone(), log.clone(), peers.clone());
     let router =
         membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));

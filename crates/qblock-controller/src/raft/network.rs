@@ -124,6 +124,7 @@ impl PeerClient {
     {
         let Self { peers, target_id, address } = self;
         peers.wait_for_comparison().await;
+        let address = &peers.resolve_address(*target_id, address);
         let request = Envelope { report: peers.create_report(), target_id: *target_id, body };
         let reply = peers.call_peer(address, &request, call_timeout).await;
         let Reply { report, body } = reply.map_err(|error| Unreachable::new(&error))?;

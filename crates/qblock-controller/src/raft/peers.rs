@@ -28,15 +28,28 @@ pub(super) struct Peers {
     network: Rc<dyn Network>,
     storage: Rc<Storage>,
     connections: RefCell<BTreeMap<String, Connection>>,
+    /// The addresses that this controller and those that answered a probe advertise.
+    addresses: RefCell<BTreeMap<RaftId, String>>,
     /// Set once this disk has been compared with every reachable controller's witness.
     compared: SetOnce<()>,
     rolled_back: SetOnce<()>,
 }
 
 impl Peers {
-    pub fn new(network: Rc<dyn Network>, storage: Rc<Storage>) -> Self {
-        let (compared, rolled_back) = Default::default();
-        Self { network, storage, connections: RefCell::default(), compared, rolled_back }
+    pub fn new(network: Rc<dyn Network>, storage: Rc<Storage>, own_address: String) -> Self {
+        let (connections, compared, rolled_back) = Default::default();
+        let addresses = RefCell::new([(storage.raft_id(), own_address)].into());
+        Self { network, storage, connections, addresses, compared, rolled_back }
+    }
+
+    pub fn record_address(&self, raft_id: RaftId, address: String) {
+        self.addresses.borrow_mut().insert(raft_id, address);
+    }
+
+    /// Prefers the advertised address to `stored_address`, which is from the Raft membership. Only
+    /// a leader can update that one, and none is elected with it after a majority has moved.
+    pub fn resolve_address(&self, raft_id: RaftId, stored_address: &str) -> String {
+        self.addresses.borrow().get(&raft_id).map_or(stored_address, String::as_str).to_owned()
     }
 
     pub fn raft_id(&self) -> RaftId {
