@@ -24,4 +24,5 @@ mod rolling_restart;
 mod scale;
 mod separate_machines;
 mod space;
+mod stored_cluster;
 pub mod support;

@@ -118,7 +118,7 @@ impl TestCluster {
         wait_until(|| self.run_fsck(), |report| findings.iter().all(|field| report[field] == 0))
     }
 
-    fn list_processes(&self) -> Vec<LocalProcess> {
+    pub fn list_processes(&self) -> Vec<LocalProcess> {
         let Ok(launcher) = LocalCluster::open(self.path()) else { return Vec::new() };
         let roles = [Role::Gateway, Role::Controller, Role::Node, Role::Monitor];
         roles.into_iter().flat_map(|role| launcher.list_processes(role).unwrap()).collect()
