@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
 use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::{AbortHandle, spawn_local};
@@ -46,6 +46,8 @@ impl Client {
 
     /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It works without the
     /// controllers, and takes no attachment except from an earlier instance of this client.
+    ///
+    /// If another client holds the volume and does not answer, this waits a few seconds and fences it.
     pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
         let (entry, snapshot) = self.fetch_export(export_name).await?;
         if entry.is_incomplete {
@@ -53,6 +55,7 @@ impl Client {
         }
         if snapshot.is_none() {
             self.take_back_attachment(&entry).await;
+            self.fence_silent_holder(&entry).await;
         }
         Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
     }
@@ -68,6 +71,23 @@ impl Client {
             let deadline = Instant::now() + self.cluster().config().call_timeout;
             if let Err(error) = volume.acquire_attachment(deadline).await {
                 tracing::warn!(volume = entry.name, %error, "cannot take the attachment back");
+            }
+        }
+    }
+
+    /// Gives the same protection to a guest that is restarted on another gateway. An `Attach`
+    /// would exclude other writers, and end a live migration's source too early.
+    async fn fence_silent_holder(&self, entry: &VolumeEntry) {
+        let own = &self.session.context.holder;
+        if entry.holder.as_ref().is_some_and(|holder| holder.name != own.name)
+            && self.session.fetch_leader_state().await
+        {
+            let VolumeEntry { volume_id, attach_epoch, .. } = *entry;
+            let request = FenceSilentHolder { volume_id, attach_epoch };
+            match self.cluster().call_controller(&request).await {
+                Ok(Ok(update)) => drop(self.cluster().merge_state(update)),
+                Ok(Err(ControlError::VolumeInUse { .. })) => {}
+                result => tracing::warn!(volume = entry.name, ?result, "cannot check the holder"),
             }
         }
     }

@@ -1,7 +1,8 @@
 //! Handlers that start and end attachments.
 
 use qblock_protocol::message::control::{
-    Attach, AttachReply, ControlError, Detach, HolderAction, MAX_CONTROL_WAIT, RenewAttachment,
+    Attach, AttachReply, ControlError, Detach, FenceSilentHolder, HolderAction, MAX_CONTROL_WAIT,
+    RenewAttachment,
 };
 use qblock_protocol::{AttachEpoch, Holder, Role, StateUpdate, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -9,7 +10,7 @@ use tokio::time::Instant;
 
 use super::HandlerResult;
 use super::leader::Leader;
-use super::session::HolderWait;
+use super::session::{HolderOutcome, HolderWait};
 use crate::machine::Command;
 use crate::validation::ensure_argument;
 
@@ -62,6 +63,31 @@ impl Leader {
         let snapshots = self.sessions.borrow_mut().list_snapshots(holder, volume_id);
         self.commit(Command::RenewAttachment { detach: detach.clone(), snapshots }).await?;
         self.create_attach_reply(volume_id, holder, attach_epoch)
+    }
+
+    pub async fn handle_fence_silent_holder(
+        &self,
+        _: &ServerConnection,
+        FenceSilentHolder { volume_id, attach_epoch }: FenceSilentHolder,
+    ) -> HandlerResult<StateUpdate> {
+        let wait = HolderWait {
+            volume_id,
+            attach_epoch,
+            action: HolderAction::ReleaseIfClosed,
+            snapshot: None,
+            is_restart: false,
+            deadline: Instant::now() + MAX_CONTROL_WAIT,
+        };
+        self.borrow_machine().check_not_lost()?;
+        self.wait_for_revision_check().await?;
+        let holder = self.borrow_machine().get_volume(volume_id)?.holder.clone();
+        if let Some(holder) = holder
+            && self.wait_for_holder(wait).await? == HolderOutcome::Silent
+        {
+            let detach = Detach { volume_id, holder, attach_epoch, is_clean: false };
+            self.commit(Command::Detach(detach)).await?;
+        }
+        Ok(self.select_volume(volume_id))
     }
 
     pub fn select_volume(&self, volume_id: VolumeId) -> StateUpdate {

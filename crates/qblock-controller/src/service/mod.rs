@@ -142,7 +142,8 @@ impl Service {
             .add_leader_route(Leader::handle_attach)
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)
-            .add_leader_route(Leader::handle_decline_release);
+            .add_leader_route(Leader::handle_decline_release)
+            .add_leader_route(Leader::handle_fence_silent_holder);
         join(router.serve(listener), self.run_ticks()).await;
     }
 

@@ -82,7 +82,7 @@ impl fmt::Display for Message {
                 ListStripes, SyncCommit, AcquirePermit, ReleasePermit, ReadCopy, CacheCopy;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
-                PollSession, Attach, Detach, RenewAttachment, DeclineRelease;
+                PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
                 ConfirmPurge, PurgeRecords;

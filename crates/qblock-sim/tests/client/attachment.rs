@@ -12,8 +12,9 @@ use qblock_sim::{Cluster, RuleAction, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_snapshot, create_volume,
-    generate_data, get_entry, get_error_kind, open_as, run_on_three_nodes, write_data,
+    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_config, create_snapshot,
+    create_volume, generate_data, get_entry, get_error_kind, open_as, run_on_three_nodes,
+    write_data,
 };
 
 async fn assert_writes_not_permitted(volume: &Volume) {
@@ -78,6 +79,21 @@ fn permits_one_hand_over_after_transfer() {
 
         assert_writes_not_permitted(&volume).await;
         assert_content(&volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn keeps_attachment_when_transfer_target_opens_and_reads_volume() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let data = write_data(&volume, 0, PAGE, 1).await;
+        let transfer = VolumeCommand::Transfer { gateway_name: "second".into() };
+        let second = cluster.connect_client("rack-1", create_config("second"));
+        cluster.administer_volume("disk", transfer).await.unwrap();
+        let expected_entry = get_entry(cluster, &volume);
+
+        assert_content(&second.open_volume("disk").await.unwrap(), 0, &data).await;
+
+        assert_eq!(get_entry(cluster, &volume), expected_entry);
     });
 }
 

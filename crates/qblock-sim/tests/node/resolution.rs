@@ -96,6 +96,19 @@ fn clears_many_unclean_marks_in_few_report_rounds() {
 }
 
 #[test]
+fn hides_unfinished_write_after_another_gateway_has_read_the_block() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        abandon_write_on_stopped_node(&cluster).await;
+        assert_eq!(cluster.read(READER, VOLUME, convert_to_pages(1..2)).await.unwrap(), [0; 16]);
+
+        cluster.kill_process("node-0");
+        cluster.start_process("node-2");
+
+        assert_eq!(cluster.read(READER, VOLUME, convert_to_pages(1..2)).await.unwrap(), [0; 16]);
+    });
+}
+
+#[test]
 fn hides_unfinished_write_after_restarted_gateway_has_read_the_block() {
     Cluster::run(create_options(100, 2), async |cluster| {
         abandon_write_on_stopped_node(&cluster).await;

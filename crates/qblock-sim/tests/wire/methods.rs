@@ -52,7 +52,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
-        PrepareRebuild, RestoreState, RemoveController;
+        FenceSilentHolder, PrepareRebuild, RestoreState, RemoveController;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,

@@ -87,6 +87,14 @@ pub struct RenewAttachment {
     pub detach: Detach,
 }
 
+/// Ends `attach_epoch` without starting another attachment: uncleanly if its holder is silent, and
+/// cleanly if it has closed the volume. Fails with `VolumeInUse` otherwise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceSilentHolder {
+    pub volume_id: VolumeId,
+    pub attach_epoch: AttachEpoch,
+}
+
 /// Answers `HolderAction::ReleaseIfClosed` for a volume that is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclineRelease {

@@ -19,8 +19,8 @@ pub use self::admin::{
     AdminCommand, AdminReply, Administer, HoldScope, NodeCommand, Setting, VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, DeclineRelease, Detach, HolderAction, HolderRequest, PollReply,
-    PollSession, RenewAttachment,
+    Attach, AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
+    PollReply, PollSession, RenewAttachment,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -65,6 +65,7 @@ define_methods! {
     132: Detach => ControlReply<StateUpdate>, [Admin, Gateway];
     133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
     134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
+    135: FenceSilentHolder => ControlReply<StateUpdate>, [Admin, Gateway];
 
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
     141: RestoreState => ControlReply<()>, [Admin];
