@@ -86,6 +86,10 @@ impl ClusterDirectory {
         credentials: &Credentials,
     ) -> Result<Self, DirectoryError> {
         credentials.save(path)?;
+        // If a command of root created this file later, the authority's user could not read it.
+        if description.authority.is_some() && !path.join(NODE_ADDRESSES_FILE).exists() {
+            write_file(path.join(NODE_ADDRESSES_FILE), "")?;
+        }
         write_file(path.join(DESCRIPTION_FILE), &description.to_toml())?;
         Self::open(path)
     }

@@ -2,9 +2,9 @@
 
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, HolderAction, MAX_CONTROL_WAIT,
-    PrepareRebuild, RestoreState, VolumeCommand,
+    NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{NodeMode, Revision, Role, StateUpdate};
+use qblock_protocol::{GroupId, NodeMode, Revision, Role};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -23,6 +23,11 @@ impl Leader {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
         self.wait_for_revision_check().await?;
         let request_id = request.request_id;
+        let is_revocation = matches!(
+            request.command,
+            AdminCommand::Revoke { .. }
+                | AdminCommand::Node { command: NodeCommand::Remove { .. }, .. }
+        );
         let output = match self.run_admin_request(request, deadline).await {
             Err(HandlerError::Refused(error)) => {
                 let recorded_result = self.borrow_machine().get_result(request_id);
@@ -33,7 +38,7 @@ impl Leader {
             }
             result => result?,
         };
-        Ok(self.create_admin_reply(output))
+        Ok(self.create_admin_reply(output, is_revocation))
     }
 
     pub async fn handle_prepare_rebuild(
@@ -155,24 +160,21 @@ impl Leader {
         Ok(())
     }
 
-    fn create_admin_reply(&self, output: Output) -> AdminReply {
+    fn create_admin_reply(&self, output: Output, is_revocation: bool) -> AdminReply {
         let machine = self.borrow_machine();
-        let mut reply = AdminReply { volume_id: None, update: StateUpdate::default() };
+        let state = machine.cluster();
+        let volume_id = if let Output::Volume(volume_id) = output { Some(volume_id) } else { None };
+        let group_index = state.revision().get().checked_rem(state.group_count().into());
+        let group_id = group_index.map(|index| GroupId::new(index as u32));
+        let mut update = state.select_entries(group_id, volume_id);
         match output {
-            Output::Volume(volume_id) => {
-                reply = AdminReply {
-                    volume_id: Some(volume_id),
-                    update: self.select_volume(volume_id),
-                };
-            }
-            Output::Node(member) => {
-                reply.update.nodes.extend(machine.cluster().get_node(member.node_id).cloned())
-            }
-            Output::Settings => {
-                reply.update.settings = machine.cluster().create_update(Revision::ZERO).settings
-            }
+            Output::Node(member) => update.nodes.extend(state.get_node(member.node_id).cloned()),
+            Output::Settings => update.settings = state.create_update(Revision::ZERO).settings,
             _ => {}
         }
-        reply
+        if is_revocation {
+            update.revocations = state.create_update(Revision::ZERO).revocations;
+        }
+        AdminReply { volume_id, update }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use qblock::launcher::Signal;
 use serde_json::Value;
 
 use crate::support::{MIB, TestCluster, generate_data, generate_loopback_address, wait_until};
@@ -55,6 +56,24 @@ fn restore_of_old_backup_keeps_all_data_after_loss_of_all_controllers_and_one_no
     cluster.wait_until_replicated();
     volume.assert_content(0, &later);
     cluster.open_volume(0, "disk@sealed").assert_content(0, &sealed);
+}
+
+#[test]
+fn rebuild_keeps_changes_acknowledged_just_before_loss_of_all_controllers() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 0");
+    let processes = CONTROLLER_NAMES.map(|name| cluster.find_process(name));
+    cluster.run("volume create deleted --size 1MiB");
+    cluster.run("volume delete deleted --yes");
+    cluster.run("credentials revoke gateway retired-gateway --yes");
+    cluster.run("snapshot create quickstart@latest");
+    processes.iter().for_each(|process| process.send_signal(Signal::KILL).unwrap());
+    restart_with_empty_disks(&cluster, &CONTROLLER_NAMES);
+
+    cluster.run_until_success("controller rebuild --yes");
+
+    assert!(cluster.run("snapshot list quickstart").contains("latest"));
+    assert!(cluster.run("credentials list").contains("retired-gateway"));
+    assert!(!cluster.run("volume list").contains("deleted"));
 }
 
 #[test]

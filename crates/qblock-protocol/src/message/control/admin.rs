@@ -21,7 +21,8 @@ pub struct Administer {
 pub struct AdminReply {
     /// The volume that the command created, or else the one that it named.
     pub volume_id: Option<VolumeId>,
-    /// Current entries of that volume and its parents, of the named node, or of the settings.
+    /// Current entries of that volume and its parents, of the named node, or of the settings or
+    /// revocations. It also has one group, to whose members the caller pushes it.
     pub update: StateUpdate,
 }
 
