@@ -45,5 +45,5 @@ had fenced its predecessor. That history is linearizable, so the simulator accep
 would see its disk change. The client now takes the attachment back when it opens a volume that an
 earlier session of its own name holds.
 
-Two cases remain, because both need a new attach epoch: a gateway that opens the volume while the
-controllers are down, and a different gateway that only reads. Each sees a linearizable history.
+One case remains, because it needs a new attach epoch: a gateway that opens the volume while the
+controllers are down. It sees a linearizable history. For other gateways, see `operator-trial.md`.
