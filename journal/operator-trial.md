@@ -39,7 +39,8 @@ heartbeat in which no node has a catalog change, which looked too short to matte
 | The command fetches the state and pushes it | The whole map, megabytes at 1,000 nodes |
 | The reply names one group, and the command pushes the changed entries to it (chosen) | Three connections and one sync |
 
-A rebuild reads two members of every group, so it meets one of the two that confirmed.
+A rebuild reads two members of every group, so it meets one of the two that confirmed. Measured on one machine,
+with the controllers killed right after `snapshot create`: 0 of 3 snapshots survived before ac9181d, and 3 of 3 with it.
 
 **Smaller findings.** The first `qblock status` as root created `nodes.txt` so that the authority could not read
 it; `cluster init` now creates it. The procedure for new addresses restarted the gateways before the rebuild,
