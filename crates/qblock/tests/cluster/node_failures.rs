@@ -62,9 +62,12 @@ fn transfers_only_missed_blocks_and_leaks_nothing_when_node_flaps_100_times() {
     }
 
     // No client has read yet, so the partners have read payload only to repair the third node.
-    let status = cluster.wait_for_live_bytes(data.len());
-    let read_bytes = sum_node_field(&status, read_field).saturating_sub(initial_bytes);
-    assert!((1..=2 * FLAP_COUNT * BLOCK_BYTES).contains(&read_bytes), "read_bytes={read_bytes}");
+    // Their heartbeats can arrive later than the one that reports its repaired blocks.
+    cluster.wait_for_live_bytes(data.len());
+    let sum_read_bytes =
+        || sum_node_field(&cluster.run_json("status"), read_field).saturating_sub(initial_bytes);
+    let read_bytes = wait_until(sum_read_bytes, |&read_bytes| read_bytes > 0);
+    assert!(read_bytes <= 2 * FLAP_COUNT * BLOCK_BYTES, "read_bytes={read_bytes}");
     cluster.wait_until_replicated();
     volume.assert_content(0, &data);
 }
