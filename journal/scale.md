@@ -2,7 +2,8 @@
 
 Hardware and current figures are in `docs/scale.md`. High water and the six-machine runs are from
 `cc3f4e0`, rack loss from `4428455`, and footprint, boot storm and growth from `8cd19e3` plus the change
-that became `9d5b805`. The first two were built just before their rebase.
+that became `9d5b805`. The first two were built just before their rebase. The runs from 6 to 60 machines
+and the destroyed machine are from `b197e5a`.
 
 ## An admitted write hung on a full cluster
 
@@ -77,13 +78,41 @@ it. The skewed mix loses 34%, presumably because a hot block has one version in 
 its rate. Credits have a price on small nodes: while 25 gateways filled 1,000 nodes of 256 MiB,
 reservations took up to 8% of the capacity.
 
+## One slow machine among 60
+
+Throughput per machine was 75, 84 and 78 MB/s on 6, 15 and 30 machines, and 55 on 60. That looked like a
+limit of scale, but the first second of each 60-machine run had 70 to 74 MB/s. Afterwards p50 fell from 53
+to 21 ms while p99 rose to a second: a few stalled requests occupied most of each generator's depth.
+
+One machine reached only a third of the median rate at depth 1, and had 37% steal time at the peak. With
+only its role and that of the controllers' machine exchanged, throughput was constant at 72 MB/s. That run
+was between the second and third ordinary runs, which had 55 and 57.
+
+We expected a quorum of two to hide one slow member. `status` was sampled in the destroyed-machine run.
+Before the failure, the slow node's required copies rose from at most 94.6% to 96.5% under overwrites
+alone. In the next seconds replica set changes began, and its repair waited for space. The rest is reasoning
+from the code: a node that lags keeps both versions of a block until the commit mark arrives, and each of
+60 gateways may queue 64 MiB for it. Once it counts as full, writes that it misses need permits from both
+holders, and relocation adds to its load. We did not measure which of these the writes waited for.
+
+With a machine destroyed 4.6 s into the peak, throughput fell to 2.75 GB/s and returned to about 4 GB/s
+within 7 s. `status` showed the node as down after 3 to 5 s. All 59 instances verified their data.
+
+The first attempts at these runs were lost to a driver that used a timetable. It stopped nodes while other
+instances still verified, and destroyed the machine 6 s after the writes had ended. The 13 of 60 instances
+that finished had 88 MB/s each, which would have met the target. Waiting for every instance's exit, and
+for the `peak_64k` log line, fixed both errors.
+
 ## Open
 
 - CPU per request is 2.9x that of 6 nodes. Nothing was tried. Candidates are credits that outlast the 2 s
   return interval, and the witness record that every written node syncs once a second.
 - Repair does not yield to a saturated network: p99 rose from 15 to 129 ms.
-- The throughput runs on 15, 30 and 60 machines were spoiled by their driver, which stopped each machine's
-  node while others still verified. The instances that finished reached 81 MB/s (11 of 15) and 88 MB/s
-  (13 of 60) each, against 95 on six. They are the fastest ones, so this proves nothing.
-- The machine that was to be destroyed at the peak was destroyed 6 s after the writes had ended. All data
-  was then verified without it.
+- A slow, nearly full node delays writes for seconds although its groups have two fast members. No fix was
+  tried. Candidates are a backlog limit by age instead of bytes, and no relocation for space that only
+  pending overwrites take.
+- The destroyed machine needs a run without a slow machine, to measure the failure's own stall.
+- In the first run the paced workstation mix had a p99 of 4.4 to 4.8 s on three independent clusters that
+  ran at about the same time. It was the first use of those machines and the first phase that reads
+  payload, which suggests their hosts' disks, but nothing confirms that. The only 15 s run also built up a
+  p99 of 2.7 s in that phase, with the slow machine and before the failure, so 4 s phases understate the tail.

@@ -37,7 +37,7 @@ def merge_second(padded_seconds: tuple[Report | None, ...]) -> Report:
 def merge_phase(name: str, phases: list[Report]) -> Report:
     fields = ["write_megabytes_per_second", "write_iops", "error_count", "out_of_space_count"]
     merged = {field: sum_field(phases, field) for field in fields} | merge_latencies(phases)
-    if name == "growth":
+    if name in {"growth", "peak_64k"}:
         merged["seconds"] = list(
             map(merge_second, zip_longest(*(phase["seconds"] for phase in phases)))
         )
