@@ -11,7 +11,7 @@ use super::Session;
 use crate::context::NodeContext;
 
 /// Most credits that one connection holds: 32 MiB, the largest request.
-const MAX_CREDIT_COUNT: u32 = 512;
+pub(crate) const MAX_CREDIT_COUNT: u32 = 512;
 /// A connection holds at most this fraction of the slots that it could be granted.
 const CREDIT_SHARE_DIVISOR: u32 = 4;
 

@@ -19,6 +19,7 @@ use std::rc::Rc;
 
 use qblock_rpc::Router;
 
+pub(crate) use self::credits::MAX_CREDIT_COUNT;
 pub(crate) use self::missed_blocks::MissedBlockPermits;
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;

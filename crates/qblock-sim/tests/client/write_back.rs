@@ -208,6 +208,39 @@ fn reads_blocks_missed_by_member_that_fills_after_revoking_their_credits() {
 }
 
 #[test]
+fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
+    let options = create_options(&[400, 400, 150]);
+    run_scenario(options, create_config("writer"), async |cluster, _, volume| {
+        let other_volume = create_writer(cluster, "other").await;
+        // Raises the number of credits that the client requests.
+        for seed in 0..4 {
+            write_data(&volume, 0, STRIPE, seed).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        let network = cluster.network();
+        network.add_rule(RuleAction::Hold, |message| {
+            message.is_from("writer") && message.is_to("node-2")
+        });
+        let rule_id = network.add_rule(RuleAction::Hold, |message| message.is_request::<Prepare>());
+        let blocks = (1..=14).map(|index| (&volume, index * STRIPE));
+        let acknowledged_blocks = write_without_marks(cluster, "writer", blocks.collect()).await;
+        assert_eq!(acknowledged_blocks.len(), 14);
+        cluster.kill_process("node-2");
+        // The repair of these blocks could fill node-2.
+        for index in 0..150 {
+            write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
+        }
+
+        kill_node_and_controllers(cluster, FAILING_NODE);
+        cluster.start_process("node-2");
+        sleep(Duration::from_secs(4)).await;
+        network.remove_rule(rule_id);
+
+        assert_readable(cluster, acknowledged_blocks).await;
+    });
+}
+
+#[test]
 fn reads_blocks_when_earlier_failures_have_used_the_share() {
     run_with_full_member(async |cluster, volume, offset| {
         let start_processes =
