@@ -122,10 +122,18 @@ impl Worker {
             }
         }
         // A session that cannot finish must not keep the other volumes from detaching cleanly.
-        if timeout(SESSION_DRAIN_TIMEOUT, tasks.join_all()).await.is_err() {
-            tracing::warn!("closing NBD connections that have unanswered requests");
+        let drain_sessions = async {
+            while let Some(result) = tasks.join_next().await {
+                result.expect("a worker task must not panic");
+            }
+        };
+        if timeout(SESSION_DRAIN_TIMEOUT, drain_sessions).await.is_err() {
+            tracing::warn!("detaching while NBD connections have unanswered requests");
         }
         self.client.detach_volumes().await;
+        // A write runs until this thread stops, and can attach again. If its connection closed
+        // earlier, it could follow whatever the NBD client or an operator does next (R5).
+        drop(tasks);
     }
 
     /// The client keeps a closed volume attached for a while. Its export stays on this worker as

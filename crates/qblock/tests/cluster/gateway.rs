@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use qblock::launcher::Signal;
 use qblock_nbd::{Address, ErrorCode};
 
@@ -113,4 +113,29 @@ fn detaches_open_volume_on_sigterm() {
 
     wait_until(|| cluster.find_process("gateway-0").is_running(), |&is_running| !is_running);
     assert!(cluster.run_json("volume info disk")["holder"].is_null());
+}
+
+#[test]
+fn applies_no_write_after_closing_its_connection_on_sigterm() {
+    let cluster = TestCluster::start("--nodes 3");
+    let volume = cluster.create_volume("disk", "1MiB");
+    let signal_majority =
+        |signal| ["node-0", "node-1"].iter().for_each(|name| cluster.send_signal(name, signal));
+    signal_majority(Signal::STOP);
+
+    // The patch cannot read its base version, so it sends no accept.
+    let (result, ()) = volume.run_requests(async |client| {
+        let terminate_gateway = async {
+            // The reply to this invalid request shows that the gateway has received the write.
+            client.read(MIB as u64, 1).await.unwrap_err();
+            cluster.send_signal("gateway-0", Signal::TERM);
+        };
+        join(client.write(0, generate_data(1, 4096)), terminate_gateway).await
+    });
+    assert_eq!(result.unwrap_err().get_code(), None);
+    signal_majority(Signal::CONT);
+
+    wait_until(|| cluster.find_process("gateway-0").is_running(), |&is_running| !is_running);
+    cluster.start_process("gateway-0");
+    cluster.open_volume(0, "disk").assert_content(0, &[0; 4096]);
 }
