@@ -3,6 +3,7 @@
 //! Unique values make it nearly linear: a value that a remaining read returns is never overwritten,
 //! all other values are equivalent, and an operation that changes nothing is never a choice.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -15,6 +16,8 @@ type Indices = SmallVec<[u32; 8]>;
 
 const BASE_STATE_LIMIT: usize = 2_000_000;
 const STATE_LIMIT_PER_OPERATION: usize = 20;
+/// An early wrong choice can take the whole limit to refute, so shorter searches in other orders follow.
+const RESTART_COUNT: usize = 64;
 
 /// The part of a request that lies in one block.
 #[derive(Clone, Copy)]
@@ -85,7 +88,15 @@ pub(crate) fn check_operations(
     for (index, operation) in operations.iter().enumerate().rev() {
         epoch_limits[index] = epoch_limits[index + 1].min(*operation.request.attach_epochs.end());
     }
-    Search { operations, last_readers, epoch_limits }.find_linearization(initial_values)
+    let operation_state_count = STATE_LIMIT_PER_OPERATION * operations.len();
+    let state_count = BASE_STATE_LIMIT + operation_state_count;
+    let restart_state_count = BASE_STATE_LIMIT / RESTART_COUNT + operation_state_count;
+    let search = Search { operations, last_readers, epoch_limits };
+    let restart_search =
+        |seed| search.find_linearization(initial_values, restart_state_count, Some(seed));
+    (search.find_linearization(initial_values, state_count, None))
+        .or_else(|| (0..RESTART_COUNT).find_map(restart_search))
+        .unwrap_or(Err(ViolationKind::SearchLimitExceeded { state_count }))
 }
 
 /// Removes the writes that were refused, or indeterminate and never read. Any other indeterminate
@@ -160,15 +171,22 @@ impl Search<'_> {
         &self.operations[index as usize]
     }
 
-    fn find_linearization(&self, initial_values: &BlockValues) -> Result<(), ViolationKind> {
+    /// Returns `None` if `state_count` states do not decide. `shuffle_seed` permutes the choices.
+    fn find_linearization(
+        &self,
+        initial_values: &BlockValues,
+        state_count: usize,
+        shuffle_seed: Option<usize>,
+    ) -> Option<Result<(), ViolationKind>> {
         let values = initial_values.map(Some);
         let mut prefix = Prefix { next_index: 0, open: Indices::new(), values, attach_epoch: 0 };
         self.forget_unread_values(&mut prefix, 0..PAGES_PER_BLOCK);
         let mut stack = vec![(State { prefix, optional: Indices::new() }, Indices::new())];
         let mut visited: FxHashMap<Prefix, SmallVec<[Indices; 1]>> = FxHashMap::default();
-        let state_count = BASE_STATE_LIMIT + STATE_LIMIT_PER_OPERATION * self.operations.len();
         for _ in 0..state_count {
-            let (mut state, mut choices) = stack.pop().ok_or(ViolationKind::NotLinearizable)?;
+            let Some((mut state, mut choices)) = stack.pop() else {
+                return Some(Err(ViolationKind::NotLinearizable));
+            };
             if let Some(index) = choices.pop() {
                 if !choices.is_empty() {
                     stack.push((state.clone(), choices));
@@ -178,9 +196,13 @@ impl Search<'_> {
             }
             self.apply_neutral_operations(&mut state);
             if state.prefix.open.is_empty() {
-                return Ok(());
+                return Some(Ok(()));
             }
-            let choices = self.list_choices(&state);
+            let mut choices = self.list_choices(&state);
+            if let Some(seed) = shuffle_seed {
+                let hasher = BuildHasherDefault::<DefaultHasher>::new();
+                choices.sort_by_cached_key(|index| hasher.hash_one((seed, index)));
+            }
             if choices.is_empty() {
                 continue;
             }
@@ -194,7 +216,7 @@ impl Search<'_> {
                 stack.push((state, choices));
             }
         }
-        Err(ViolationKind::SearchLimitExceeded { state_count })
+        None
     }
 
     /// Opens each operation that starts no later than the earliest end of the open ones.

@@ -138,3 +138,14 @@ fn rejects_page_with_flipped_bit_or_at_other_index() {
         }
     }
 }
+
+/// The simulator recorded these requests, and the Z3 solver also found a valid order.
+#[test]
+fn accepts_history_that_exceeds_limit_of_first_search() {
+    let lines = include_str!("concurrent_requests.jsonl").lines();
+    let requests = lines.map(|line| serde_json::from_str(line).unwrap()).collect();
+
+    let violations = History { requests, ..History::default() }.find_violations();
+
+    assert!(violations.is_empty(), "violations={violations:?}");
+}
