@@ -317,11 +317,31 @@ impl CopyMonitor {
                 cluster.compute_group_id(key) != activation.group_id
                     || group_epoch >= activation.change_epoch
                     || self.has_copy(name, key, record)
+                    || self.has_voted_for_successor(name, key, record, activation)
                     || cluster.is_member_damaged(name, activation.joining),
                 "R8: {name} was activated without committed {record:?}; {}",
                 self.describe_key(key)
             );
         }
+    }
+
+    /// Returns whether the node has replaced `record` in a vote after `activation`. R1 lets such a
+    /// vote omit the payload of a committed version.
+    fn has_voted_for_successor(
+        &self,
+        name: &str,
+        key: BlockKey,
+        record: Record,
+        activation: &Activation,
+    ) -> bool {
+        let obligation = (self.nodes.get(name))
+            .and_then(|view| view.obligations.get(&(key, view.entries.get(&key)?.ballot)));
+        obligation.is_some_and(|Obligation { acceptance, is_durable, .. }| {
+            *is_durable
+                && !acceptance.has_payload
+                && acceptance.record.version > record.version
+                && acceptance.group_epoch > activation.change_epoch
+        })
     }
 
     fn describe_key(&self, key: BlockKey) -> String {
