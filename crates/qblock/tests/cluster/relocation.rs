@@ -183,10 +183,8 @@ fn completes_drain_whose_only_target_is_killed_midway() {
     cluster.wait_until_replicated();
 }
 
-#[test]
-fn returns_latest_data_after_node_restarts_with_old_copy_of_its_directory() {
-    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
-    let mut volume = FilledVolume::create(&cluster, 0.25);
+/// Runs `write_data` without node-2, then stops node-0 and restores its earlier directory.
+fn roll_back_first_node(cluster: &TestCluster, write_data: impl FnOnce()) {
     let (data_path, old_path) =
         (cluster.get_data_path("node-0"), cluster.path().with_file_name("old"));
     cluster.wait_until_replicated();
@@ -195,11 +193,36 @@ fn returns_latest_data_after_node_restarts_with_old_copy_of_its_directory() {
     cluster.start_process("node-0");
     // Only node-0 and node-1 receive the new data, and node-0 then loses it.
     cluster.kill_process("node-2");
-    (0..volume.seeds.len()).for_each(|index| volume.overwrite(index));
+    write_data();
 
     cluster.kill_process("node-0");
     fs::remove_dir_all(&data_path).unwrap();
     fs::rename(&old_path, &data_path).unwrap();
+}
+
+#[test]
+fn counts_no_copy_of_rolled_back_node_in_fsck_until_it_has_rejoined() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut volume = FilledVolume::create(&cluster, 0.25);
+    roll_back_first_node(&cluster, || volume.overwrite(0));
+
+    // node-0 holds the current version of most blocks, but cannot rejoin without node-2 (R8).
+    cluster.start_process("node-0");
+
+    let report = wait_until(
+        || cluster.run_fsck(),
+        |report| report["below_quorum_count"] == report["block_count"],
+    );
+    assert_ne!(report["block_count"], 0);
+}
+
+#[test]
+fn returns_latest_data_after_node_restarts_with_old_copy_of_its_directory() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut volume = FilledVolume::create(&cluster, 0.25);
+    roll_back_first_node(&cluster, || {
+        (0..volume.seeds.len()).for_each(|index| volume.overwrite(index))
+    });
     ["node-0", "node-2"].iter().for_each(|name| cluster.start_process(name));
 
     volume.assert_content();

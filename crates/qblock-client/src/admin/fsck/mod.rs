@@ -119,10 +119,15 @@ impl<'a> CopyChecker<'a> {
         }
     }
 
+    /// Omits a node that is rejoining after data loss, because its copies cannot vote yet (R9).
     fn list_reachable_members(&self, group_id: GroupId) -> Vec<NodeId> {
         let state = self.admin.cluster.state();
         (state.get_group(group_id).into_iter())
-            .flat_map(|group| group.members.map(|member| member.node_id))
+            .flat_map(|group| group.members)
+            .filter(|&member| {
+                state.get_node(member.node_id).is_some_and(|node| node.to_member() == member)
+            })
+            .map(|member| member.node_id)
             .filter(|node_id| !self.unreachable_node_ids.borrow().contains(node_id))
             .collect()
     }
