@@ -6,6 +6,7 @@ use futures::future::join_all;
 use qblock_protocol::message::block::{Accept, Commit, SyncCommit};
 use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
+use qblock_protocol::message::session::PushState;
 use qblock_protocol::{GroupId, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
 use qblock_store::DropEvidence;
@@ -159,6 +160,9 @@ fn scrubs_damaged_payload_after_heartbeat_was_lost() {
         let rule_id = cluster.network().add_rule(RuleAction::Drop, is_heartbeat);
         cluster.network().wait_for_message(is_heartbeat).await;
         cluster.network().remove_rule(rule_id);
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_to("node-0") && message.is_request::<PushState>()
+        });
 
         cluster.flip_last_payload_bit("node-0");
 
