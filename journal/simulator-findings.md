@@ -1,6 +1,6 @@
 # What the simulator found
 
-Seeds depend on the commit, so each defect has a directed test instead. The longest run so far had
+Seeds depend on the commit, so each defect has a directed test instead. The first long run had
 670,249 schedules shortly after 7e08b5b: 666,445 passed, 3,782 ended at the rollback detection limit
 and 22 failed. Seven of those were defects 4 to 7, and the other 15 were limits or errors of the
 checks. Defects 1 to 3 appeared in earlier runs.
@@ -33,3 +33,55 @@ but applying it late or losing it changes which payload a node keeps.
   noticed the power loss. They now wait for that. The window is real: it is part of R9's limit.
 - One history of 162 requests exceeded the search limit. It is undecided. Synthetic histories of 100
   mostly concurrent requests did not reproduce it in 2,000 attempts.
+
+## The final runs
+
+| Commit | First seed | Passed | Rollback limit | Failed |
+| --- | --- | --- | --- | --- |
+| b197e5a | 2,000,000 and 2,050,000 | 84,706 | 470 | 0 |
+| b70364b with the checks of de4c23d | 3,000,000 | 8,241 | 51 | 0 |
+| ac9181d | 4,000,000 | 133,345 | 857 | 1: seed 4026773, defect 8 |
+| ac9181d | 0 | 1,049,653 | 6,344 | 3: seeds 232356, 590075 and 719495 |
+| b178563, which fixes defect 8 | 5,000,000 | 32,191 | 219 | 0 |
+| b178563 | 0 | 1,049,661 | 6,336 | The same 3 |
+| 146d8d1, which corrects two checks | 0 | 1,049,664 | 6,336 | 0 |
+
+The runs from seed 0 are complete. The others were stopped, and their counts are the last that they printed.
+
+### Defect 8: a restart forgets credits
+
+A gateway spent eight credits of a small node, which received none of the writes. All processes lost
+power before the commit marks were durable. After the restart, repair took the slots that had backed the
+credits, and with another member down the write-back did not fit: reads failed (promise 3). This occurred
+once in 1.19 million schedules, and never in the 1,056,000 from seed 0, so a clean run of that size does
+not show that such a case is closed.
+
+| Option | Assessment |
+| --- | --- |
+| Journal a bound on the reserved slots, and retain that many after a restart | Also covers new blocks, but changes the disk format and puts a sync before some grants (reasoning, not built) |
+| Retain 512 slots from every class for 6 s | Stalls new blocks on a 256 MiB node above about 85% after each restart (reasoning, not built) |
+| Payload repair leaves 512 slots free for 6 s after a restart | Chosen. It delays repair only on a node with less than 32 MiB of room. |
+
+`reads_blocks_missed_by_member_that_lost_their_credits_in_restart` fails without it. The fix is partial:
+new blocks and relocation can still take the slots, and several connections can hold more than 512
+credits. The limit therefore stays in `docs/guarantees.md`.
+
+The first version also applied to a node's first start, and failed
+`leaves_share_of_full_member_free_while_other_two_can_commit`. That test expects a resolution to choose an
+unacknowledged write, which depends on the order of the replies to its prepare. It is unchanged, and
+another change of timing can fail it again.
+
+### Errors in the checks
+
+| Failure | Cause | Correction |
+| --- | --- | --- |
+| Seed 232356, R8 | The joiner had the payload at its activation. A second later it accepted a newer committed version without payload, as R1 permits, and lost power. The check runs again after recovery. | A vote for a newer version in a later epoch excuses the copy. |
+| Seeds 590075 and 719495, search limit | Histories of 65 and 103 requests were undecided after 2,000,000 states. Z3 found a valid order for each from a separate encoding. | Short searches in shuffled orders follow, and decide both. |
+| "Is not repaired", in the [specification audit](specification-audit.md) | A lost heartbeat delays the next by 5 s, so the node missed the 4 s period with the short scrub interval. `scrubs_damaged_payload_after_heartbeat_was_lost` fails in that way under the old check. | The period starts when the node has the interval, and lasts 3 s. |
+| R9, in the same audit | A pending rollback outlived the snapshot that restored the lost entries. | The next recovery evaluates it again, against the highest lost position. |
+
+The audit's two seeds were not recorded, and seeds 0 to 19,999 at afd75c3 have no failure. The cause of
+the R9 failure therefore rests on its description and on the code, not on a reproduction.
+
+The first version of the scrub test passed under the old check too, because a command now pushes its
+setting to the nodes. Only running it against the old check revealed that.
