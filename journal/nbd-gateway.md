@@ -75,3 +75,15 @@ Observed: removing the wait or the hangup check each fails one test in `tests/se
   give its guest `EPERM`, and always taking a snapshot would make exports depend on the controllers. So an
   attached volume gets a temporary snapshot, and a detached one is read directly, with a final check that
   its attach epoch is unchanged.
+
+## A guest that did not reconnect
+
+In one run of the QEMU test at 9b0a13a, under a load average above 100, the guest got I/O errors 120 s
+after a gateway was killed and restarted. The new gateway logged no failed or timed-out negotiation.
+The first suspect, a change to the shutdown on `SIGTERM`, was wrong: the signal was `SIGKILL`.
+
+A loop that connected while another opened and closed a listener left 97 of 35,809 loopback connections
+half-open (measured). An NBD client sends nothing before the greeting, so it never gets the reset. That fits
+the symptoms, but the failed run's socket was not observed. Two listeners closed during the restart: the
+killed gateway's, and the launcher's check that the port is free. The check now binds without listening.
+The first remains, and does not exist with a Unix socket.

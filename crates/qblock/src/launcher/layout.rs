@@ -11,6 +11,7 @@ use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use qblock_protocol::{REPLICA_COUNT, Role};
+use tokio::net::TcpSocket;
 use toml::{Table, Value, toml};
 
 use super::{LocalCluster, LocalProcess};
@@ -211,7 +212,11 @@ impl FreeAddresses {
 }
 
 pub(super) fn check_nbd_address(address: SocketAddr) -> Result<()> {
-    TcpListener::bind(address).map(drop).map_err(|error| {
+    // This must not listen. A guest that reconnects while a listener closes can be left with a
+    // half-open connection, on which it waits for the NBD greeting indefinitely.
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).map_err(|error| {
         anyhow!(
             "cannot serve NBD on {address}: {error}; stop the program that uses the port, or \
              choose another with --nbd-port"
