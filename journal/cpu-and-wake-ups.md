@@ -114,6 +114,9 @@ Same runs as above, with `gateway run --staged-writes`.
 Staging adds no disk write, so we expected it to be nearly free on loopback. Its six messages add
 0.3 ms at depth 1 and 14% to the CPU time. One round trip won every run and stays the default.
 
+The main workload gave no usable latencies: three pairs on the busy machine were overloaded, and three
+on the idle one exceeded a timeout of 14 s that we had set too low.
+
 ## A fault in the benchmark
 
 fio 3.33 ends a verifying read job after one volume size, even with `time_based`, and reports success.
