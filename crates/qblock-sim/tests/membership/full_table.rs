@@ -90,6 +90,8 @@ fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows
         cluster.kill_process("node-0");
         cluster.start_process("node-2");
         sleep(OBSERVATION_PERIOD).await;
+        // With controllers the reader must follow R5, which needs a row on node-2 for each block.
+        assert_live_values(&cluster, &values).await;
         kill_controllers(&cluster);
 
         assert_live_values(&cluster, &values).await;
