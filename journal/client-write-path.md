@@ -55,13 +55,13 @@ out-of-space reply now returns all credits and requests none for the rest of the
 ## The third member
 
 Two requirements conflict. The acknowledgement must not wait for the third member, but new blocks may
-skip it only while the cluster has room for their third copy, and only that member knows.
+skip it only while the cluster has free space for their third copy, and only that member knows.
 
 | Option | Consequence |
 | --- | --- |
 | Never wait | On nodes of 400, 400 and 48 slots, the test that requires three copies of every block fails (simulated). |
 | Always wait for a short time | A slow member delays every new block. |
-| Wait only if its latest credit grant showed no room | Built. At most 20 ms, after which the member counts as slow for a second. |
+| Wait only if its latest credit grant showed no free space | Built. At most 20 ms, after which the member counts as slow for a second. |
 
 The call to the third member continues after the acknowledgement, up to 64 MiB per node. Beyond that
 the node is skipped and repairs itself later.
@@ -76,7 +76,7 @@ simulated). It is unused until a majority cannot stage an overwrite.
 
 **Write-back.** Blocks that a full member misses must fit its write-back share until their commit
 marks are durable, or a reader can be unable to commit them. The first version limited only new
-blocks, and only when a reply in the same round showed no room. The fault simulator found two gaps: a
+blocks, and only when a reply in the same round showed no free space. The fault simulator found two gaps: a
 member that goes down while full sends no such reply, and an overwrite is a new block to a member
 that never stored it. The client now remembers fullness across disconnects and counts every payload.
 

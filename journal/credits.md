@@ -35,6 +35,6 @@ cannot return a grant that it never received. Credits unused for 16 s are theref
 - The first design freed the slots of spent credits when the request that reported them ended. A
   client spends the credits of all stripes before it sends the first, and messages can be reordered,
   so later accepts lost their reservation. Spent slots now wait in a pool for 2 s.
-- "Relief is expected" first counted all reserved slots. A request larger than the free space then
+- "ReclamationForecast is expected" first counted all reserved slots. A request larger than the free space then
   counted its own staged blocks, and would have waited for its whole timeout before `ENOSPC`.
 - A patch that is refused for lack of its base keeps its slot, because the whole block follows.

@@ -58,7 +58,7 @@ header. It cannot see through a proxy.
 
 A version is pending on A, B is down, and C is full. A reader cannot know whether it was acknowledged, so it
 must store it on C. Each client kept its own such writes within C's share. Two directed tests made
-acknowledged blocks unreadable: six clients, and a member that had room when it went down and was filled by
+acknowledged blocks unreadable: six clients, and a member that had free space when it went down and was filled by
 repair when it returned. A gateway has up to eight clients.
 
 | Option | Verdict (reasoning) |

@@ -51,7 +51,7 @@ true once it is true.
 
 ## When is the cluster full?
 
-The first rule was "a group has fewer than two members with room". That was a wrong guess: a client
+The first rule was "a group has fewer than two members with free space". That was a wrong guess: a client
 reports out-of-space as soon as one member is full and cannot relocate, as happens when one of three
 racks is smaller than the others. `status` now applies that condition, with R13's comparison for an
 average group.

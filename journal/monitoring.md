@@ -20,6 +20,6 @@ difference of the cluster's total would count every first report to a new leader
 ## `full` must agree with `ENOSPC`
 
 `status` first predicted fullness from free space, with a threshold of 2 MiB. A 32 MiB write can be refused with
-far more room than that, and the prediction only approximates the planner. A node now reports a final refusal in
+far more free space than that, and the prediction only approximates the planner. A node now reports a final refusal in
 an immediate heartbeat, until it has freed space or a minute has passed. The prediction remains for a cluster
 that is full while nobody writes.

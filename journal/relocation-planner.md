@@ -9,7 +9,7 @@ These were compared by reasoning; only the chosen ones were built.
 
 | Question | Rejected | Chosen |
 | --- | --- | --- |
-| Which receiver | The emptiest: 200 senders would pick the same one | Random in proportion to room, among those that stay below the lowest water mark |
+| Which receiver | The emptiest: 200 senders would pick the same one | Random in proportion to free space, among those that stay below the lowest water mark |
 | Partner limit | A hard limit of 32, which can leave free space unusable | A weight of 0.001 for each pair above it |
 | How far a receiver fills | Always to the write limit: it then relocates in turn | Below high water, unless the sender refuses writes and finds no other |
 | Two members leave one group at once | The loser starts again | The join is tied to the leaving member, not the epoch, and keeps its copies |
@@ -33,12 +33,12 @@ The 100-node simulation took 150 s and was not kept as a test.
 
 ## What failed
 
-- **Relief as yes or no.** Writes proceeded on two members whenever the third could relocate
+- **Expected reclamation as yes or no.** Writes proceeded on two members whenever the third could relocate
   anything. On real processes writes outran relocation, and the cluster ended full with 140 copies
-  that no node had room for. There is now a third answer, wait, given unless the room in prospect
+  that no node had free space for. There is now a third answer, wait, given unless the expected free space
   covers the missed blocks. It costs latency only in a node's last few hundred slots. Waiting writes
   are not queued in order, so one can lose to later ones until its timeout.
-- **Judging relief from eligible receivers only.** They can be full now and relocating to a node that
+- **Judging reclamation from eligible receivers only.** They can be full now and relocating to a node that
   this node's groups cannot use. We suspect this in one run that got `ENOSPC` at 76% where the racks
   allowed 80%. A node now keeps writes waiting while groups move and some node is below high water.
 - **Comparing fill with the configured limits.** On a small node the reserve's minimum size is the

@@ -72,7 +72,7 @@ two conditions beyond R10:
   three members must have the same fence at the confirmation and at the purge.
 
 Measured in the simulator: with purges triggered only by heartbeats, a loop of writes and discards
-filled a 32-slot node's record table in 0.6 s and got `ENOSPC`. A due purge now counts as relief.
+filled a 32-slot node's record table in 0.6 s and got `ENOSPC`. A due purge now counts as expected reclamation.
 
 ## Rebuilding without a majority
 

@@ -68,7 +68,7 @@ changed. A missed write also looks like a lost copy, so half of the volumes get 
 
 The first condition for the end of the high-water scenario, "no node is above high water", never became
 true on an overloaded machine, although every node was below it at rest. The likely cause is overwrites in
-flight: one of 1 MiB takes 2% of a 64 MiB node. Each pressured node now has to be seen relieved once.
+flight: one of 1 MiB takes 2% of a 64 MiB node. Each pressured node now has to be seen below its water mark once.
 
 ## One round trip against stage-then-accept
 

@@ -60,7 +60,7 @@ not show that such a case is closed.
 | --- | --- |
 | Journal a bound on the reserved slots, and retain that many after a restart | Also covers new blocks, but changes the disk format and puts a sync before some grants (reasoning, not built) |
 | Retain 512 slots from every class for 6 s | Stalls new blocks on a 256 MiB node above about 85% after each restart (reasoning, not built) |
-| Payload repair leaves 512 slots free for 6 s after a restart | Chosen. It delays repair only on a node with less than 32 MiB of room. |
+| Payload repair leaves 512 slots free for 6 s after a restart | Chosen. It delays repair only on a node with less than 32 MiB of free space. |
 
 `reads_blocks_missed_by_member_that_lost_their_credits_in_restart` fails without it. The fix is partial:
 new blocks and relocation can still take the slots, and several connections can hold more than 512

@@ -22,7 +22,7 @@ up, the slots stay set aside for up to 500 ms.
 
 Overwrites in progress had a similar effect. They counted against the write limit although they have
 their own share, so under continuous overwrites the last new blocks did not fit. They no longer count.
-They also made a node promise relief to a write that could never fit, which then waited 20 s for its
+They also made a node promise reclamation to a write that could never fit, which then waited 20 s for its
 `ENOSPC`. Running the refill test under load showed this; it has no mutant.
 
 ## Tombstones fill the record table during an outage

@@ -15,7 +15,7 @@ use crate::context::NodeContext;
 /// Time for which a node reports a refusal. Nodes added meanwhile can have changed its prospects.
 const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
 
-/// The latest write that the node refused with no relief in prospect.
+/// The latest write that the node refused with no reclamation expected.
 #[derive(Clone, Copy)]
 pub(crate) struct SpaceRefusal {
     time: Instant,

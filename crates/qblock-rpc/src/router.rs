@@ -164,7 +164,8 @@ impl ServerConnection {
         }
     }
 
-    /// Returns the next request once there is room for it, or `None` if the connection has ended.
+    /// Returns the next request once there is capacity for it, or `None` if the connection has
+    /// ended.
     fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame>> {
         if self.is_closed() {
             return Poll::Ready(None);

@@ -42,8 +42,8 @@ pub enum OpenError {
 /// Refusal of a reservation or a mutation.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WriteError {
-    /// `is_relief_expected` is set if slots that are reserved, or that hold the predecessors of
-    /// pending versions, would cover the request once released.
+    /// `is_reclamation_expected` is set if slots that are reserved, or that hold the predecessors
+    /// of pending versions, would cover the request once released.
     #[error(
         "out of space for class={class:?}: requested_slots={requested_slots} exceeds \
          available_slots={available_slots} (capacity_slots={capacity_slots})"
@@ -53,13 +53,13 @@ pub enum WriteError {
         requested_slots: u32,
         available_slots: u32,
         capacity_slots: u32,
-        is_relief_expected: bool,
+        is_reclamation_expected: bool,
     },
     /// Out of space for another key, until tombstones are purged.
     #[error("the record table is full: row_count={row_count}")]
     TableFull { row_count: u32 },
-    /// The store lacks the patch's base or the omitted payload, or its log has no room for another
-    /// pending patch.
+    /// The store lacks the patch's base or the omitted payload, or its log has no capacity for
+    /// another pending patch.
     #[error("the whole block is required: {key} version={version}")]
     BlockRequired { key: BlockKey, version: Version },
     /// The key has accepted a higher ballot, or another record under this ballot.

@@ -11,8 +11,8 @@ use serde::Serialize;
 
 use super::{NodeState, NodeSummary, Status};
 
-/// A node with less room than the advertised maximum NBD request counts as full.
-const MIN_ROOM_BYTES: u64 = 2 * STRIPE_BYTES as u64;
+/// A node with less free space than the advertised maximum NBD request counts as full.
+const MIN_FREE_BYTES: u64 = 2 * STRIPE_BYTES as u64;
 const MAX_LISTED_NAMES: usize = 5;
 
 /// In ascending order of severity.
@@ -92,15 +92,15 @@ fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
         (node.is_out_of_space || !can_relocate(status, state, node, sets)).then_some(node)
     });
     Some(format!(
-        "new blocks are refused, because no other node has room for copies from these full nodes: \
+        "new blocks are refused, because no other node has free space for copies from these full nodes: \
          {}; discard data, delete volumes or snapshots, raise quotas or add nodes",
         format_node_names(blocked_nodes)?
     ))
 }
 
-/// Reserved space counts as room, because unspent credits are revoked when it is needed.
+/// Reserved space counts as free space, because unspent credits are revoked when it is needed.
 fn is_full(space: &SpaceReport) -> bool {
-    space.capacity_bytes > 0 && space.available_bytes + space.reserved_bytes < MIN_ROOM_BYTES
+    space.capacity_bytes > 0 && space.available_bytes + space.reserved_bytes < MIN_FREE_BYTES
 }
 
 /// Returns whether a node would admit an average group of `source` under R13.

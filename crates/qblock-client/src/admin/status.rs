@@ -30,7 +30,8 @@ pub struct Status {
     pub rates: SpaceRates,
     #[serde(flatten)]
     pub forecast: Forecast,
-    /// Whether the other nodes have room to restore three copies after the loss of any one host.
+    /// Whether the other nodes have free space to restore three copies after the loss of any one
+    /// host.
     pub can_absorb_host_loss: bool,
     pub can_absorb_rack_loss: bool,
     pub volume_count: usize,

@@ -31,14 +31,14 @@ pub(super) struct CreditUse {
     pub update: UpdateCredits,
     /// Whether a credit was spent for each block of the request.
     pub is_covered: bool,
-    /// Whether the node's latest grant showed that it has room for new blocks.
-    pub has_room: bool,
+    /// Whether the node's latest grant showed that it has free space for new blocks.
+    pub has_free_space: bool,
     demand_total: u64,
 }
 
 impl CreditUse {
     /// A node that is nearly full grants less than the window, and less than a stripe.
-    pub fn is_room_shown_by(self, grant: CreditGrant) -> bool {
+    pub fn is_free_space_shown_by(self, grant: CreditGrant) -> bool {
         let expected_count = self.update.requested_count.clamp(1, BLOCKS_PER_STRIPE as u32);
         grant.granted_total >= self.update.spent_total + u64::from(expected_count)
     }
@@ -56,7 +56,7 @@ struct CreditAccount {
     /// The window that the demand in the current interval needs, and that in the previous one.
     window: u32,
     previous_window: u32,
-    has_room: bool,
+    has_free_space: bool,
     is_suspended: bool,
 }
 
@@ -75,25 +75,31 @@ impl CreditAccount {
         }
         let requested_count = self.window.max(self.previous_window);
         let update = UpdateCredits { spent_total: self.spent_total, requested_count };
-        CreditUse { update, is_covered, has_room: self.has_room, demand_total: self.demand_total }
+        CreditUse {
+            update,
+            is_covered,
+            has_free_space: self.has_free_space,
+            demand_total: self.demand_total,
+        }
     }
 
     fn record_grant(&mut self, credit_use: CreditUse, grant: CreditGrant) {
         self.granted_total = self.granted_total.max(grant.granted_total);
         self.answered_total = self.answered_total.max(credit_use.demand_total);
-        self.has_room = credit_use.is_room_shown_by(grant);
+        self.has_free_space = credit_use.is_free_space_shown_by(grant);
     }
 
     /// Requests no credits for the rest of the interval. They would take the last free slots from
     /// this client's own staged writes.
     fn suspend_credits(&mut self) {
-        (self.is_suspended, self.has_room, self.window, self.previous_window) = (true, false, 0, 0);
+        (self.is_suspended, self.has_free_space, self.window, self.previous_window) =
+            (true, false, 0, 0);
     }
 
     /// Starts a new interval, and returns the result of [`Self::take_excess_credits`].
     fn end_interval(&mut self) -> Option<CreditUse> {
         self.previous_window = std::mem::take(&mut self.window);
-        self.has_room &= self.previous_window > 0;
+        self.has_free_space &= self.previous_window > 0;
         self.is_suspended = false;
         self.take_excess_credits()
     }
@@ -230,7 +236,7 @@ mod tests {
         let update = account.end_interval().expect("the credits are idle").update;
 
         assert_eq!((update.spent_total, update.requested_count), (MIN_WINDOW.into(), 0));
-        assert!(!account.spend_credits(1, MIN_WINDOW).has_room);
+        assert!(!account.spend_credits(1, MIN_WINDOW).has_free_space);
     }
 
     #[test]

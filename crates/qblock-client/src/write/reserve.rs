@@ -24,8 +24,8 @@ pub(super) struct AttemptError {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Retry {
     Never,
-    /// After a full member has freed space, even if the other two have room.
-    AfterRelief,
+    /// After a full member has freed space, even if the other two have free space.
+    AfterReclamation,
     /// After a member has returned or has freed space.
     AfterRecovery,
     /// After the concurrent overwrites have left the members' overwrite shares.
@@ -113,10 +113,10 @@ impl Round {
             && !self.context.cluster.is_node_suspected(node_id)
     }
 
-    /// New blocks may do without a third member only while the cluster has room for their third
-    /// copy. A responsive member that may be full must therefore be asked.
+    /// New blocks may do without a third member only while the cluster has free space for their
+    /// third copy. A responsive member that may be full must therefore be asked.
     fn needs_space_check(&self, voter: &Voter) -> bool {
-        !voter.credit_use.has_room
+        !voter.credit_use.has_free_space
             && voter.connection.is_some()
             && self.blocks.iter().any(|block| !block.is_overwrite)
     }
@@ -163,8 +163,8 @@ impl Round {
                     Some(BlockError::OutOfSpace { is_repair_expected: true, .. }) => {
                         Retry::AfterRecovery
                     }
-                    Some(BlockError::OutOfSpace { is_relief_expected: true, .. }) => {
-                        Retry::AfterRelief
+                    Some(BlockError::OutOfSpace { is_reclamation_expected: true, .. }) => {
+                        Retry::AfterReclamation
                     }
                     Some(BlockError::OutOfSpace { .. }) => Retry::Never,
                     _ => continue,

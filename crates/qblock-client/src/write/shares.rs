@@ -16,7 +16,8 @@ pub(crate) struct ReserveShares {
     share_blocks: usize,
     overwrite_timeout: Duration,
     overwrites: Arc<Semaphore>,
-    /// Whether each node's latest reply showed no room. A node that is down can return just as full.
+    /// Whether each node's latest reply showed no free space. A node that is down can return just
+    /// as full.
     full_flags: RefCell<FxHashMap<NodeId, bool>>,
 }
 

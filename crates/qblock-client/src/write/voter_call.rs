@@ -82,7 +82,7 @@ impl VoterCall {
             reply.results.iter().any(|result| matches!(result, Err(BlockError::OutOfSpace { .. })));
         context.credits.record_grant(connection, credit_use, reply.credits, is_out_of_space);
         if is_out_of_space || credits.requested_count > 0 {
-            let is_full = is_out_of_space || !credit_use.is_room_shown_by(reply.credits);
+            let is_full = is_out_of_space || !credit_use.is_free_space_shown_by(reply.credits);
             context.shares.set_node_full(member.node_id, is_full);
         }
         if reply.results.len() != proposal_count {

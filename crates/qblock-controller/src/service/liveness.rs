@@ -128,7 +128,7 @@ impl Leader {
         SpaceSummary {
             mean_fill: if capacity_bytes > 0.0 { filled_bytes / capacity_bytes } else { 0.0 },
             min_fill: spaces().map(|space| space.get_fill()).reduce(f64::min).unwrap_or(0.0),
-            has_room: is_report_missing
+            has_free_space: is_report_missing
                 || spaces().any(|space| space.available_bytes >= STRIPE_BYTES as u64),
         }
     }

@@ -101,12 +101,15 @@ async fn summarizes_space_and_sorts_candidates_by_fill() {
             cluster.nodes[index].peer.call_leader(&heartbeat).await.unwrap().space
         };
 
-        assert!(send_heartbeat(0, 3 * GIB).await.has_room, "two nodes have yet to report");
+        assert!(send_heartbeat(0, 3 * GIB).await.has_free_space, "two nodes have yet to report");
         send_heartbeat(1, GIB).await;
         sleep(Duration::from_secs(1)).await;
         let summary = send_heartbeat(2, 2 * GIB).await;
 
-        assert_eq!((summary.mean_fill, summary.min_fill, summary.has_room), (0.5, 0.25, false));
+        assert_eq!(
+            (summary.mean_fill, summary.min_fill, summary.has_free_space),
+            (0.5, 0.25, false)
+        );
         let candidates = cluster.0.call_leader(&ListCandidates).await.unwrap();
         let indexes = candidates.iter().map(|candidate| cluster.find_node_index(candidate.member));
         assert_eq!(Vec::from_iter(indexes), [1, 2, 0]);

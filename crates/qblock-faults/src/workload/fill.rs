@@ -47,7 +47,7 @@ impl Workload<'_> {
         Ok(())
     }
 
-    /// Discards a quarter of the fill volume, so that every missing copy has room.
+    /// Discards a quarter of the fill volume, so that every missing copy has free space.
     pub async fn free_space(&self) -> Result<()> {
         let session = self.open_on_any_gateway(&self.fill).into_only_writer();
         for extent in self.iter_extents().step_by(4) {

@@ -95,7 +95,7 @@ async fn run_join(node: Rc<NodeContext>, handle: Rc<JoinHandle>) {
         Err(
             JoinError::NotAdmitted
             | JoinError::Write(WriteError::OutOfSpace { .. } | WriteError::TableFull { .. }),
-        ) => OfferStatus::NoRoom,
+        ) => OfferStatus::NoFreeSpace,
         Err(error) => OfferStatus::Failed(error.to_string()),
     });
     node.membership.joins.0.borrow_mut().retain(|other| !Rc::ptr_eq(other, &handle));

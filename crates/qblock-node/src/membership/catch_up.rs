@@ -303,7 +303,7 @@ impl<'a> CatchUp<'a> {
             self.node.cluster.create_backoff(self.node.membership.config.reply_timeout);
         loop {
             match store.reserve(class, 1).await {
-                Err(WriteError::OutOfSpace { is_relief_expected: true, .. })
+                Err(WriteError::OutOfSpace { is_reclamation_expected: true, .. })
                     if backoff.wait_for_retry().await => {}
                 result => return result,
             }

@@ -17,7 +17,7 @@ pub struct MembershipConfig {
     pub max_concurrent_batches: usize,
     /// Time for which an imbalance must last before low-priority relocation starts.
     pub rebalance_delay: Duration,
-    /// Interval between purges while the record table has room.
+    /// Interval between purges while the record table has free rows.
     pub purge_interval: Duration,
 }
 

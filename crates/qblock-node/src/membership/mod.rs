@@ -41,7 +41,7 @@ use self::groups::LocalGroups;
 use self::identity::Identity;
 pub(crate) use self::metadata::{Metadata, MetadataChange};
 use self::planner::PlannerSignals;
-pub(crate) use self::planner::Relief;
+pub(crate) use self::planner::ReclamationForecast;
 pub(crate) use self::witness::save_witnesses;
 use crate::NodeError;
 use crate::context::NodeContext;

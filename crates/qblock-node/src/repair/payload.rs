@@ -127,7 +127,7 @@ pub(crate) async fn run_payload_repair(node: Rc<NodeContext>) {
                 .await;
         } else {
             if node.store.count_available_slots(SpaceClass::Repair) == 0 {
-                node.request_relief(false);
+                node.request_reclamation(false);
             }
             // Every queued key waits for space or a partner, and further keys would too.
             sleep(node.add_jitter(node.config.retry_delay / 4)).await;

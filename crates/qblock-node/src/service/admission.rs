@@ -6,7 +6,7 @@ use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use super::Session;
 use crate::context::NodeContext;
-use crate::membership::Relief;
+use crate::membership::ReclamationForecast;
 
 pub(super) fn verify_content(proposal: &Proposal) -> Result<(), BlockError> {
     (proposal.content.get_pages())
@@ -62,8 +62,8 @@ impl NodeContext {
     /// No session's space may be borrowed during the call.
     pub(super) fn convert_write_error(&self, error: WriteError) -> BlockError {
         match error {
-            WriteError::OutOfSpace { is_relief_expected, .. } => {
-                self.refuse_for_space(is_relief_expected)
+            WriteError::OutOfSpace { is_reclamation_expected, .. } => {
+                self.refuse_for_space(is_reclamation_expected)
             }
             WriteError::BallotConflict { ballot, .. } => BallotRejected { promise: ballot }.into(),
             WriteError::TableFull { .. } => self.refuse_for_space(false),
@@ -72,18 +72,18 @@ impl NodeContext {
             }
             // The sender retries, or completes the write on the other members.
             WriteError::Busy { .. } | WriteError::Failed(_) => {
-                BlockError::OutOfSpace { is_relief_expected: true, is_repair_expected: true }
+                BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true }
             }
         }
     }
 
-    pub(super) fn refuse_for_space(&self, is_local_relief_expected: bool) -> BlockError {
+    pub(super) fn refuse_for_space(&self, is_local_reclamation_expected: bool) -> BlockError {
         self.reclaim_session_space();
-        let relief = self.request_relief(is_local_relief_expected);
+        let forecast = self.request_reclamation(is_local_reclamation_expected);
         BlockError::OutOfSpace {
-            is_relief_expected: relief != Relief::None,
+            is_reclamation_expected: forecast != ReclamationForecast::None,
             // A write that proceeds without this node can need its whole write-back share.
-            is_repair_expected: relief == Relief::Sufficient
+            is_repair_expected: forecast == ReclamationForecast::Sufficient
                 && self.store.is_write_back_share_free(),
         }
     }
@@ -95,9 +95,9 @@ impl NodeContext {
                 BlockError::Rejected(_) | BlockError::Unreachable => {
                     counters.rejected_ballot_count += 1;
                 }
-                BlockError::OutOfSpace { is_relief_expected, .. } => {
+                BlockError::OutOfSpace { is_reclamation_expected, .. } => {
                     counters.out_of_space_count += 1;
-                    if !is_relief_expected {
+                    if !is_reclamation_expected {
                         self.record_space_refusal();
                     }
                 }
@@ -135,10 +135,12 @@ impl Session {
             result = node.reserve_in_class(SpaceClass::WriteBack).await;
         }
         if let Err(WriteError::OutOfSpace {
-            class: SpaceClass::NewBlock, is_relief_expected, ..
+            class: SpaceClass::NewBlock,
+            is_reclamation_expected,
+            ..
         }) = &mut result
         {
-            *is_relief_expected &= self.has_other_transient_slots();
+            *is_reclamation_expected &= self.has_other_transient_slots();
         }
         result.map_err(|error| node.convert_write_error(error))
     }

@@ -68,15 +68,15 @@ impl NodeContext {
         results: &[Result<(), BlockError>],
     ) {
         let Some(&key) = new_keys.first().filter(|_| age >= PRECEDENCE_AGE) else { return };
-        let has_refusal = |is_relief_expected| {
+        let has_refusal = |is_reclamation_expected| {
             results.contains(&Err(BlockError::OutOfSpace {
-                is_relief_expected,
+                is_reclamation_expected,
                 is_repair_expected: false,
             }))
         };
         let mut writes = self.sessions.space_queue.0.borrow_mut();
         writes.remove(&key);
-        // A refusal without expected relief ends the write.
+        // A refusal without expected reclamation ends the write.
         if !has_refusal(false) && writes.len() < MAX_WAITING_WRITES {
             let demand =
                 SpaceDemand { slot_count: new_keys.len() as u32, is_blocked: has_refusal(true) };

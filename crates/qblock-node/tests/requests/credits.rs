@@ -63,7 +63,7 @@ fn revokes_idle_credits_early_only_when_another_write_needs_their_space() {
 
         assert_eq!(
             first_result,
-            Err(BlockError::OutOfSpace { is_relief_expected: true, is_repair_expected: true })
+            Err(BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true })
         );
         assert_eq!(cluster.node(0).get_counters().credit_revocation_count, 1);
         wait_until(|| idle_connection.is_closed()).await;

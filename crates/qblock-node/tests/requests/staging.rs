@@ -48,7 +48,7 @@ fn refuses_late_accept_after_release_or_timeout() {
 }
 
 #[test]
-fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
+fn expects_no_reclamation_when_own_staged_blocks_fill_the_node() {
     run_test(32, async |cluster| {
         for block_index in 0..32 - RESERVE_SLOTS {
             cluster.send_stage(0, &cluster.create_proposal(block_index, 1)).await.unwrap();
@@ -63,7 +63,10 @@ fn expects_no_relief_when_own_staged_blocks_fill_the_node() {
 
         assert_eq!(
             result,
-            Err(BlockError::OutOfSpace { is_relief_expected: false, is_repair_expected: false })
+            Err(BlockError::OutOfSpace {
+                is_reclamation_expected: false,
+                is_repair_expected: false
+            })
         );
     });
 }

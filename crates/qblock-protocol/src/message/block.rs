@@ -101,11 +101,11 @@ pub enum VoteError {
 pub enum BlockError {
     #[error(transparent)]
     Rejected(#[from] BallotRejected),
-    /// `is_relief_expected` is set while drops, returned credits or relocation can free space.
+    /// `is_reclamation_expected` is set while drops, returned credits or relocation can free space.
     /// `is_repair_expected` is set if that space also covers all blocks that the node misses, so
     /// that a write may proceed on the other members instead of waiting.
-    #[error("out of space: is_relief_expected={is_relief_expected}")]
-    OutOfSpace { is_relief_expected: bool, is_repair_expected: bool },
+    #[error("out of space: is_reclamation_expected={is_reclamation_expected}")]
+    OutOfSpace { is_reclamation_expected: bool, is_repair_expected: bool },
     /// The node lacks the patch's base or the omitted payload, or the pages failed verification.
     #[error("the node needs the whole block")]
     BlockRequired,

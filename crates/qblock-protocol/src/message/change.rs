@@ -96,7 +96,7 @@ pub enum OfferStatus {
     Completed,
     /// The receiver is at its limit of concurrent joins, or does not vote yet.
     Busy,
-    NoRoom,
+    NoFreeSpace,
     /// At least one group keeps the leaving member, for the given reason.
     Failed(String),
 }

@@ -81,7 +81,7 @@ fn sends_no_accept_for_request_whose_last_stripe_does_not_fit() {
 }
 
 #[test]
-fn refuses_new_block_without_waiting_when_no_relief_is_expected() {
+fn refuses_new_block_without_waiting_when_no_reclamation_is_expected() {
     run_on_full_cluster(async |_, client, volume, end| {
         let wait_count = client.get_counters().space_wait_count;
 
@@ -149,7 +149,7 @@ fn refuses_overwrite_after_snapshot_on_full_cluster() {
 }
 
 #[test]
-fn refuses_new_blocks_when_no_node_has_room_for_third_copy() {
+fn refuses_new_blocks_when_no_node_has_free_space_for_third_copy() {
     run_scenario(
         create_options(&[400, 400, 48]),
         create_config("first"),
@@ -190,7 +190,8 @@ fn limits_blocks_that_full_member_misses_until_commit_marks_are_durable() {
 #[test]
 fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
     run_on_full_cluster(async |cluster, client, volume, end| {
-        // The cluster has room, but relocation makes no progress, so the members keep writes waiting.
+        // The cluster has free space, but relocation makes no progress, so the members keep writes
+        // waiting.
         cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<OfferGroups>());
         (0..3).for_each(|_| drop(cluster.add_node(400)));
         sleep(Duration::from_secs(3)).await;

@@ -40,7 +40,7 @@ fn refuses_relocation_above_write_limit() {
 
         assert_eq!(
             offer_group(&cluster, &roles, AVAILABLE_SLOTS + 1, 1.0).await,
-            OfferStatus::NoRoom
+            OfferStatus::NoFreeSpace
         );
         assert_eq!(
             offer_group(&cluster, &roles, AVAILABLE_SLOTS, 1.0).await,
@@ -54,7 +54,7 @@ fn refuses_relocation_that_reaches_fill_of_source() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
 
-        assert_eq!(offer_group(&cluster, &roles, 50, 0.25).await, OfferStatus::NoRoom);
+        assert_eq!(offer_group(&cluster, &roles, 50, 0.25).await, OfferStatus::NoFreeSpace);
         assert_eq!(offer_group(&cluster, &roles, 49, 0.25).await, OfferStatus::Completed);
     });
 }

@@ -217,7 +217,7 @@ fn starts_no_change_while_silent_member_is_under_maintenance_hold() {
 }
 
 #[test]
-fn causes_no_relocation_by_replacing_rack_while_receivers_below_high_water_have_room() {
+fn causes_no_relocation_by_replacing_rack_while_receivers_below_high_water_have_free_space() {
     let options = ClusterOptions { group_count: 1024, ..create_options(vec![SLOT_COUNT; 24], 12) };
     Cluster::run(options, async |cluster| {
         fill_cluster(&cluster, 0.865).await.unwrap();

@@ -118,7 +118,8 @@ impl State {
                 requested_slots: slot_count,
                 available_slots,
                 capacity_slots: self.get_capacity_slots(),
-                is_relief_expected: self.is_relief_expected(class, slot_count - available_slots),
+                is_reclamation_expected: self
+                    .is_reclamation_expected(class, slot_count - available_slots),
             });
         }
         Ok(())
@@ -262,7 +263,7 @@ impl State {
         false
     }
 
-    fn is_relief_expected(&self, class: SpaceClass, lacking_slots: u32) -> bool {
+    fn is_reclamation_expected(&self, class: SpaceClass, lacking_slots: u32) -> bool {
         let excess_slots = self.count_admitted_slots().saturating_sub(self.get_slot_limit(class));
         let transient_slots = self.get_reserved_slots() + self.index.totals().pending_slots;
         transient_slots + self.count_withheld_slots(class)

@@ -53,9 +53,10 @@ impl Store {
         self.engine.wait_for_failure().await
     }
 
-    /// Waits until the log has room for `mutation_count` mutations that carry `data_bytes` of patch
-    /// pages and journal records. The room lasts until the caller's next `await`. At most a quarter
-    /// of the log is granted: 128 mutations in the smallest log, 2,048 with a 256 MiB quota.
+    /// Waits until the log has capacity for `mutation_count` mutations that carry `data_bytes` of
+    /// patch pages and journal records. The capacity lasts until the caller's next `await`. At most
+    /// a quarter of the log is granted: 128 mutations in the smallest log, 2,048 with a 256 MiB
+    /// quota.
     pub async fn wait_for_log_space(
         &self,
         mutation_count: usize,

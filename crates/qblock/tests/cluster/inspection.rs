@@ -119,7 +119,7 @@ fn reports_no_block_below_quorum_during_overwrites() {
 }
 
 #[test]
-fn reports_full_when_only_one_of_three_racks_has_no_room() {
+fn reports_full_when_only_one_of_three_racks_has_no_free_space() {
     let cluster = TestCluster::start("--nodes 4 --racks 3 --quota 64MiB");
     cluster.run("node set-quota node-2 24MiB");
     let (volume, data) = (cluster.create_volume("disk", "256MiB"), generate_data(6, MIB));

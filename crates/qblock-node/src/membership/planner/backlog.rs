@@ -78,8 +78,8 @@ fn describe_obstacle(reason: ChangeReason, obstacle: Obstacle) -> Option<String>
     };
     let cause = match obstacle {
         Obstacle::NoFailureDomain => "no other node is up in a suitable host and rack; add a node",
-        Obstacle::NoRoom => {
-            "no node in a suitable host and rack has room; add a node or free space"
+        Obstacle::NoFreeSpace => {
+            "no node in a suitable host and rack has free space; add a node or free space"
         }
         Obstacle::Busy => return None,
     };

@@ -14,7 +14,7 @@ const OVERFULL_MARGIN: f64 = 0.10;
 const UNDERFULL_RATIO: f64 = 0.125;
 const MIN_UNDERFULL_MARGIN: f64 = 0.02;
 /// Least fraction of its capacity that a node which refuses writes tries to relocate.
-const MIN_RELIEF_FRACTION: f64 = 0.005;
+const MIN_RECLAIMED_FRACTION: f64 = 0.005;
 
 /// This node's space, with the copies that it has yet to repair and without the groups
 /// that it is already relocating.
@@ -73,7 +73,7 @@ pub(super) struct Demand {
     pub leaving: Member,
 }
 
-/// Returns the relocations that relieve `pressure`, the preferred one first.
+/// Returns the relocations that reduce `pressure`, the preferred one first.
 ///
 /// A receiver stays below high water, so that a relocation causes no other. Only a full node that
 /// finds no such receiver uses the space between high water and the write limit.
@@ -86,7 +86,7 @@ pub(super) fn list_pressure_goals(
         let excess_slots = space.count_slots_above(expected_fill);
         (excess_slots > 0).then_some(Goal { reason, max_fill, excess_slots: Some(excess_slots) })
     };
-    let relieved_fill = space.write_limit.min(space.get_fill() - MIN_RELIEF_FRACTION);
+    let target_fill = space.write_limit.min(space.get_fill() - MIN_RECLAIMED_FRACTION);
     let goals = match pressure {
         Pressure::None => [None, None],
         Pressure::HighWater => {
@@ -96,9 +96,9 @@ pub(super) fn list_pressure_goals(
             create_goal(
                 ChangeReason::Full,
                 settings.high_water,
-                relieved_fill.min(settings.low_water),
+                target_fill.min(settings.low_water),
             ),
-            create_goal(ChangeReason::Full, 1.0, relieved_fill),
+            create_goal(ChangeReason::Full, 1.0, target_fill),
         ],
     };
     goals.into_iter().flatten().collect()

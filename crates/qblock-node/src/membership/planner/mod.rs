@@ -8,7 +8,7 @@ mod candidates;
 mod demand;
 mod offers;
 mod receivers;
-mod relief;
+mod reclamation;
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
@@ -31,7 +31,7 @@ use self::demand::{
 };
 use self::offers::{Offers, count_needed_slots};
 use self::receivers::{Obstacle, OfferRequest};
-pub(crate) use self::relief::Relief;
+pub(crate) use self::reclamation::ReclamationForecast;
 use super::groups::release_groups;
 use crate::context::NodeContext;
 
@@ -45,7 +45,7 @@ pub(super) struct PlannerSignals {
     pub backlog: RefCell<Backlog>,
     refusal_time: Cell<Option<Instant>>,
     /// The latest finding about a full node, and the end of its validity.
-    relief: Cell<Option<(Relief, Instant)>>,
+    forecast: Cell<Option<(ReclamationForecast, Instant)>>,
 }
 
 struct Planner {
@@ -108,7 +108,7 @@ impl Planner {
                 obstacles.clear();
             }
         }
-        self.publish_relief(&obstacles);
+        self.publish_reclamation_forecast(&obstacles);
         self.publish_backlog(&demands, &obstacles);
         if obstacles
             .get(&ChangeReason::HighWater)
@@ -139,16 +139,16 @@ impl Planner {
         let mark =
             if self.pressure == Pressure::None { settings.high_water } else { settings.low_water };
         // Further refusals during a relocation are no reason to go below low water.
-        let is_unrelieved =
+        let is_above_target =
             fill > settings.low_water || self.offers.count_outgoing_slots(&self.node) == 0;
-        self.pressure = if fill > space.repair_limit || (self.is_refusing_writes() && is_unrelieved)
-        {
-            Pressure::Full
-        } else if fill > mark {
-            Pressure::HighWater
-        } else {
-            Pressure::None
-        };
+        self.pressure =
+            if fill > space.repair_limit || (self.is_refusing_writes() && is_above_target) {
+                Pressure::Full
+            } else if fill > mark {
+                Pressure::HighWater
+            } else {
+                Pressure::None
+            };
     }
 
     /// Returns the changes that this node should start, the most important first.

@@ -88,7 +88,7 @@ impl Offers {
             }
             match result {
                 Ok((OfferStatus::Completed, _)) => {}
-                Ok((OfferStatus::NoRoom, _)) if offer.count_slots() > 0 => {
+                Ok((OfferStatus::NoFreeSpace, _)) if offer.count_slots() > 0 => {
                     // The next offer takes account of a refusal that the new report explains.
                     let fill = receiver.get_fill_with(offer.count_slots());
                     if !(offer.max_fill..1.0).contains(&fill) {

@@ -50,8 +50,8 @@ impl Receiver {
 pub(super) enum Obstacle {
     /// No active node is up outside the remaining members' failure domains.
     NoFailureDomain,
-    NoRoom,
-    /// A receiver has room, but asked for a delay or failed a moment ago.
+    NoFreeSpace,
+    /// A receiver has free space, but asked for a delay or failed a moment ago.
     Busy,
 }
 
@@ -95,8 +95,8 @@ impl OfferRequest<'_> {
             ChangeReason::Replacement => fill <= self.settings.repair_limit,
             _ => convert_slots_to_bytes(slot_count) <= receiver.space.available_bytes,
         };
-        let has_room = is_within_limit && fill < self.get_max_fill(slot_count);
-        (slot_count == 0 || has_room || self.is_rejoin(receiver))
+        let has_free_space = is_within_limit && fill < self.get_max_fill(slot_count);
+        (slot_count == 0 || has_free_space || self.is_rejoin(receiver))
             && !receiver.was_size_refused(slot_count)
     }
 
@@ -142,21 +142,27 @@ impl Receivers {
 
     /// Returns this node's share of the slots below `max_fill` on the receivers that `is_eligible`
     /// accepts. The other nodes above `max_fill` compete for them.
-    pub fn count_shared_room(&self, max_fill: f64, is_eligible: impl Fn(Member) -> bool) -> u32 {
-        let get_room = |receiver: &Receiver| max_fill - receiver.space.get_fill();
-        let room_bytes: f64 =
-            (self.receivers.iter().filter(|receiver| is_eligible(receiver.member)))
-                .map(|receiver| get_room(receiver).max(0.0) * receiver.space.capacity_bytes as f64)
-                .sum();
+    pub fn count_shared_free_slots(
+        &self,
+        max_fill: f64,
+        is_eligible: impl Fn(Member) -> bool,
+    ) -> u32 {
+        let get_free_fraction = |receiver: &Receiver| max_fill - receiver.space.get_fill();
+        let free_bytes: f64 = (self
+            .receivers
+            .iter()
+            .filter(|receiver| is_eligible(receiver.member)))
+        .map(|receiver| get_free_fraction(receiver).max(0.0) * receiver.space.capacity_bytes as f64)
+        .sum();
         let sender_count =
-            self.receivers.iter().filter(|receiver| get_room(receiver) < 0.0).count();
-        (room_bytes / (sender_count.max(1) * BLOCK_BYTES) as f64) as u32
+            self.receivers.iter().filter(|receiver| get_free_fraction(receiver) < 0.0).count();
+        (free_bytes / (sender_count.max(1) * BLOCK_BYTES) as f64) as u32
     }
 
     /// Returns an offer, and counts its slots as reserved on the receiver.
     ///
-    /// The receiver is drawn at random in proportion to its room, because many nodes choose from
-    /// the same reports at once and would all pick the emptiest.
+    /// The receiver is drawn at random in proportion to its free space, because many nodes choose
+    /// from the same reports at once and would all pick the emptiest.
     pub fn create_offer(
         &mut self,
         request: &OfferRequest<'_>,
@@ -177,7 +183,7 @@ impl Receivers {
             !members.contains(&receiver.member)
                 && request.domains.permits_change(&request.group, change)
         })?;
-        require(Obstacle::NoRoom, &|receiver| request.is_admitted(receiver, min_slots))?;
+        require(Obstacle::NoFreeSpace, &|receiver| request.is_admitted(receiver, min_slots))?;
 
         // The lowest water mark that some receiver stays below excludes all that cross it.
         let Settings { low_water, high_water, .. } = *request.settings;
@@ -191,13 +197,13 @@ impl Receivers {
         });
         let receiver = *eligible
             .choose_weighted(random, |receiver| {
-                let room = mark.min(goal.max_fill) - receiver.get_fill_with(min_slots);
-                self.compute_weight(&request.demand, receiver, room)
+                let free_fraction = mark.min(goal.max_fill) - receiver.get_fill_with(min_slots);
+                self.compute_weight(&request.demand, receiver, free_fraction)
             })
             .map_err(|_| Obstacle::Busy)?;
 
         // Other nodes may have filled the receiver since its report. It then refuses to cross the
-        // mark, so a repair causes no relocation while other receivers have room.
+        // mark, so a repair causes no relocation while other receivers have free space.
         let mut request = *request;
         if goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver) {
             request.demand.goal.max_fill = mark;
@@ -214,8 +220,8 @@ impl Receivers {
         Ok(offer)
     }
 
-    /// `room` is the fraction of its capacity that the receiver has left after the move.
-    fn compute_weight(&self, demand: &Demand, receiver: &Receiver, room: f64) -> f64 {
+    /// `free_fraction` is the fraction of its capacity that the receiver has left after the move.
+    fn compute_weight(&self, demand: &Demand, receiver: &Receiver, free_fraction: f64) -> f64 {
         let find_saturated = |node_id| {
             self.partners.get(&node_id).filter(|partners| partners.len() >= MAX_PARTNER_COUNT)
         };
@@ -231,7 +237,7 @@ impl Receivers {
             .count();
         let fill_weight =
             if receiver.space.get_fill() > self.mean_fill { ABOVE_MEAN_WEIGHT } else { 1.0 };
-        (room * receiver.space.capacity_bytes as f64).max(1.0)
+        (free_fraction * receiver.space.capacity_bytes as f64).max(1.0)
             * fill_weight
             * NEW_PARTNER_WEIGHT.powi(excess_pair_count as i32)
     }

@@ -72,7 +72,7 @@ pub struct NodeReport {
     pub change_backlog_count: u64,
     /// Groups of which the node is a member and in which it does not vote at present.
     pub abstaining_group_count: u64,
-    /// Whether the node has refused a write with no relief in prospect, and freed no space since.
+    /// Whether the node has refused a write with no reclamation expected, and freed no space since.
     pub is_out_of_space: bool,
     /// Whether the node lacks the cluster map, and so cannot vote in any group.
     pub needs_map: bool,
@@ -133,5 +133,5 @@ pub struct SpaceSummary {
     pub mean_fill: f64,
     pub min_fill: f64,
     /// Whether any node admits a stripe of new blocks, or has yet to report to this leader.
-    pub has_room: bool,
+    pub has_free_space: bool,
 }

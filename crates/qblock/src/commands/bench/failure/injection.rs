@@ -41,9 +41,10 @@ impl Failure {
         high_water: f64,
     ) -> Result<bool> {
         // Overwrites in flight can take a small node above high water again for a moment.
-        let mut unrelieved: Vec<_> = self.lowered_quotas.iter().map(|(node, _)| node).collect();
+        let mut pressured_nodes: Vec<_> =
+            self.lowered_quotas.iter().map(|(node, _)| node).collect();
         let is_recovered = |timeline: &Timeline<'_>| {
-            unrelieved.retain(|before| {
+            pressured_nodes.retain(|before| {
                 timeline.latest_status.find_node(before.node_id).is_none_or(|node| {
                     node.space.capacity_bytes == before.space.capacity_bytes
                         || compute_fill(node) > high_water
@@ -51,7 +52,7 @@ impl Failure {
                 })
             });
             let is_repaired = timeline.get_latest_sample().degraded_group_count == 0;
-            unrelieved.is_empty() && (is_repaired || !self.is_replaced)
+            pressured_nodes.is_empty() && (is_repaired || !self.is_replaced)
         };
         timeline.record_until(is_recovered).await
     }

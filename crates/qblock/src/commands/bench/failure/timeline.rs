@@ -31,7 +31,7 @@ pub struct Sample {
     pub repair_backlog_count: u64,
     /// Copied to replace a dead member.
     pub replaced_bytes: u64,
-    /// Copied to relieve a running member.
+    /// Copied to reclaim space on a running member.
     pub relocated_bytes: u64,
     /// Fetched by members that had missed a write.
     pub repaired_bytes: u64,

@@ -22,8 +22,8 @@ const UNREPORTED_SLOTS: u32 = 512;
 const CAPACITY_PER_UNREPORTED_SLOT: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Relief {
-    /// Nothing can free space, so the cluster has no room for this node's copy.
+pub(crate) enum ReclamationForecast {
+    /// Nothing can free space, so the cluster has no free space for this node's copy.
     None,
     /// Space may become free, but too little to repair further missed blocks for certain.
     Possible,
@@ -33,23 +33,23 @@ pub(crate) enum Relief {
 
 impl NodeContext {
     /// Records that a request was refused for space, which starts a relocation or a purge, and
-    /// returns the prospect. `is_local_relief_expected` says that reservations hold the space.
-    pub fn request_relief(&self, is_local_relief_expected: bool) -> Relief {
+    /// returns the prospect. `is_local_reclamation_expected` says that reservations hold the space.
+    pub fn request_reclamation(&self, is_local_reclamation_expected: bool) -> ReclamationForecast {
         let (signals, now) = (&self.membership.planner, Instant::now());
         if signals.refusal_time.get().is_none_or(|time| now >= time + REFUSAL_WAKEUP_INTERVAL) {
             signals.refusal_time.set(Some(now));
             self.membership.wakeups.planner.notify_one();
             self.membership.wakeups.purge.notify_one();
         }
-        match signals.relief.get().filter(|&(_, expiry_time)| now < expiry_time) {
-            Some((Relief::None, _))
-                if !is_local_relief_expected && !self.membership.is_purge_urgent() =>
+        match signals.forecast.get().filter(|&(_, expiry_time)| now < expiry_time) {
+            Some((ReclamationForecast::None, _))
+                if !is_local_reclamation_expected && !self.membership.is_purge_urgent() =>
             {
-                Relief::None
+                ReclamationForecast::None
             }
-            Some((Relief::Sufficient, _)) => Relief::Sufficient,
-            _ if self.can_repair_missed_blocks(0) => Relief::Sufficient,
-            _ => Relief::Possible,
+            Some((ReclamationForecast::Sufficient, _)) => ReclamationForecast::Sufficient,
+            _ if self.can_repair_missed_blocks(0) => ReclamationForecast::Sufficient,
+            _ => ReclamationForecast::Possible,
         }
     }
 
@@ -69,41 +69,43 @@ impl Planner {
         refusal_time.is_some_and(|time| time.elapsed() < membership.config.heartbeat_interval)
     }
 
-    pub(super) fn publish_relief(&self, obstacles: &Obstacles) {
-        let is_relieving =
+    pub(super) fn publish_reclamation_forecast(&self, obstacles: &Obstacles) {
+        let is_reclaiming =
             self.offers.in_progress().iter().any(|offer| offer.reason == ChangeReason::Full);
-        let relief = (self.pressure == Pressure::Full || is_relieving).then(|| {
+        let forecast = (self.pressure == Pressure::Full || is_reclaiming).then(|| {
             let validity = get_fetch_interval(&self.node) * 2;
-            (self.evaluate_relief(obstacles), Instant::now() + validity)
+            (self.forecast_reclamation(obstacles), Instant::now() + validity)
         });
-        self.node.membership.planner.relief.set(relief);
+        self.node.membership.planner.forecast.set(forecast);
     }
 
-    fn evaluate_relief(&self, obstacles: &Obstacles) -> Relief {
+    fn forecast_reclamation(&self, obstacles: &Obstacles) -> ReclamationForecast {
         let membership = &self.node.membership;
         let high_water = self.node.cluster.state().settings().high_water;
-        let has_cluster_room = membership
+        let has_cluster_free_space = membership
             .planner
             .cluster_space
             .get()
-            .is_none_or(|space| space.has_room && space.min_fill < high_water);
+            .is_none_or(|space| space.has_free_space && space.min_fill < high_water);
         // Receivers that are full now can be relocating to nodes that this node's groups cannot use.
         let are_others_moving = (membership.planner.change_time.get())
             .is_some_and(|time| time.elapsed() < membership.config.heartbeat_interval * 2);
         // Without controllers nothing moves, but one full node does not make the cluster full.
-        if (self.candidates.is_unavailable() && has_cluster_room) || self.is_backlog_covered() {
-            Relief::Sufficient
+        if (self.candidates.is_unavailable() && has_cluster_free_space) || self.is_backlog_covered()
+        {
+            ReclamationForecast::Sufficient
         } else if !self.offers.in_progress().is_empty()
             || obstacles.values().any(|&obstacle| obstacle == Obstacle::Busy)
-            || (has_cluster_room && are_others_moving)
+            || (has_cluster_free_space && are_others_moving)
         {
-            Relief::Possible
+            ReclamationForecast::Possible
         } else {
-            Relief::None
+            ReclamationForecast::None
         }
     }
 
-    /// Counts only half of the room that the receivers report, because reports can be outdated.
+    /// Counts only half of the free space that the receivers report, because reports can be
+    /// outdated.
     fn is_backlog_covered(&self) -> bool {
         let outgoing_slots = self.offers.count_outgoing_slots(&self.node);
         let freed_slots = outgoing_slots.max(self.count_movable_slots().unwrap_or(0) / 2);
@@ -120,16 +122,16 @@ impl Planner {
         let mut movable_slots = 0;
         for group_ids in node.membership.groups.borrow().replica_sets.values() {
             let group = state.get_group(*group_ids.first()?)?;
-            let room_slots = receivers.count_shared_room(high_water, |joining| {
+            let free_slots = receivers.count_shared_free_slots(high_water, |joining| {
                 joining != leaving
                     && domains.permits_change(group, ReplicaSetChange { leaving, joining })
             });
             let counts = group_ids.iter().map(|&group_id| node.store.get_group_counts(group_id));
-            movable_slots += room_slots.min(counts.map(count_needed_slots).sum());
+            movable_slots += free_slots.min(counts.map(count_needed_slots).sum());
         }
         Some(
             movable_slots
-                .min(receivers.count_shared_room(high_water, |joining| joining != leaving)),
+                .min(receivers.count_shared_free_slots(high_water, |joining| joining != leaving)),
         )
     }
 }
