@@ -21,4 +21,4 @@ pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
 pub use memory::MemoryNetwork;
 pub use network::{Link, Listener, Network, PeerIdentity};
 pub use router::{Router, ServerConnection};
-pub use tcp::TcpNetwork;
+pub use tcp::{TcpNetwork, bind_tcp_listener};
