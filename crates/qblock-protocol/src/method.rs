@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
@@ -46,17 +47,27 @@ pub trait Method: Serialize + DeserializeOwned + 'static {
     /// Roles that may send this request.
     const ROLES: &'static [Role];
     type Reply: Serialize + DeserializeOwned + 'static;
+
+    /// Returns the buffers that a frame may share instead of copying, in the order of encoding.
+    fn iter_payloads(&self) -> impl Iterator<Item = &Bytes> {
+        std::iter::empty()
+    }
 }
 
-/// Implements [`Method`] for each line of the form `ID: Request => Reply, [Role, ...];`.
+/// Implements [`Method`] for each line of the form `ID: Request => Reply, [Role, ...];`. A
+/// function after the roles implements [`Method::iter_payloads`].
 #[macro_export]
 macro_rules! define_methods {
-    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*];)*) => {$(
+    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*] $(, $payloads:path)?;)*) => {$(
         impl $crate::Method for $request {
             const ID: u16 = $id;
             const NAME: &'static str = stringify!($request);
             const ROLES: &'static [$crate::Role] = &[$($crate::Role::$role),*];
             type Reply = $reply;
+
+            $(fn iter_payloads(&self) -> impl Iterator<Item = &::bytes::Bytes> {
+                $payloads(self)
+            })?
         }
     )*};
 }

@@ -14,7 +14,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 
-use crate::frame::{decode_body, encode_body};
+use crate::frame::{HEADER_BYTES, decode_body};
+use crate::segments::{Segments, encode_segments};
 use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcError};
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
@@ -39,7 +40,7 @@ struct State {
 }
 
 enum Phase {
-    Connecting { frames: Vec<Frame>, queued_bytes: usize },
+    Connecting { frames: Vec<Frame<Segments>>, queued_bytes: usize },
     Connected(Rc<dyn Link>),
     Closed(RpcError),
 }
@@ -132,19 +133,17 @@ impl Connection {
         let state = &mut *self.0.state.borrow_mut();
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        let encode_frame = || match encode_body(request) {
-            body if body.len() > MAX_BODY_BYTES => {
-                Err(RpcError::RequestTooLarge { body_bytes: body.len() })
-            }
-            body => Ok(Frame { kind, method_id: M::ID, call_id, body }),
-        };
+        let frame = Frame { kind, method_id: M::ID, call_id, body: encode_segments(request) };
+        let body_bytes = frame.count_body_bytes();
         match &mut state.phase {
+            _ if body_bytes > MAX_BODY_BYTES => {
+                return Err(RpcError::RequestTooLarge { body_bytes });
+            }
             Phase::Connecting { frames, queued_bytes } => {
-                let frame = encode_frame()?;
-                *queued_bytes += frame.get_wire_bytes();
+                *queued_bytes += HEADER_BYTES + body_bytes;
                 frames.push(frame);
             }
-            Phase::Connected(link) => link.send(encode_frame()?),
+            Phase::Connected(link) => link.send_segments(frame),
             Phase::Closed(error) => return Err(error.clone()),
         }
         Ok(call_id)
@@ -160,7 +159,7 @@ impl Multiplexer {
         }
         match (mem::replace(&mut state.phase, phase), &state.phase) {
             (Phase::Connecting { frames, .. }, Phase::Connected(link)) => {
-                frames.into_iter().for_each(|frame| link.send(frame));
+                frames.into_iter().for_each(|frame| link.send_segments(frame));
             }
             (Phase::Connected(link), _) => link.close(),
             _ => {}

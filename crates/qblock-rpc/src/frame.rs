@@ -13,6 +13,9 @@ use bytes::{Buf, BufMut, Bytes};
 use postcard::ser_flavors::Size;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::smallvec;
+
+use crate::Segments;
 
 /// Largest frame body. It fits a 32 MiB write with its checksums, and the largest cluster state.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
@@ -30,12 +33,12 @@ pub enum FrameKind {
 }
 
 #[derive(Clone, PartialEq, Eq)]
-pub struct Frame {
+pub struct Frame<Body = Bytes> {
     pub kind: FrameKind,
     pub method_id: u16,
     /// Pairs a reply with its request. Never reused within a connection.
     pub call_id: u64,
-    pub body: Bytes,
+    pub body: Body,
 }
 
 impl Frame {
@@ -45,9 +48,37 @@ impl Frame {
     }
 
     pub fn encode_header(&self) -> [u8; HEADER_BYTES] {
+        self.encode_fields(self.body.len())
+    }
+
+    pub(crate) fn into_segments(self) -> Frame<Segments> {
+        self.map_body(|body| smallvec![body])
+    }
+}
+
+impl Frame<Segments> {
+    pub(crate) fn count_body_bytes(&self) -> usize {
+        self.body.iter().map(Bytes::len).sum()
+    }
+
+    pub(crate) fn into_contiguous(self) -> Frame {
+        self.map_body(|segments| match segments.into_inner() {
+            Ok([body]) => body,
+            Err(segments) => segments.concat().into(),
+        })
+    }
+}
+
+impl<Body> Frame<Body> {
+    fn map_body<T>(self, convert_body: impl FnOnce(Body) -> T) -> Frame<T> {
+        let Self { kind, method_id, call_id, body } = self;
+        Frame { kind, method_id, call_id, body: convert_body(body) }
+    }
+
+    pub(crate) fn encode_fields(&self, body_bytes: usize) -> [u8; HEADER_BYTES] {
         let mut header = [0; HEADER_BYTES];
         let mut fields = header.as_mut_slice();
-        fields.put_u32_le(self.body.len() as u32);
+        fields.put_u32_le(body_bytes as u32);
         fields.put_u16_le(self.kind as u16);
         fields.put_u16_le(self.method_id);
         fields.put_u64_le(self.call_id);

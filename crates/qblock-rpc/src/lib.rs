@@ -11,6 +11,7 @@ mod frame;
 mod memory;
 mod network;
 mod router;
+mod segments;
 mod tcp;
 
 pub use authority::{CertificateAuthority, PrivateKey};
@@ -21,4 +22,5 @@ pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
 pub use memory::MemoryNetwork;
 pub use network::{Link, Listener, Network, PeerIdentity};
 pub use router::{Router, ServerConnection};
+pub use segments::Segments;
 pub use tcp::{TcpNetwork, bind_tcp_listener};

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use futures::future::LocalBoxFuture;
 use qblock_protocol::Role;
 
-use crate::{Frame, RpcError};
+use crate::{Frame, RpcError, Segments};
 
 /// What the certificate of a process says about it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,6 +45,11 @@ pub trait Link {
 
     /// Queues `frame`, or discards it if the link is closed. The caller bounds the queue.
     fn send(&self, frame: Frame);
+
+    /// Like [`Self::send`]. The peer receives the concatenated segments.
+    fn send_segments(&self, frame: Frame<Segments>) {
+        self.send(frame.into_contiguous());
+    }
 
     /// Returns the next frame, or an error once the peer has closed the link or it has failed.
     ///

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -16,8 +17,8 @@ use crate::{
 define_methods! {
     10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway];
     11: Prepare => VoteResult<Result<BlockState, BlockError>>, [Admin, Node, Gateway];
-    12: Stage => VoteResult<WriteReply>, [Admin, Gateway];
-    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway];
+    12: Stage => VoteResult<WriteReply>, [Admin, Gateway], Stage::iter_page_data;
+    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway], Accept::iter_page_data;
     14: Release => (), [Admin, Gateway];
     15: Commit => (), [Admin, Node, Gateway];
     16: UpdateCredits => CreditGrant, [Admin, Gateway];
@@ -28,6 +29,24 @@ define_methods! {
     21: SyncCommit => (), [Admin, Gateway];
     22: AcquirePermit => bool, [Admin, Gateway];
     23: ReleasePermit => (), [Admin, Gateway];
+}
+
+impl Stage {
+    fn iter_page_data(&self) -> impl Iterator<Item = &Bytes> {
+        self.proposals.iter().filter_map(Proposal::get_page_data)
+    }
+}
+
+impl Accept {
+    fn iter_page_data(&self) -> impl Iterator<Item = &Bytes> {
+        self.proposals.iter().filter_map(Proposal::get_page_data)
+    }
+}
+
+impl Proposal {
+    fn get_page_data(&self) -> Option<&Bytes> {
+        self.content.get_pages().map(Pages::data)
+    }
 }
 
 /// The state under which a request was made.

@@ -20,7 +20,7 @@ use tokio_rustls::TlsStream;
 
 use super::handshake::describe_error;
 use super::send_queue::SendQueue;
-use crate::{Frame, FrameDecoder, Link, PeerIdentity, RpcError};
+use crate::{Frame, FrameDecoder, Link, PeerIdentity, RpcError, Segments};
 
 /// Most bytes per system call. The data stays in the L2 cache between the cipher and the kernel.
 const BATCH_BYTES: usize = 256 << 10;
@@ -100,6 +100,10 @@ impl Link for TcpLink {
     }
 
     fn send(&self, frame: Frame) {
+        self.send_segments(frame.into_segments());
+    }
+
+    fn send_segments(&self, frame: Frame<Segments>) {
         let mut state = self.state.borrow_mut();
         if !state.is_closed {
             state.send_queue.push_frame(frame);

@@ -2,17 +2,22 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Write};
+use std::iter::once;
 
-use bytes::Bytes;
-
-use crate::Frame;
 use crate::frame::HEADER_BYTES;
+use crate::{Frame, Segments};
 
 const MAX_FRAMES_PER_WRITE: usize = 256;
 
+struct QueuedFrame {
+    header: [u8; HEADER_BYTES],
+    body: Segments,
+    wire_bytes: usize,
+}
+
 #[derive(Default)]
 pub(super) struct SendQueue {
-    frames: VecDeque<([u8; HEADER_BYTES], Bytes)>,
+    frames: VecDeque<QueuedFrame>,
     /// The part of the first frame that has been written.
     written_bytes: usize,
     queued_bytes: usize,
@@ -23,15 +28,18 @@ impl SendQueue {
         self.queued_bytes
     }
 
-    pub(super) fn push_frame(&mut self, frame: Frame) {
-        self.queued_bytes += frame.get_wire_bytes();
-        self.frames.push_back((frame.encode_header(), frame.body));
+    pub(super) fn push_frame(&mut self, frame: Frame<Segments>) {
+        let body_bytes = frame.count_body_bytes();
+        let (header, wire_bytes) = (frame.encode_fields(body_bytes), HEADER_BYTES + body_bytes);
+        self.queued_bytes += wire_bytes;
+        self.frames.push_back(QueuedFrame { header, body: frame.body, wire_bytes });
     }
 
     /// Makes one vectored write, so that small frames share a TLS record without being copied.
     pub(super) fn write_to(&mut self, writer: &mut impl Write) -> io::Result<()> {
         let mut slices: Vec<_> = (self.frames.iter().take(MAX_FRAMES_PER_WRITE))
-            .flat_map(|(header, body)| [IoSlice::new(header), IoSlice::new(body)])
+            .flat_map(|frame| once(&frame.header[..]).chain(frame.body.iter().map(AsRef::as_ref)))
+            .map(IoSlice::new)
             .collect();
         let mut slices = slices.as_mut_slice();
         IoSlice::advance_slices(&mut slices, self.written_bytes);
@@ -41,8 +49,8 @@ impl SendQueue {
         }
         self.queued_bytes -= accepted_bytes;
         self.written_bytes += accepted_bytes;
-        while let Some((_, body)) = self.frames.front()
-            && let Some(excess_bytes) = self.written_bytes.checked_sub(HEADER_BYTES + body.len())
+        while let Some(frame) = self.frames.front()
+            && let Some(excess_bytes) = self.written_bytes.checked_sub(frame.wire_bytes)
         {
             self.written_bytes = excess_bytes;
             self.frames.pop_front();
