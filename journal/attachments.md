@@ -42,3 +42,26 @@ the minimum over the three members of one group epoch, then over all groups, and
 before it. A mark that is raised again gets a later revision, which gives the required compare-and-swap.
 The cost: one unresolvable record delays the clearing of all later marks, as a member that is down does in
 either option.
+
+## A forced command must outlast the next write
+
+The first version only raised the attach epoch on a revert or a forced detach. A running gateway then attached
+again with its next write. So a forced detach did nothing to a busy guest, and after a forced revert the guest
+wrote its cached filesystem state over the reverted content. The docs listed this as a limit; it was a fault.
+The options were compared by reasoning.
+
+| Option | Result |
+| --- | --- |
+| Close the NBD connections | QEMU reconnects and resends, so nothing changes |
+| Refuse a handle's writes after any unclean end of its attachment | A guest whose gateway lost the controllers for 4 s during a snapshot could never be resumed |
+| Refuse every handle opened before the command | Right for a revert. After a forced detach it also refuses the guest that waits on another gateway |
+| Record the epochs of the last revert and the last forced detach; the second applies only to a client that never released its attachment (chosen) | Two bytes per catalog entry, and one lookup per write |
+
+The nodes also learned the new epoch only from their next heartbeat. A holder that was cut off from the
+controllers could write to the sealed layer for up to a second after `snapshot create` had returned. A revert,
+and a snapshot or detach of a volume with an unclean mark, now push the entry to all nodes that are up first.
+A clean seal needs no push, because the holder has drained and given up its epoch.
+
+Opening a volume still fences a silent holder even if the client only reads. NBD does not tell the server
+whether a client will write, and without the fence a restarted guest could see a dead write appear (R5).
+The cost is an `EIO` on a holder that has lost the controllers, never a wrong result.

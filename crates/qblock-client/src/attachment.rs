@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
-use qblock_protocol::{AttachEpoch, LayerId, Version};
+use qblock_protocol::{AttachEpoch, LayerId, Version, VolumeEntry};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -39,6 +39,18 @@ pub(crate) struct AttachmentState {
     drain_lock: RwLock<()>,
     /// Held by the one write that calls the controllers.
     attach_lock: Mutex<()>,
+    /// Epoch of the latest attachment, until this client releases the volume.
+    unreleased_epoch: Cell<Option<AttachEpoch>>,
+    /// The result of `find_revoked_epoch` when the latest attachment was taken.
+    earlier_revoked_epoch: Cell<Option<AttachEpoch>>,
+}
+
+impl AttachmentState {
+    /// Returns the latest of this client's attach epochs to which a forced detach applies.
+    fn find_revoked_epoch(&self, entry: &VolumeEntry) -> Option<AttachEpoch> {
+        let epoch = self.unreleased_epoch.get().filter(|&epoch| epoch < entry.forced_detach_epoch);
+        epoch.or(self.earlier_revoked_epoch.get())
+    }
 }
 
 /// What follows the end of an attachment.
@@ -80,17 +92,34 @@ impl VolumeState {
         (entry.holder.as_ref() == Some(&self.context.holder)).then_some(entry.attach_epoch)
     }
 
-    /// Attaches if necessary. This client does not end the attachment while the guard exists.
+    /// Checks that a handle that was opened during `open_epoch` may still write. Otherwise a guest
+    /// would undo a forced detach with its next write, or write its cache over reverted content.
+    pub fn check_open_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        match self.context.cluster.state().get_volume(self.volume_id) {
+            Some(entry)
+                if open_epoch < entry.revert_epoch
+                    || Some(open_epoch) <= self.attachment.find_revoked_epoch(entry) =>
+            {
+                Err(VolumeError::StaleHandle)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Attaches if necessary, for a handle that was opened during `open_epoch`. This client does not
+    /// end the attachment while the guard exists.
     pub async fn acquire_attachment(
         &self,
+        open_epoch: AttachEpoch,
         deadline: Instant,
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         let guard = self.attachment.drain_lock.read().await;
+        self.check_open_epoch(open_epoch)?;
         if let Some(attachment) = self.get_attachment() {
             return Ok((attachment, guard));
         }
         // Boxed to keep the future of the common case small.
-        match Box::pin(timeout_at(deadline, self.request_attachment(deadline))).await {
+        match Box::pin(timeout_at(deadline, self.request_attachment(open_epoch, deadline))).await {
             Ok(Some(result)) => Ok((result?, guard)),
             Ok(None) | Err(_) => {
                 let timeout = self.context.cluster.config().quorum_timeout;
@@ -102,11 +131,15 @@ impl VolumeState {
     /// Returns `None` if `deadline` passes.
     async fn request_attachment(
         &self,
+        open_epoch: AttachEpoch,
         deadline: Instant,
     ) -> Option<Result<Rc<Attachment>, VolumeError>> {
         let _guard = self.attachment.attach_lock.lock().await;
         let mut backoff = self.context.create_backoff(deadline);
         loop {
+            if let Err(error) = self.check_open_epoch(open_epoch) {
+                return Some(Err(error));
+            }
             if let Some(attachment) = self.get_attachment() {
                 return Some(Ok(attachment));
             }
@@ -144,6 +177,8 @@ impl VolumeState {
         {
             tracing::debug!(volume = self.name, attach_epoch = %entry.attach_epoch, "attached");
             self.context.counters.borrow_mut().attach_count += 1;
+            self.attachment.earlier_revoked_epoch.set(self.attachment.find_revoked_epoch(&entry));
+            self.attachment.unreleased_epoch.set(Some(entry.attach_epoch));
             self.attachment.latest.replace(Some(Rc::new(Attachment {
                 epoch: entry.attach_epoch,
                 layer_id: entry.head_layer_id,
@@ -174,6 +209,7 @@ impl VolumeState {
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
         if mode != DetachMode::RenewIfOpen || !self.is_open() {
+            self.attachment.unreleased_epoch.take();
             return self.send_detach(attach_epoch).await;
         }
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };

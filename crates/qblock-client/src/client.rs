@@ -69,7 +69,7 @@ impl Client {
         {
             let volume = self.session.get_volume_state(entry);
             let deadline = Instant::now() + self.cluster().config().call_timeout;
-            if let Err(error) = volume.acquire_attachment(deadline).await {
+            if let Err(error) = volume.acquire_attachment(entry.attach_epoch, deadline).await {
                 tracing::warn!(volume = entry.name, %error, "cannot take the attachment back");
             }
         }

@@ -35,6 +35,8 @@ pub enum VolumeError {
     RequestTooLarge { length_bytes: usize },
     #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
     ReadOnly,
+    #[error("the volume was reverted or detached by force after it was opened; open it again")]
+    StaleHandle,
     #[error("out of space on node {node_name:?}; discard data, delete volumes or add nodes")]
     OutOfSpace { node_name: String },
     #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
@@ -60,6 +62,7 @@ impl VolumeError {
         match self {
             Self::OutOfRange { .. } | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
             Self::ReadOnly
+            | Self::StaleHandle
             | Self::Refused(
                 ControlError::VolumeInUse { .. } | ControlError::PermissionDenied { .. },
             ) => ErrorKind::NotPermitted,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
@@ -28,11 +28,14 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 ///
 /// The first write attaches the volume. Other clients' writes then fail with
 /// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
+/// So do this handle's writes once it is [stale](Self::is_stale).
 pub struct Volume {
     client: Client,
     state: Rc<VolumeState>,
     target: ReadTarget,
     initial_size_bytes: u64,
+    /// The volume's attach epoch when this handle was opened.
+    open_epoch: AttachEpoch,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
 }
@@ -51,8 +54,8 @@ impl Volume {
                 (ReadTarget::Head, entry.size_bytes)
             }
         };
-        let is_parent_expected = Cell::new(true);
-        Self { client, state, target, initial_size_bytes, is_parent_expected }
+        let (open_epoch, is_parent_expected) = (entry.attach_epoch, Cell::new(true));
+        Self { client, state, target, initial_size_bytes, open_epoch, is_parent_expected }
     }
 
     pub fn volume_id(&self) -> VolumeId {
@@ -67,6 +70,12 @@ impl Volume {
     /// Returns whether this is a snapshot.
     pub fn is_read_only(&self) -> bool {
         self.target != ReadTarget::Head
+    }
+
+    /// Returns whether the client knows that, since this handle was opened, the volume was reverted
+    /// or this client was detached by force. Only a new handle can then write.
+    pub fn is_stale(&self) -> bool {
+        !self.is_read_only() && self.state.check_open_epoch(self.open_epoch).is_err()
     }
 
     /// Returns consecutive segments whose lengths add up to `length`, without copying payload.
@@ -95,7 +104,7 @@ impl Volume {
             self.check_writable()?;
             check_length(length)?;
             let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
-            self.state.submit_request(range, Some(data)).await
+            self.state.submit_request(self.open_epoch, range, Some(data)).await
         }
         .await;
         self.record_request(RequestKind::Write, length as u64, start_time, result)
@@ -109,9 +118,9 @@ impl Volume {
             self.check_writable()?;
             let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
             if length <= MAX_REQUEST_BYTES as u64 {
-                self.state.submit_request(range, None).await
+                self.state.submit_request(self.open_epoch, range, None).await
             } else {
-                Box::pin(self.state.discard_stored_blocks(range)).await
+                Box::pin(self.state.discard_stored_blocks(self.open_epoch, range)).await
             }
         }
         .await;
@@ -128,7 +137,8 @@ impl Volume {
     /// Takes the attachment now instead of at the first write.
     pub async fn attach(&self) -> Result<(), VolumeError> {
         self.check_writable()?;
-        self.state.acquire_attachment(self.state.context.compute_deadline()).await.map(drop)
+        let deadline = self.state.context.compute_deadline();
+        self.state.acquire_attachment(self.open_epoch, deadline).await.map(drop)
     }
 
     /// Waits for the writes and discards that any handle of this client has started on the volume.

@@ -6,27 +6,24 @@ mod forecast;
 mod fsck;
 mod health;
 mod locate;
+mod push;
 mod rebuild;
 mod status;
 mod usage;
 
 use std::cell::Ref;
-use std::future::{pending, ready};
+use std::future::pending;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::{
     AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, ListProcesses,
     NodeCommand, ProcessStatus, VolumeCommand,
 };
-use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
-    BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, QUORUM_SIZE, StateUpdate,
-    VolumeEntry, VolumeId,
+    BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
 };
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
@@ -43,8 +40,6 @@ pub use self::usage::{UsageReport, UsageSummary};
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
-/// Time for which a committed command waits for the nodes to store its change.
-const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -90,23 +85,8 @@ impl Admin {
         let request = Administer { request_id: self.cluster.generate_random(), command };
         let reply = self.call_leader(&request).await?;
         self.cluster.merge_state(reply.update.clone());
-        self.store_on_nodes(reply.update).await;
+        self.push_change(&request.command, reply.update).await;
         Ok(reply.volume_id)
-    }
-
-    /// Has a majority of the group in `update` store it. A rebuild of the controllers reads a
-    /// majority of every group, so it finds the change even if no heartbeat has delivered it.
-    async fn store_on_nodes(&self, update: StateUpdate) {
-        let Some(&(_, group)) = update.groups.first() else { return };
-        let request = PushState { update };
-        let calls = group.members.map(|member| self.cluster.call_node(member.node_id, &request));
-        let confirmations =
-            FuturesUnordered::from_iter(calls).filter(|result| ready(result.is_ok()));
-        if timeout(PUSH_TIMEOUT, confirmations.take(QUORUM_SIZE).count()).await != Ok(QUORUM_SIZE) {
-            tracing::warn!(
-                "the controllers have committed the change, but fewer than two nodes confirmed their copy"
-            );
-        }
     }
 
     pub async fn create_volume(

@@ -6,7 +6,7 @@ use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qblock_protocol::{BLOCK_BYTES, PageMask};
+use qblock_protocol::{AttachEpoch, BLOCK_BYTES, PageMask};
 use qblock_quorum::QuorumError;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -23,6 +23,8 @@ use crate::volume_state::VolumeState;
 const LARGE_OVERWRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct WriteRequest {
+    /// The attach epoch during which the submitting handle was opened.
+    open_epoch: AttachEpoch,
     range: Range<u64>,
     /// `None` for zeros.
     data: Option<Bytes>,
@@ -36,13 +38,15 @@ impl VolumeState {
     /// dropping this future cannot abandon a write between its phases.
     pub async fn submit_request(
         self: &Rc<Self>,
+        open_epoch: AttachEpoch,
         range: Range<u64>,
         data: Option<Bytes>,
     ) -> Result<(), VolumeError> {
         let (result_sender, result_receiver) = oneshot::channel();
         let block_indexes = get_touched_indexes(&range, BLOCK_BYTES);
         let (submit_time, pending_id) = (Instant::now(), self.pending_requests.begin_operation());
-        let request = WriteRequest { range, data, submit_time, pending_id, result_sender };
+        let request =
+            WriteRequest { open_epoch, range, data, submit_time, pending_id, result_sender };
         if let Some(batch) = self.queue.borrow_mut().submit_request(block_indexes, request) {
             spawn_local(Rc::clone(self).run_batch(batch));
         }
@@ -51,9 +55,9 @@ impl VolumeState {
 
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
         let result = self.apply_requests(&batch.requests).await;
-        // Some of the merged requests may fit by themselves.
-        let needs_separate_attempts =
-            batch.requests.len() > 1 && matches!(result, Err(VolumeError::OutOfSpace { .. }));
+        // Some of the merged requests may fit by themselves, or come from a newer handle.
+        let needs_separate_attempts = batch.requests.len() > 1
+            && matches!(result, Err(VolumeError::OutOfSpace { .. } | VolumeError::StaleHandle));
         if !needs_separate_attempts {
             self.context.counters.borrow_mut().merged_request_count +=
                 batch.requests.len() as u64 - 1;
@@ -82,6 +86,8 @@ impl VolumeState {
         }
         let edits =
             collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
+        let open_epoch =
+            requests.iter().map(|request| request.open_epoch).fold(AttachEpoch::MAX, Ord::min);
         let submit_time = requests[requests.len() - 1].submit_time;
         let deadline = submit_time + context.cluster.config().quorum_timeout;
         let slot_count = edits.iter().filter(|edit| edit.changed == PageMask::ALL).count();
@@ -91,8 +97,9 @@ impl VolumeState {
         }
         let (mut backoff, mut overwrite_permit, mut needs_all_bases) = (None, None, false);
         loop {
-            let Err(AttemptError { error, retry }) =
-                self.attempt_write(&edits, needs_all_bases, submit_time, deadline).await
+            let Err(AttemptError { error, retry }) = self
+                .attempt_write(open_epoch, &edits, needs_all_bases, submit_time, deadline)
+                .await
             else {
                 return Ok(());
             };
@@ -140,12 +147,13 @@ impl VolumeState {
     /// After the first accept, the only error is `VolumeError::Indeterminate` (R2).
     async fn attempt_write(
         self: &Rc<Self>,
+        open_epoch: AttachEpoch,
         edits: &[BlockEdit],
         needs_all_bases: bool,
         submit_time: Instant,
         deadline: Instant,
     ) -> Result<(), AttemptError> {
-        let (attachment, _drain_guard) = self.acquire_attachment(deadline).await?;
+        let (attachment, _drain_guard) = self.acquire_attachment(open_epoch, deadline).await?;
         let stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
         Ok(self.commit_stripes(&attachment, rounds).await?)

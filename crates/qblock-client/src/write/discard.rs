@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::{BLOCK_BYTES, STRIPE_BYTES};
+use qblock_protocol::{AttachEpoch, BLOCK_BYTES, STRIPE_BYTES};
 use qblock_quorum::ReadTarget;
 
 use crate::VolumeError;
@@ -19,20 +19,22 @@ impl VolumeState {
     /// Discards the stripes in `range` that may hold data, as separate requests.
     pub async fn discard_stored_blocks(
         self: &Rc<Self>,
+        open_epoch: AttachEpoch,
         range: Range<u64>,
     ) -> Result<(), VolumeError> {
         // Only the holder may discard, even if the range is empty.
-        drop(self.acquire_attachment(self.context.compute_deadline()).await?);
+        drop(self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?);
         self.pending_requests.wait_for_earlier_operations().await;
         self.resolve_indeterminate_writes(&range).await?;
         let mut is_changed = false;
-        let result = self.discard_listed_stripes(&range, &mut is_changed).await;
+        let result = self.discard_listed_stripes(open_epoch, &range, &mut is_changed).await;
         result.map_err(|error| if is_changed { error.into_indeterminate() } else { error })
     }
 
     /// Sets `is_changed` once a stripe may have been discarded.
     async fn discard_listed_stripes(
         self: &Rc<Self>,
+        open_epoch: AttachEpoch,
         range: &Range<u64>,
         is_changed: &mut bool,
     ) -> Result<(), VolumeError> {
@@ -51,7 +53,8 @@ impl VolumeState {
             loop {
                 if result.is_ok() {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
-                    requests.extend(next_parts.map(|part| self.submit_request(part, None)));
+                    requests
+                        .extend(next_parts.map(|part| self.submit_request(open_epoch, part, None)));
                 }
                 let Some(part_result) = requests.next().await else { break };
                 *is_changed |= part_result.as_ref().err().is_none_or(VolumeError::is_indeterminate);

@@ -82,7 +82,10 @@ impl StateMachine {
                 return self.permit_transfer(&volume, gateway_name);
             }
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
-            VolumeCommand::ForceDetach => self.raise_attach_epoch(&mut volume),
+            VolumeCommand::ForceDetach => {
+                self.raise_attach_epoch(&mut volume);
+                volume.forced_detach_epoch = volume.attach_epoch;
+            }
             VolumeCommand::CreateSnapshot { snapshot_name } => {
                 self.check_new_snapshot(&volume, &snapshot_name)?;
                 if is_held {
@@ -110,6 +113,7 @@ impl StateMachine {
                 volume.head_layer_id = head_layer_id.next();
                 volume.branches.insert(volume.head_layer_id, base_layer_id);
                 self.raise_attach_epoch(&mut volume);
+                volume.revert_epoch = volume.attach_epoch;
             }
         }
         prune_branches(&mut volume);

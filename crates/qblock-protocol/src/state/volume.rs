@@ -46,6 +46,11 @@ pub struct VolumeEntry {
     pub attach_epoch: AttachEpoch,
     /// Latest attach epoch that ended uncleanly and is not yet resolved; below `attach_epoch`.
     pub unclean_epoch: Option<AttachEpoch>,
+    /// Attach epoch that the latest revert started. Handles opened before it cannot write.
+    pub revert_epoch: AttachEpoch,
+    /// Attach epoch that the latest forced detach started. A client that did not release an earlier
+    /// attachment cannot write through the handles that it had open during that attachment.
+    pub forced_detach_epoch: AttachEpoch,
     pub holder: Option<Holder>,
     pub head_layer_id: LayerId,
     /// Maps each layer that a revert started to the layer below it. Any other layer lies on the

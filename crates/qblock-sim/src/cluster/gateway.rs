@@ -135,7 +135,7 @@ impl Cluster {
     ) -> impl Future<Output = Result<u64, RequestError>> + use<> {
         let (volume, value) = (volume.to_owned(), self.recorder.borrow_mut().advance_time());
         self.spawn_in_gateway(gateway, async move |gateway| {
-            gateway.write_pages(&volume, pages, value).await.and(Ok(value))
+            gateway.write_pages(&volume, pages, value).await
         })
     }
 
@@ -147,7 +147,7 @@ impl Cluster {
     ) -> impl Future<Output = Result<(), RequestError>> + use<> {
         let volume = volume.to_owned();
         self.spawn_in_gateway(gateway, async move |gateway| {
-            gateway.write_pages(&volume, pages, 0).await
+            gateway.write_pages(&volume, pages, 0).await.map(drop)
         })
     }
 
@@ -198,9 +198,9 @@ impl Gateway {
     }
 
     async fn open_volume(&self, export: &str) -> Result<Rc<Volume>, VolumeError> {
-        self.volumes
-            .borrow_mut()
-            .retain(|_, volume| !self.view.state().is_volume_deleted(volume.volume_id()));
+        self.volumes.borrow_mut().retain(|_, volume| {
+            !volume.is_stale() && !self.view.state().is_volume_deleted(volume.volume_id())
+        });
         if let Some(volume) = self.volumes.borrow().get(export) {
             return Ok(volume.clone());
         }
@@ -223,7 +223,23 @@ impl Gateway {
         result
     }
 
+    /// Returns the written value. A write that reveals a revert or forced detach is repeated through
+    /// a new handle, with a new value.
     async fn write_pages(
+        &self,
+        name: &str,
+        pages: Range<u64>,
+        value: u64,
+    ) -> Result<u64, VolumeError> {
+        let result = self.attempt_write(name, pages.clone(), value).await;
+        if !matches!(result, Err(VolumeError::StaleHandle)) {
+            return result.and(Ok(value));
+        }
+        let value = if value == 0 { 0 } else { self.cluster.recorder.borrow_mut().advance_time() };
+        self.attempt_write(name, pages, value).await.and(Ok(value))
+    }
+
+    async fn attempt_write(
         &self,
         name: &str,
         pages: Range<u64>,

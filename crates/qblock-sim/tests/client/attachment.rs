@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::{Detach, VolumeCommand};
+use qblock_protocol::message::control::{Detach, Heartbeat, VolumeCommand};
 use qblock_sim::{Cluster, RuleAction, wait_until};
 use tokio::time::sleep;
 
@@ -144,12 +144,16 @@ fn seals_between_whole_requests_under_load() {
     });
 }
 
-/// Cuts the client `first` off from the controllers, and overwrites block 0 through another client.
-async fn take_over_volume(cluster: &Rc<Cluster>) -> (Volume, bytes::Bytes) {
+fn partition_first_client_from_controllers(cluster: &Cluster) {
     cluster.network().add_rule(RuleAction::Drop, |message| {
         let names = [&message.sender, &message.receiver];
         names.iter().all(|name| ***name == *"first" || name.starts_with("controller"))
     });
+}
+
+/// Cuts the client `first` off from the controllers, and overwrites block 0 through another client.
+async fn take_over_volume(cluster: &Rc<Cluster>) -> (Volume, bytes::Bytes) {
+    partition_first_client_from_controllers(cluster);
     let second = open_as(cluster, "second", "disk").await;
     let data = write_data(&second, 0, BLOCK, 50).await;
     (second, data)
@@ -221,5 +225,76 @@ fn serves_attached_writer_and_new_reader_without_controllers() {
 
         assert_content(&open_as(cluster, "second", "disk").await, 100, &data).await;
         assert_eq!(client.list_exports().await, ["disk"]);
+    });
+}
+
+#[test]
+fn excludes_later_write_of_partitioned_holder_from_snapshot() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        partition_first_client_from_controllers(cluster);
+        sleep(Duration::from_secs(5)).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Heartbeat>());
+        create_snapshot(cluster, "disk", "base").await;
+
+        let result = volume.write(0, generate_data(2, BLOCK)).await;
+
+        cluster.network().remove_faults();
+        assert_content(&open_as(cluster, "second", "disk@base").await, 0, &data).await;
+        assert_eq!(get_error_kind(result), Some(ErrorKind::Io));
+    });
+}
+
+#[test]
+fn applies_no_queued_or_later_write_of_old_handle_after_forced_revert() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        create_snapshot(cluster, "disk", "base").await;
+        write_data(&volume, 0, BLOCK, 2).await;
+        cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<Accept>());
+        let writes = join_all([3, 4].map(|seed| volume.write(0, generate_data(seed, BLOCK))));
+        let revert_and_release = async {
+            let revert = VolumeCommand::Revert { snapshot_name: "base".into(), is_forced: true };
+            cluster.administer_volume("disk", revert).await.unwrap();
+            cluster.network().remove_faults();
+        };
+
+        let (results, ()) = join(writes, revert_and_release).await;
+
+        assert!(results.iter().all(Result::is_err), "results={results:?}");
+        assert_writes_not_permitted(&volume).await;
+        let reopened = client.open_volume("disk").await.unwrap();
+        assert_content(&reopened, 0, &data).await;
+        assert_content(&volume, 0, &write_data(&reopened, 0, PAGE, 5).await).await;
+    });
+}
+
+#[test]
+fn permits_waiting_writer_and_refuses_previous_holder_after_forced_detach() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        let second = open_as(cluster, "second", "disk").await;
+
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        volume.write(0, generate_data(2, PAGE)).await.unwrap_err();
+        assert_writes_not_permitted(&volume).await;
+        assert_content(&volume, 0, &write_data(&second, 0, PAGE, 3).await).await;
+    });
+}
+
+#[test]
+fn refuses_only_old_handle_when_detached_client_opens_volume_again() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let data = write_data(&volume, 0, PAGE, 1).await;
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        let reopened = client.open_volume("disk").await.unwrap();
+
+        // The last two writes queue behind the first, and are merged.
+        let writes = [(&reopened, PAGE), (&volume, 0), (&reopened, 2 * PAGE)]
+            .map(async |(handle, offset)| get_error_kind(handle.write(offset, "x".into()).await));
+
+        assert_eq!(join_all(writes).await, [None, Some(ErrorKind::NotPermitted), None]);
+        assert_content(&reopened, 0, &data).await;
     });
 }

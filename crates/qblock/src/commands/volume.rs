@@ -81,7 +81,7 @@ pub enum Command {
     Detach {
         #[arg(value_parser = parse_name)]
         name: String,
-        /// Confirm that the gateway's writes in flight may fail
+        /// Confirm that the gateway's open connections can no longer write
         #[arg(long, required = true)]
         force: bool,
     },
