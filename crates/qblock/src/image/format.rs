@@ -5,8 +5,12 @@ use anyhow::{Result, bail};
 /// Number of leading bytes that [`check_raw_format`] needs.
 pub const HEADER_BYTES: usize = 1024;
 
+type Signature = (&'static str, usize, &'static [u8]);
+
 /// The format's name in `qemu-img`, and the offset and value of its signature.
-const CONTAINER_SIGNATURES: [(&str, usize, &[u8]); 7] = [
+const CONTAINER_SIGNATURES: [Signature; 9] = [
+    ("parallels", 0, b"WithoutFreeSpace"),
+    ("parallels", 0, b"WithouFreSpacExt"),
     ("qcow2", 0, b"QFI\xfb"),
     ("qed", 0, b"QED\0"),
     ("vdi", 64, b"\x7f\x10\xda\xbe"),
@@ -18,15 +22,18 @@ const CONTAINER_SIGNATURES: [(&str, usize, &[u8]); 7] = [
 /// A VMDK descriptor is a text file, which always has this key.
 const VMDK_DESCRIPTOR_KEY: &str = "createtype";
 
-/// The decompression program and the signature.
-const COMPRESSION_SIGNATURES: [(&str, &[u8]); 4] = [
-    ("bzip2", b"BZh91AY&SY"),
-    ("gzip", b"\x1f\x8b\x08"),
-    ("xz", b"\xfd7zXZ\0"),
-    ("zstd", b"\x28\xb5\x2f\xfd"),
+/// The command that writes the content to standard output, and the signature's offset and value.
+const ARCHIVE_SIGNATURES: [Signature; 7] = [
+    ("bzip2 -dc", 4, b"1AY&SY"),
+    ("gzip -dc", 0, b"\x1f\x8b\x08"),
+    ("lz4 -dc", 0, b"\x04\x22\x4d\x18"),
+    ("tar -xOf", 257, b"ustar"),
+    ("unzip -p", 0, b"PK\x03\x04"),
+    ("xz -dc", 0, b"\xfd7zXZ\0"),
+    ("zstd -dc", 0, b"\x28\xb5\x2f\xfd"),
 ];
 
-/// Fails, with the commands to use instead, if `header` starts a container or compressed file.
+/// Fails, with the commands to use, if `header` starts a container, archive or compressed file.
 pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Result<()> {
     let (file, name) = (shell_words::quote(file_name), shell_words::quote(volume_name));
     let advice = if let Some(format) = detect_container(header) {
@@ -35,12 +42,10 @@ pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Re
              qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
              qemu-img convert -n -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
         )
-    } else if let Some((program, _)) =
-        COMPRESSION_SIGNATURES.iter().find(|(_, signature)| header.starts_with(signature))
-    {
+    } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES) {
         format!(
-            "is compressed with {program}; import its content with:\n  \
-             {program} -dc {file} | qblock volume import {name} -"
+            "is compressed or archived; import its content with:\n  \
+             {command} {file} | qblock volume import {name} -"
         )
     } else {
         return Ok(());
@@ -51,10 +56,13 @@ pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Re
 fn detect_container(header: &[u8]) -> Option<&'static str> {
     let is_vmdk_descriptor = !header.contains(&0)
         && String::from_utf8_lossy(header).to_lowercase().contains(VMDK_DESCRIPTOR_KEY);
-    let container = CONTAINER_SIGNATURES.into_iter().find(|&(_, offset, signature)| {
-        header.get(offset..).is_some_and(|bytes| bytes.starts_with(signature))
-    });
-    container.map(|(format, ..)| format).or(is_vmdk_descriptor.then_some("vmdk"))
+    match_signature(header, &CONTAINER_SIGNATURES).or(is_vmdk_descriptor.then_some("vmdk"))
+}
+
+fn match_signature(header: &[u8], signatures: &[Signature]) -> Option<&'static str> {
+    signatures
+        .iter()
+        .find_map(|&(name, offset, value)| header.get(offset..)?.starts_with(value).then_some(name))
 }
 
 #[cfg(test)]
@@ -63,7 +71,11 @@ mod tests {
 
     #[test]
     fn gives_quoted_command_for_each_kind_of_non_raw_file() {
-        let cases: [(&[u8], &str); 3] = [
+        let tar_header = [&[0; 257][..], b"ustar"].concat();
+        let cases: [(&[u8], &str); 6] = [
+            (b"BZh11AY&SY", "bzip2 -dc 'my disk' |"),
+            (b"PK\x03\x04", "unzip -p 'my disk' |"),
+            (&tar_header, "tar -xOf 'my disk' |"),
             (b"QFI\xfb\0\0\0\x03", "qemu-img convert -n -p -W -f qcow2 -O raw 'my disk' nbd://"),
             (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", "-f vmdk"),
             (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden -"),
