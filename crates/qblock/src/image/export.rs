@@ -37,13 +37,14 @@ pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Opti
     let ExportOptions { name, file, force } = options;
     let client = Client::new(admin.cluster().clone(), ClientConfig::default());
     let volume = client.open_volume(&name).await?;
-    let path = file.clone();
+    let (path, size_bytes) = (file.clone(), volume.size_bytes());
     let export = async {
-        let (writer, pending_file) = run_on_thread(move || ImageWriter::open(&path, force)).await?;
+        let (writer, pending_file) =
+            run_on_thread(move || ImageWriter::open(&path, size_bytes, force)).await?;
         write_consistent_image(admin, &client, &volume, writer).await?;
         pending_file.map(PendingFile::commit).transpose()
     };
-    let size = format_size(volume.size_bytes());
+    let size = format_size(size_bytes);
     let commit = export.await.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
     Ok(commit.map(|()| format!("Exported {name:?} of {size} to {file:?}.")))
 }

@@ -1,12 +1,13 @@
 //! Blocking, sparse writing of an image to a file, block device or pipe.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, IsTerminal, Read, Write};
+use std::io::{self, BufWriter, IsTerminal, Read, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::OFlags;
 use tempfile::TempPath;
 use tokio::sync::mpsc;
 
@@ -35,16 +36,23 @@ impl PendingFile {
 
 impl ImageWriter {
     /// Unless `is_forced`, refuses a nonempty file or a block device.
-    pub fn open(path: &Path, is_forced: bool) -> Result<(Self, Option<PendingFile>)> {
+    pub fn open(
+        path: &Path,
+        size_bytes: u64,
+        is_forced: bool,
+    ) -> Result<(Self, Option<PendingFile>)> {
         if is_standard_stream(path) {
             ensure!(!io::stdout().is_terminal(), "standard output is a terminal; redirect it");
             return Ok((Self::Sequential(io::stdout().as_fd().try_clone_to_owned()?.into()), None));
         }
         let final_path = if path.try_exists()? {
             let metadata = fs::metadata(path)?;
-            let has_content = metadata.file_type().is_block_device()
-                || (metadata.is_file() && metadata.len() > 0);
+            let is_block_device = metadata.file_type().is_block_device();
+            let has_content = is_block_device || (metadata.is_file() && metadata.len() > 0);
             ensure!(is_forced || !has_content, "it already exists; pass --force to overwrite it");
+            if is_block_device {
+                return Ok((Self::Sequential(open_block_device(path, size_bytes)?), None));
+            }
             if !metadata.is_file() {
                 return Ok((Self::Sequential(File::options().write(true).open(path)?), None));
             }
@@ -83,4 +91,18 @@ impl ImageWriter {
         output.flush()?;
         if file.metadata()?.file_type().is_block_device() { file.sync_all() } else { Ok(()) }
     }
+}
+
+/// Refuses a device that is mounted or has fewer than `size_bytes`, before anything is written.
+fn open_block_device(path: &Path, size_bytes: u64) -> Result<File> {
+    let exclusive_flag = OFlags::EXCL.bits().cast_signed();
+    let mut device = (File::options().write(true).custom_flags(exclusive_flag).open(path))
+        .context("the device must be writable and not mounted")?;
+    let device_bytes = device.seek(SeekFrom::End(0))?;
+    ensure!(
+        device_bytes >= size_bytes,
+        "the device has {device_bytes} bytes, but the image has {size_bytes} bytes"
+    );
+    device.rewind()?;
+    Ok(device)
 }

@@ -123,6 +123,27 @@ fn keeps_xfs_consistent_and_frees_trimmed_blocks() {
     check_filesystem("mkfs.xfs -q", "xfs_repair -n");
 }
 
+#[test]
+#[ignore = "requires root, FUSE, loop devices, nbdfuse and e2fsprogs"]
+fn exports_only_to_unmounted_block_device_of_sufficient_size() {
+    let cluster = TestCluster::start("--nodes 3");
+    cluster.run("volume create disk --size 16MiB");
+    cluster.run("volume create large --size 17MiB");
+
+    run_with_block_device(
+        &cluster,
+        "head -c 1M /dev/urandom | tee small.raw | $QBLOCK volume import small -
+         mkfs.ext4 -q $DEVICE
+         (! $QBLOCK volume export large $DEVICE --force 2>&1) | grep 'has 16777216 bytes'
+         mount $DEVICE mount
+         (! $QBLOCK volume export small $DEVICE --force 2>&1) | grep 'not mounted'
+         umount mount
+         e2fsck -fn $DEVICE
+         $QBLOCK volume export small $DEVICE --force
+         cmp --bytes 1M small.raw $DEVICE",
+    );
+}
+
 fn check_filesystem(format_command: &str, check_command: &str) {
     let cluster = TestCluster::start("--nodes 4");
     cluster.run("volume create disk --size 512MiB");
