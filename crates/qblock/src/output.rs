@@ -1,13 +1,15 @@
-//! Standard output, tables and progress indicators.
+//! Standard output, output files, tables and progress indicators.
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use comfy_table::Table;
 use comfy_table::presets::NOTHING;
 use indicatif::ProgressBar;
+use qblock_rpc::write_private_file;
 use serde::Serialize;
 
 const SPINNER_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,6 +47,16 @@ pub fn print_line(text: impl Display) -> Result<()> {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
     }
+}
+
+/// Atomically writes a private file at a path that the user gave. The rename would replace a device
+/// or link, such as `/dev/stdout`, so those are refused.
+pub fn write_output_file(path: &Path, contents: &[u8]) -> Result<()> {
+    ensure!(
+        path.symlink_metadata().ok().is_none_or(|metadata| metadata.is_file()),
+        "{path:?} is a device, link or directory; pass the name of a regular file"
+    );
+    write_private_file(path, contents).with_context(|| format!("cannot write {path:?}"))
 }
 
 /// Aligns `rows` in columns below `header`.

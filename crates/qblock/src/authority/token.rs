@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use qblock_protocol::Role;
-use qblock_rpc::{Credentials, write_private_file};
+use qblock_rpc::Credentials;
 use serde::{Deserialize, Serialize};
 
 use super::client::get_authority_address;
+use crate::output::write_output_file;
 use crate::provisioning::Provisioner;
 
 #[derive(Serialize, Deserialize)]
@@ -42,8 +43,7 @@ impl EnrollmentToken {
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_private_file(path, toml::to_string(self)?.as_bytes())
-            .with_context(|| format!("cannot write {path:?}"))
+        write_output_file(path, toml::to_string(self)?.as_bytes())
     }
 
     pub fn to_credentials(&self) -> Credentials {

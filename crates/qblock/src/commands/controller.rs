@@ -13,12 +13,11 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::{Revision, Role};
 use qblock_quorum::Cluster;
-use qblock_rpc::write_private_file;
 
 use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
-use crate::output::{format_table, start_spinner};
+use crate::output::{format_table, start_spinner, write_output_file};
 use crate::process_report::{CONTROLLER_DISCOVERY_TIME, ProcessReporter};
 use crate::service::{is_wildcard_address, listen_for_termination, open_service_directory};
 use crate::units::{parse_address, parse_label, parse_name};
@@ -177,8 +176,7 @@ async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {
     let directory = options.open_directory()?;
     let cluster = directory.connect(None)?;
     let backup = Backup::fetch_latest(&cluster, directory.certificate().cluster_id).await?;
-    write_private_file(&std::path::absolute(path)?, &backup.to_bytes())
-        .with_context(|| format!("cannot write {path:?}"))?;
+    write_output_file(path, &backup.to_bytes())?;
     options
         .output
         .print_confirmation(format!("Saved revision {} to {path:?}.", backup.state.revision()))

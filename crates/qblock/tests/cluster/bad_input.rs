@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::fs::symlink;
 
 use qblock_nbd::ClientError;
 
@@ -73,7 +74,9 @@ fn rejects_invalid_commands_and_keeps_the_data() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let (volume, data) = (cluster.create_volume("disk", "1MiB"), generate_data(1, MIB));
     volume.write_all(0, &data);
+    symlink("/dev/stdout", cluster.resolve_path("link")).unwrap();
     for (arguments, expected_text) in [
+        ("controller backup link", "regular file"),
         ("cluster up --detach", "already running"),
         ("cluster start-process node-0", "already running"),
         ("cluster start-process ../cluster/node-0", "no process named"),
