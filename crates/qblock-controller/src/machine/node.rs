@@ -60,7 +60,9 @@ impl StateMachine {
         let NodeDescription { address, host, rack, quota_bytes } = description;
         self.registrations.get(&node.node_id).is_none_or(|registration| {
             witness.position.boot_count >= registration.boot_count
-                && ((address, host, rack) != (&node.address, &node.host, &node.rack)
+                && (*address != node.address
+                    || !host.eq_ignore_ascii_case(&node.host)
+                    || !rack.eq_ignore_ascii_case(&node.rack)
                     || registration.configured_quota_bytes != Some(*quota_bytes))
         })
     }
@@ -202,6 +204,15 @@ impl StateMachine {
         if previous_bytes.is_some_and(|previous_bytes| previous_bytes != quota_bytes) {
             node.quota_bytes = quota_bytes;
         }
+        let host = self.canonicalize_label(host, |other| &other.host);
+        let rack = self.canonicalize_label(rack, |other| &other.rack);
         self.state.publish_nodes(vec![NodeEntry { address, host, rack, ..node }]);
+    }
+
+    /// Returns `label` in the letter case that a registered node uses, so that two spellings never
+    /// count as two failure domains.
+    fn canonicalize_label(&self, label: String, get_label: fn(&NodeEntry) -> &String) -> String {
+        let mut known_labels = self.cluster().iter_nodes().map(get_label);
+        known_labels.find(|known| known.eq_ignore_ascii_case(&label)).cloned().unwrap_or(label)
     }
 }

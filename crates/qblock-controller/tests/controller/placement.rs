@@ -75,6 +75,16 @@ fn weights_by_quota_and_caps_rack_that_exceeds_one_third() {
     assert_eq!(count_groups_and_partners(&state).0, [25, 25, 50, 100, 100]);
 }
 
+#[test]
+fn treats_labels_that_differ_in_letter_case_as_one_failure_domain() {
+    let mut descriptions = Vec::from_iter((0..4).map(describe_node));
+    (descriptions[3].host, descriptions[3].rack) = ("HOST-2".into(), "Rack-2".into());
+
+    let state = place_groups(descriptions, 100);
+
+    assert_eq!(count_groups_and_partners(&state).0, [100, 100, 50, 50]);
+}
+
 proptest! {
     #[test]
     fn separates_members_in_any_topology_with_three_hosts(

@@ -45,6 +45,11 @@ pub struct NodeEntry {
 }
 
 impl NodeEntry {
+    /// Ignores letter case, because `rack` need not come from the cluster map.
+    pub fn is_in_rack(&self, rack: &str) -> bool {
+        self.rack.eq_ignore_ascii_case(rack)
+    }
+
     pub fn to_member(&self) -> Member {
         Member { node_id: self.node_id, incarnation: self.incarnation }
     }

@@ -11,7 +11,7 @@ use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
 use tokio::time::{sleep, timeout};
 
 use super::GlobalOptions;
-use crate::units::{parse_duration, parse_name};
+use crate::units::{parse_duration, parse_label};
 
 /// Time within which a new leader receives the reports of the running controllers.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -37,10 +37,10 @@ pub enum Command {
 #[group(required = true, multiple = false)]
 pub struct Scope {
     /// Select the nodes with this host label
-    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
     host: Option<String>,
     /// Select the nodes with this rack label
-    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
     rack: Option<String>,
 }
 

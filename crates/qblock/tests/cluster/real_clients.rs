@@ -135,6 +135,7 @@ fn exports_only_to_unmounted_block_device_of_sufficient_size() {
         "head -c 1M /dev/urandom | tee small.raw | $QBLOCK volume import small -
          mkfs.ext4 -q $DEVICE
          (! $QBLOCK volume export large $DEVICE --force 2>&1) | grep 'has 16777216 bytes'
+         mkdir mount
          mount $DEVICE mount
          (! $QBLOCK volume export small $DEVICE --force 2>&1) | grep 'not mounted'
          umount mount

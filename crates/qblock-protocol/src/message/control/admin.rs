@@ -146,8 +146,8 @@ pub enum HoldScope {
 impl HoldScope {
     pub fn contains(&self, node: &NodeEntry) -> bool {
         match self {
-            Self::Host(host) => node.host == *host,
-            Self::Rack(rack) => node.rack == *rack,
+            Self::Host(host) => node.host.eq_ignore_ascii_case(host),
+            Self::Rack(rack) => node.is_in_rack(rack),
         }
     }
 }
