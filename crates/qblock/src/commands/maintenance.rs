@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use humantime::format_duration;
 use qblock_client::admin::Admin;
-use qblock_protocol::Role;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
+use qblock_protocol::{ClusterState, Role};
 use tokio::time::{sleep, timeout};
 
 use super::GlobalOptions;
@@ -98,21 +98,33 @@ async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<usize> {
     let (voter_count, reports) = (timeout(REPORT_TIMEOUT, fetch_controller_reports(admin)).await)
         .context("the controllers have not all reported their host; repeat the command")??;
     let state = admin.cluster().state();
-    let is_in_scope = |report: &&ProcessReport| match (scope, &report.rack) {
-        (HoldScope::Host(host), _) => report.host == *host,
-        (HoldScope::Rack(rack), Some(own_rack)) => own_rack == rack,
-        (HoldScope::Rack(_), None) => {
-            state.iter_nodes().any(|node| node.host == report.host && scope.contains(node))
-        }
+    let count_reports = |expected| {
+        reports.iter().filter(|report| is_in_scope(&state, report, scope) == expected).count()
     };
-    let stopped_count = reports.iter().filter(is_in_scope).count();
+    let (stopped_count, unlabeled_count) = (count_reports(Some(true)), count_reports(None));
     let remaining_count = reports.len() - stopped_count;
     ensure!(
         2 * remaining_count > voter_count,
         "stopping {scope} would leave {remaining_count} of {voter_count} controllers running, \
          without a majority; see `qblock controller list`"
     );
+    ensure!(
+        2 * (remaining_count - unlabeled_count) > voter_count,
+        "{unlabeled_count} controller(s) have no rack label, so stopping {scope} may leave the \
+         controllers without a majority; restart them with --rack"
+    );
     Ok(stopped_count)
+}
+
+/// Returns `None` if `scope` is a rack and the controller's rack is unknown.
+fn is_in_scope(state: &ClusterState, report: &ProcessReport, scope: &HoldScope) -> Option<bool> {
+    match (scope, &report.rack) {
+        (HoldScope::Host(host), _) => Some(report.host.eq_ignore_ascii_case(host)),
+        (HoldScope::Rack(rack), Some(own_rack)) => Some(own_rack.eq_ignore_ascii_case(rack)),
+        (HoldScope::Rack(rack), None) => (state.iter_nodes())
+            .find(|node| node.host.eq_ignore_ascii_case(&report.host))
+            .map(|node| node.is_in_rack(rack)),
+    }
 }
 
 /// Returns the number of voting controllers, and the report of each one that answers now.

@@ -84,8 +84,10 @@ impl LocalCluster {
         // The controllers come last, because `open` refuses a cluster without them.
         let controllers = (0..).zip(controller_addresses).map(|(index, address)| {
             let process = LocalProcess::new(path, Role::Controller, index);
-            let host = process.name().to_owned();
-            (process, toml! { cluster = "." data = "data" listen = address host = host })
+            let name = process.name();
+            let config =
+                toml! { cluster = "." data = "data" listen = address host = name rack = name };
+            (process, config)
         });
         write_process_directories(&provisioner, controllers.collect())?;
         Self::from_directory(provisioner.directory().clone())

@@ -58,3 +58,17 @@ fn refuses_maintenance_of_second_controller_as_soon_as_first_has_stopped() {
     cluster.assert_fails("maintenance check --host controller-2", "1 of 3 controllers");
     cluster.run("maintenance check --host node-0");
 }
+
+#[test]
+fn refuses_maintenance_of_rack_that_may_contain_majority_of_controllers() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 0");
+    cluster.run("cluster down");
+    for controller in ["controller-0", "controller-1"].map(|name| cluster.find_process(name)) {
+        let mut config = controller.read_config().unwrap();
+        config.remove("rack");
+        controller.write_config(&config).unwrap();
+    }
+    cluster.run("cluster up --detach");
+
+    cluster.assert_fails("maintenance check --rack rack-0", "2 controller(s) have no rack label");
+}
