@@ -1,9 +1,11 @@
 //! What the long-running commands share: credentials, listening and termination.
 
+use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::select_all;
 use qblock_client::ClusterDirectory;
 use qblock_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
@@ -40,14 +42,13 @@ pub fn is_wildcard_address(address: &str) -> bool {
     address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
 }
 
-/// Installs handlers for SIGTERM and SIGINT, and returns a future that waits for either.
+/// Installs handlers for SIGTERM, SIGINT and, on a terminal, SIGHUP. The future waits for any.
 pub fn listen_for_termination() -> Result<impl Future<Output = ()> + Send> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    // `nohup` redirects standard error, and a handler would override its ignoring of SIGHUP.
+    let hangup = io::stderr().is_terminal().then(SignalKind::hangup);
+    let kinds = [SignalKind::terminate(), SignalKind::interrupt()].into_iter().chain(hangup);
+    let mut signals = kinds.map(signal).collect::<io::Result<Vec<_>>>()?;
     Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
+        select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
     })
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{ChildStdout, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use rustix::pty::{OpenptFlags, openpt};
 use serde_json::json;
 
 use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data};
@@ -20,9 +21,11 @@ fn start_stalled_import(cluster: &TestCluster, name: &str) -> KillOnDrop {
 
 /// Returns an export of `name` whose pipe is full, with the output after its first byte.
 fn start_stalled_export(cluster: &TestCluster, name: &str) -> (KillOnDrop, ChildStdout) {
+    let terminal = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
     let mut command = cluster.create_command(&format!("volume export {name} -"));
-    let mut export =
-        KillOnDrop(command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+    // Nothing reads the terminal, so it must get no progress bar.
+    command.env("TERM", "dumb").stderr(terminal);
+    let mut export = KillOnDrop(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut output = export.0.stdout.take().unwrap();
     output.read_exact(&mut [0]).unwrap();
     (export, output)
@@ -162,4 +165,17 @@ fn fails_export_when_detached_volume_is_written_meanwhile() {
 
     output.read_to_end(&mut Vec::new()).unwrap();
     assert_eq!(export.0.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn deletes_temporary_snapshot_when_terminal_of_export_hangs_up() {
+    let cluster = TestCluster::start("--nodes 3");
+    let volume = cluster.create_volume("disk", "8MiB");
+    volume.write_all(0, &generate_data(1, 8 * MIB));
+    let (mut export, _output) = start_stalled_export(&cluster, "disk");
+
+    kill_process(Pid::from_child(&export.0), Signal::HUP).unwrap();
+
+    assert_eq!(export.0.wait().unwrap().code(), Some(1));
+    assert_eq!(cluster.run_json("volume info disk")["snapshots"], json!([]));
 }
