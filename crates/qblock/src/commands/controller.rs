@@ -165,7 +165,11 @@ async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
     for ControllerInfo { raft_id, .. } in controllers {
         cluster.call_controller(&RemoveController { raft_id }).await??;
     }
-    admin.run_command(AdminCommand::Revoke { role: Role::Controller, name: name.into() }).await?;
+    let revocation = AdminCommand::Revoke { role: Role::Controller, name: name.into() };
+    admin.run_command(revocation).await.context(
+        "the controller was removed, but its certificate is still valid; run `qblock credentials \
+         revoke`",
+    )?;
     fetch_controllers(cluster, options).await?;
     options
         .output
