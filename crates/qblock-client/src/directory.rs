@@ -75,8 +75,7 @@ impl ClusterDirectory {
         let description = toml::from_str(&text).map_err(|error| {
             DirectoryError::InvalidDescription { path: description_path, error: Box::new(error) }
         })?;
-        let certificate = Credentials::load(path)?.parse_certificate()?;
-        Ok(Self { path: path.into(), description, certificate })
+        Ok(Self { path: path.into(), description, certificate: read_certificate(path)? })
     }
 
     /// Writes `description` and `credentials` to the existing directory `path`.
@@ -105,6 +104,11 @@ impl ClusterDirectory {
     /// The certificate as it was when the directory was opened.
     pub fn certificate(&self) -> &CertificateInfo {
         &self.certificate
+    }
+
+    /// Returns the certificate after any renewal, or [`Self::certificate`] if it is unreadable.
+    pub fn read_current_certificate(&self) -> CertificateInfo {
+        read_certificate(&self.path).unwrap_or_else(|_| self.certificate.clone())
     }
 
     /// The name in the certificate.
@@ -184,6 +188,10 @@ impl ClusterDirectory {
             }
         });
     }
+}
+
+fn read_certificate(directory: &Path) -> Result<CertificateInfo, CredentialsError> {
+    Credentials::load(directory)?.parse_certificate()
 }
 
 fn write_file(path: PathBuf, text: &str) -> Result<(), DirectoryError> {

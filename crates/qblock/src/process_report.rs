@@ -10,7 +10,6 @@ use qblock_gateway::Gateway;
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_quorum::{Cluster, ControllersUnavailable};
-use qblock_rpc::Credentials;
 use tokio::time::sleep;
 
 use crate::authority::run_renewal;
@@ -76,9 +75,7 @@ impl<'a> ProcessReporter<'a> {
     }
 
     async fn create_report(&self) -> ProcessReport {
-        let current = Credentials::load(self.directory.path());
-        let current = current.and_then(|credentials| credentials.parse_certificate());
-        let certificate = current.as_ref().unwrap_or(self.directory.certificate());
+        let certificate = self.directory.read_current_certificate();
         let counters = match self.gateway {
             Some(gateway) => gateway.collect_counters().await.ok(),
             None => None,

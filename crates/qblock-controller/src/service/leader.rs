@@ -39,7 +39,7 @@ pub(super) struct Leader {
     pub changed: Notify,
     /// Start of the period in which the leader would have received any heartbeat or poll.
     listening_since: Cell<Instant>,
-    last_active_at: Cell<Instant>,
+    last_activity_time: Cell<Instant>,
     revision_check_deadline: Cell<Instant>,
 }
 
@@ -57,7 +57,7 @@ impl Leader {
             refused_addresses: RefCell::default(),
             changed: Notify::new(),
             listening_since: Cell::new(now),
-            last_active_at: Cell::new(now),
+            last_activity_time: Cell::new(now),
             revision_check_deadline: Cell::new(if has_history {
                 now + REVISION_CHECK_TIMEOUT
             } else {
@@ -73,7 +73,7 @@ impl Leader {
     /// Restarts all silence timers after a stall, which would make every peer appear silent.
     pub fn detect_stall(&self) {
         let now = Instant::now();
-        if now - self.last_active_at.replace(now)
+        if now - self.last_activity_time.replace(now)
             > self.replica.config.tick_interval + STALL_THRESHOLD
         {
             self.restart_silence_timers();
@@ -84,11 +84,11 @@ impl Leader {
         self.listening_since.set(Instant::now());
     }
 
-    /// Returns the instant from which a peer that was last heard at `heard_at` counts as silent.
-    pub fn get_silence_start(&self, heard_at: Option<Instant>) -> Instant {
+    /// Returns the instant from which a peer whose latest message arrived at `contact_time` counts as silent.
+    pub fn get_silence_start(&self, contact_time: Option<Instant>) -> Instant {
         self.detect_stall();
         let listening_since = self.listening_since.get();
-        heard_at.map_or(listening_since, |heard_at| heard_at.max(listening_since))
+        contact_time.map_or(listening_since, |contact_time| contact_time.max(listening_since))
     }
 
     pub async fn commit(&self, command: Command) -> HandlerResult<Output> {

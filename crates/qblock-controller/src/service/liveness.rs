@@ -12,10 +12,10 @@ use super::rates::RateEstimator;
 
 #[derive(Default)]
 pub(super) struct NodeMonitor {
-    heard_at: BTreeMap<NodeId, Instant>,
+    contact_times: BTreeMap<NodeId, Instant>,
     reports: BTreeMap<NodeId, NodeReport>,
     /// When each node was last `Held`. Its grace period starts again from there.
-    held_at: BTreeMap<NodeId, Instant>,
+    hold_times: BTreeMap<NodeId, Instant>,
     /// Computed at most once per tick, because every heartbeat's reply includes it.
     space_summary: Option<SpaceSummary>,
     pub rates: RateEstimator,
@@ -23,7 +23,7 @@ pub(super) struct NodeMonitor {
 
 impl NodeMonitor {
     pub fn record_contact(&mut self, node_id: NodeId) {
-        self.heard_at.insert(node_id, Instant::now());
+        self.contact_times.insert(node_id, Instant::now());
     }
 
     pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
@@ -49,7 +49,7 @@ impl NodeMonitor {
 
 impl Leader {
     pub fn measure_node_silence(&self, node_id: NodeId) -> Duration {
-        self.get_silence_start(self.nodes.borrow().heard_at.get(&node_id).copied()).elapsed()
+        self.get_silence_start(self.nodes.borrow().contact_times.get(&node_id).copied()).elapsed()
     }
 
     /// Returns the nodes whose liveness differs from their entry's.
@@ -63,10 +63,10 @@ impl Leader {
             let liveness = if !self.is_node_silent(node) {
                 Liveness::Up
             } else if is_paused || holds.iter().any(|hold| hold.scope.contains(node)) {
-                self.nodes.borrow_mut().held_at.insert(node.node_id, Instant::now());
+                self.nodes.borrow_mut().hold_times.insert(node.node_id, Instant::now());
                 Liveness::Held
             } else if node.liveness == Liveness::Dead
-                || self.is_grace_over(node.node_id, grace_period)
+                || self.is_grace_period_expired(node.node_id, grace_period)
             {
                 Liveness::Dead
             } else {
@@ -142,14 +142,14 @@ impl Leader {
         }
         let monitor = self.nodes.borrow();
         monitor
-            .heard_at
+            .contact_times
             .get(&node.node_id)
-            .is_none_or(|heard_at| heard_at.elapsed() >= node_timeout)
+            .is_none_or(|contact_time| contact_time.elapsed() >= node_timeout)
     }
 
-    fn is_grace_over(&self, node_id: NodeId, grace_period: Duration) -> bool {
-        let held_at = self.nodes.borrow().held_at.get(&node_id).copied();
+    fn is_grace_period_expired(&self, node_id: NodeId, grace_period: Duration) -> bool {
+        let hold_time = self.nodes.borrow().hold_times.get(&node_id).copied();
         self.measure_node_silence(node_id) >= grace_period
-            && held_at.is_none_or(|held_at| held_at.elapsed() >= grace_period)
+            && hold_time.is_none_or(|hold_time| hold_time.elapsed() >= grace_period)
     }
 }

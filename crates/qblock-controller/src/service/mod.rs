@@ -8,34 +8,31 @@ mod liveness;
 mod node;
 mod process;
 mod rates;
+mod replica;
 mod resolution;
 mod session;
 mod status;
 mod tick;
 
-use std::cell::{Ref, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join;
+use qblock_protocol::Method;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
 };
 use qblock_protocol::message::session::{
-    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
+    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses,
 };
-use qblock_protocol::{Member, Method, Revision, StateUpdate};
 use qblock_rpc::{Listener, Router, ServerConnection};
-use tokio::sync::{Mutex, Notify};
-use tokio::task::yield_now;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use self::leader::Leader;
+use self::replica::Replica;
 use crate::ServiceConfig;
 use crate::log::ReplicatedLog;
-use crate::machine::StateMachine;
-use crate::witness::WitnessTable;
 
 /// A leader that cannot reach a majority within this time fails the request.
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,31 +62,9 @@ pub(crate) struct Service {
     leader: RefCell<Option<Rc<Leader>>>,
 }
 
-/// What a controller has whether or not it leads.
-struct Replica {
-    config: ServiceConfig,
-    log: Rc<dyn ReplicatedLog>,
-    started_at: Instant,
-    /// Witnesses that this controller has received itself. The leader commits them.
-    witnesses: RefCell<WitnessTable>,
-    full_scan_lock: Mutex<()>,
-    /// The latest result of `encode_state`, with its revision.
-    encoded_state: RefCell<Option<(Revision, Bytes)>>,
-    tick_requested: Notify,
-}
-
 impl Service {
     pub fn new(config: ServiceConfig, log: Rc<dyn ReplicatedLog>) -> Rc<Self> {
-        let replica = Rc::new(Replica {
-            config,
-            log,
-            started_at: Instant::now(),
-            witnesses: RefCell::default(),
-            full_scan_lock: Mutex::default(),
-            encoded_state: RefCell::default(),
-            tick_requested: Notify::new(),
-        });
-        Rc::new(Self { replica, leader: RefCell::default() })
+        Rc::new(Self { replica: Rc::new(Replica::new(config, log)), leader: RefCell::default() })
     }
 
     /// Serves `listener` and runs the timers until the future is dropped.
@@ -175,67 +150,6 @@ impl Service {
         });
         leader.detect_stall();
         Ok(leader)
-    }
-}
-
-impl Replica {
-    fn borrow_machine(&self) -> Ref<'_, StateMachine> {
-        self.log.borrow_machine()
-    }
-
-    fn get_unix_seconds(&self) -> u64 {
-        self.config
-            .read_unix_time
-            .map_or_else(|| self.started_at.elapsed(), |read| read())
-            .as_secs()
-    }
-
-    /// Returns the entries changed after `known_revision`.
-    async fn create_update(&self, known_revision: Revision) -> StateUpdate {
-        if self.borrow_machine().check_not_lost().is_err() {
-            return StateUpdate::default();
-        }
-        if let Some(update) = self.borrow_machine().state().create_recent_update(known_revision) {
-            return update;
-        }
-        self.wait_for_scan_turn().await;
-        self.borrow_machine().cluster().create_update(known_revision)
-    }
-
-    /// Returns the whole state, encoded once per revision: after the placement every node needs it.
-    async fn encode_state(&self) -> Option<Bytes> {
-        self.wait_for_scan_turn().await;
-        let machine = self.borrow_machine();
-        machine.check_not_lost().ok()?;
-        let (state, mut cached) = (machine.cluster(), self.encoded_state.borrow_mut());
-        cached.take_if(|(revision, _)| *revision != state.revision());
-        let (_, bytes) = cached.get_or_insert_with(|| {
-            let bytes = postcard::to_stdvec(&state.create_update(Revision::ZERO));
-            (state.revision(), bytes.expect("the state has a postcard encoding").into())
-        });
-        Some(bytes.clone())
-    }
-
-    /// Lets other tasks run between two replies with the whole map, so that the leader keeps its
-    /// followers while many processes ask for it.
-    async fn wait_for_scan_turn(&self) {
-        let _guard = self.full_scan_lock.lock().await;
-        yield_now().await;
-    }
-
-    fn record_witness(&self, witness: Witness) {
-        if self.borrow_machine().get_current_node(witness.member).is_some() {
-            self.witnesses.borrow_mut().insert(witness);
-        }
-    }
-
-    fn list_witnesses(&self, member: Member) -> Vec<Witness> {
-        let (machine, received) = (self.borrow_machine(), self.witnesses.borrow());
-        let committed = machine.witnesses().iter_member(member);
-        committed
-            .filter(|&witness| !received.covers(witness))
-            .chain(received.iter_member(member))
-            .collect()
     }
 }
 

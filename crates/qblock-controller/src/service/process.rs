@@ -36,15 +36,15 @@ impl Leader {
         _: ListProcesses,
     ) -> HandlerResult<Vec<ProcessStatus>> {
         let (machine, mut processes) = (self.borrow_machine(), self.processes.borrow_mut());
-        processes.retain(|(role, name), (received_at, _)| {
-            received_at.elapsed() < REPORT_RETENTION
+        processes.retain(|(role, name), (receive_time, _)| {
+            receive_time.elapsed() < REPORT_RETENTION
                 && !machine.cluster().revocations().contains(*role, name)
         });
         let statuses =
-            processes.iter().map(|((role, name), (received_at, report))| ProcessStatus {
+            processes.iter().map(|((role, name), (receive_time, report))| ProcessStatus {
                 role: *role,
                 name: name.clone(),
-                is_running: received_at.elapsed() < REPORT_TIMEOUT,
+                is_running: receive_time.elapsed() < REPORT_TIMEOUT,
                 report: report.clone(),
             });
         Ok(statuses.collect())

@@ -189,7 +189,7 @@ impl Leader {
         let Some((volume, holder)) = find_attachment() else { return Ok(HolderOutcome::Ended) };
         let guard = RequestGuard::new(&self.sessions, &holder, wait);
         while find_attachment().is_some() {
-            let (is_declined, (heard_at, connection)) = {
+            let (is_declined, (contact_time, connection)) = {
                 let mut sessions = self.sessions.borrow_mut();
                 let session = sessions.get_session(&holder);
                 (session.requests[&guard.request_id].is_declined, session.contact.clone().unzip())
@@ -198,8 +198,9 @@ impl Leader {
                 let (name, holder_name) = (volume.name.clone(), holder.name.clone());
                 return Err(ControlError::VolumeInUse { name, holder_name }.into());
             }
-            let silent_at = self.get_silence_start(heard_at) + self.replica.config.holder_timeout;
-            if Instant::now() >= silent_at {
+            let silence_deadline =
+                self.get_silence_start(contact_time) + self.replica.config.holder_timeout;
+            if Instant::now() >= silence_deadline {
                 return Ok(HolderOutcome::Silent);
             }
             if Instant::now() >= deadline {
@@ -214,7 +215,7 @@ impl Leader {
                 biased;
                 () = self.changed.notified() => {}
                 () = wait_until_disconnected, if is_restart => return Ok(HolderOutcome::Silent),
-                () = sleep_until(silent_at.min(deadline)) => {}
+                () = sleep_until(silence_deadline.min(deadline)) => {}
             }
         }
         Ok(HolderOutcome::Ended)
@@ -223,9 +224,10 @@ impl Leader {
     /// Removes the silent sessions. A session without an entry counts as silent too.
     pub fn remove_silent_sessions(&self) {
         self.sessions.borrow_mut().sessions.retain(|_, session| {
-            let heard_at = session.contact.as_ref().map(|&(heard_at, _)| heard_at);
+            let contact_time = session.contact.as_ref().map(|&(contact_time, _)| contact_time);
             !session.requests.is_empty()
-                || self.get_silence_start(heard_at).elapsed() < self.replica.config.holder_timeout
+                || self.get_silence_start(contact_time).elapsed()
+                    < self.replica.config.holder_timeout
         });
     }
 

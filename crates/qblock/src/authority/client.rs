@@ -63,11 +63,8 @@ pub async fn run_renewal(directory: &ClusterDirectory) -> Infallible {
     if directory.description().authority.is_none() {
         return pending().await;
     }
-    let mut certificate = directory.certificate().clone();
     loop {
-        let current = Credentials::load(directory.path());
-        certificate =
-            current.and_then(|current| current.parse_certificate()).unwrap_or(certificate);
+        let certificate = directory.read_current_certificate();
         let lifetime =
             certificate.expiry_time.duration_since(certificate.issue_time).unwrap_or_default();
         if SystemTime::now() >= certificate.issue_time + lifetime / 2 {

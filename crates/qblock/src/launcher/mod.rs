@@ -21,6 +21,7 @@ pub use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
 pub use self::layout::ClusterLayout;
+use self::process::LOCAL_ROLES;
 pub use self::process::LocalProcess;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -95,8 +96,7 @@ impl LocalCluster {
     /// Stops all processes, paused ones too, and returns how many were running.
     pub async fn stop_all(&self) -> Result<usize> {
         let mut stopped_count = 0;
-        // Gateways need the others to detach cleanly, and controllers must not see nodes fail.
-        for role in [Role::Monitor, Role::Gateway, Role::Controller, Role::Node] {
+        for role in LOCAL_ROLES {
             stopped_count += stop_processes(self.list_processes(role)?).await?;
         }
         Ok(stopped_count)

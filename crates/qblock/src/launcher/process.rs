@@ -20,13 +20,10 @@ use super::layout::check_nbd_address;
 use super::wait_until;
 
 const CONFIG_FILE: &str = "config.toml";
-/// Each role with the subcommand that runs it, which is also the prefix of its processes' names.
-const SUBCOMMANDS: [(Role, &str); 4] = [
-    (Role::Controller, "controller"),
-    (Role::Node, "node"),
-    (Role::Gateway, "gateway"),
-    (Role::Monitor, "monitor"),
-];
+/// The roles of local processes, in the order in which a cluster stops: gateways need the others to
+/// detach cleanly, and controllers must not see nodes fail.
+pub(super) const LOCAL_ROLES: [Role; 4] =
+    [Role::Monitor, Role::Gateway, Role::Controller, Role::Node];
 /// Time that a process which was just killed can take to release its lock.
 pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const QUOTED_LOG_LINE_COUNT: usize = 5;
@@ -35,23 +32,20 @@ const QUOTED_LOG_LINE_COUNT: usize = 5;
 pub struct LocalProcess {
     role: Role,
     index: u32,
-    subcommand: &'static str,
     name: String,
     directory: PathBuf,
 }
 
 impl LocalProcess {
     pub(super) fn new(cluster_path: &Path, role: Role, index: u32) -> Self {
-        let (_, subcommand) = (SUBCOMMANDS.into_iter().find(|&(known, _)| known == role))
-            .expect("no local process has this role");
-        let name = format!("{subcommand}-{index}");
-        Self { role, index, subcommand, directory: cluster_path.join(&name), name }
+        let name = format!("{role}-{index}");
+        Self { role, index, directory: cluster_path.join(&name), name }
     }
 
     /// Returns the process called `name` if its directory is complete.
     pub(super) fn find(cluster_path: &Path, name: &str) -> Option<Self> {
         let (prefix, index) = name.split_once('-')?;
-        let (role, _) = SUBCOMMANDS.into_iter().find(|&(_, subcommand)| subcommand == prefix)?;
+        let role = Role::from_name(prefix).filter(|role| LOCAL_ROLES.contains(role))?;
         let process = Self::new(cluster_path, role, index.parse().ok()?);
         (process.name == name && process.get_config_path().exists()).then_some(process)
     }
@@ -151,7 +145,7 @@ impl LocalProcess {
         }
         write_pid_file("\n")?;
         let child = Command::new(executable)
-            .args([self.subcommand, "run", "--config"])
+            .args([&self.role.to_string(), "run", "--config"])
             .arg(self.get_config_path())
             .current_dir("/")
             .stdin(pid_file.try_clone()?)
