@@ -79,16 +79,19 @@ impl Client {
     /// would exclude other writers, and end a live migration's source too early.
     async fn fence_silent_holder(&self, entry: &VolumeEntry) {
         let own = &self.session.context.holder;
-        if entry.holder.as_ref().is_some_and(|holder| holder.name != own.name)
-            && self.session.fetch_leader_state().await
-        {
-            let VolumeEntry { volume_id, attach_epoch, .. } = *entry;
-            let request = FenceSilentHolder { volume_id, attach_epoch };
-            match self.cluster().call_controller(&request).await {
+        if entry.holder.as_ref().is_none_or(|holder| holder.name == own.name) {
+            return;
+        }
+        let VolumeEntry { volume_id, attach_epoch, .. } = *entry;
+        let request = FenceSilentHolder { volume_id, attach_epoch };
+        tokio::select! {
+            biased;
+            () = self.session.wait_until_leader_silent() => {}
+            result = self.cluster().call_controller(&request) => match result {
                 Ok(Ok(update)) => drop(self.cluster().merge_state(update)),
                 Ok(Err(ControlError::VolumeInUse { .. })) => {}
                 result => tracing::warn!(volume = entry.name, ?result, "cannot check the holder"),
-            }
+            },
         }
     }
 

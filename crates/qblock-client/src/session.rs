@@ -12,7 +12,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::{VolumeEntry, VolumeId};
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::VolumeError;
 use crate::attachment::DetachMode;
@@ -21,6 +21,8 @@ use crate::volume_state::VolumeState;
 
 /// Time after which a catalog lookup does without the controllers' leader.
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time without the reply to a poll after which the client assumes that there is no leader.
+const LEADER_SILENCE_TIMEOUT: Duration = MAX_CONTROL_WAIT.saturating_mul(3);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Session {
@@ -78,7 +80,13 @@ impl Session {
 
     /// Returns whether the reply to a poll is overdue.
     pub fn is_leader_silent(&self) -> bool {
-        self.last_reply_time.get().elapsed() > 3 * MAX_CONTROL_WAIT
+        self.last_reply_time.get().elapsed() >= LEADER_SILENCE_TIMEOUT
+    }
+
+    pub async fn wait_until_leader_silent(&self) {
+        while !self.is_leader_silent() {
+            sleep_until(self.last_reply_time.get() + LEADER_SILENCE_TIMEOUT).await;
+        }
     }
 
     /// Runs until the task is aborted.

@@ -298,3 +298,21 @@ fn refuses_only_old_handle_when_detached_client_opens_volume_again() {
         assert_content(&reopened, 0, &data).await;
     });
 }
+
+#[test]
+fn fences_silent_holder_when_volume_is_opened_during_election() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        partition_first_client_from_controllers(cluster);
+        let majority = &cluster.list_controller_names()[..2];
+        majority.iter().for_each(|name| cluster.kill_process(name));
+        let elect_leader = async {
+            sleep(Duration::from_millis(2400)).await;
+            majority.iter().for_each(|name| cluster.start_process(name));
+        };
+
+        let (second, ()) = join(open_as(cluster, "second", "disk"), elect_leader).await;
+
+        assert_eq!(get_entry(cluster, &second).holder, None);
+    });
+}
