@@ -97,3 +97,15 @@ The audit checked that the tests named here and in `docs/guarantees.md` exist. I
 | A resent write is not overtaken; restarts cause no guest error | The clients never resend | `reconnection::`, `rolling_restart::`, `qemu_guest::` |
 | Any byte offset; block status; import and export | Not issued | `gateway::`, `image::` |
 | Roles, revocation, private files; controller rebuild; old formats open | Not exercised | `access::`, `controllers::`, `stored_cluster::` |
+
+## Fault runs before ae5135c
+
+| Run | Commit | Faults | Acknowledged writes | Reads | `ENOSPC` | Snapshots | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seven virtual machines, 125 s | b178563 | 10 power losses of one storage machine and 10 of all six | 133,031 | 320,252 | 226 | 58 | 0 |
+| Seven virtual machines, 125 s | ac9181d | 10 power losses of one storage machine and 10 of all six | 124,680 | 307,631 | 533 | 74 | 0 |
+| One machine, 4 x 10 min | ac9181d | 253 steps | 282,464 | 1,723,578 | 6,947 | 758 | **1** |
+| One machine, 3 x 7 min | b197e5a | 155 steps | 216,047 | 1,084,637 | 3,980 | 414 | 0 |
+
+The violation is the write after a revert, whose likely cause ae5135c fixes. Four local runs on b178563 were
+stopped for that fix after 3 minutes, unchecked.
