@@ -12,9 +12,9 @@ use qblock_sim::{Cluster, RuleAction, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_config, create_snapshot,
-    create_volume, generate_data, get_entry, get_error_kind, open_as, run_on_three_nodes,
-    write_data,
+    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, create_config, create_options,
+    create_snapshot, create_volume, generate_data, get_entry, get_error_kind, open_as,
+    run_on_three_nodes, run_scenario, write_data,
 };
 
 async fn assert_writes_not_permitted(volume: &Volume) {
@@ -228,20 +228,29 @@ fn serves_attached_writer_and_new_reader_without_controllers() {
     });
 }
 
+/// With nine nodes, most groups have no majority among the three that store every command.
 #[test]
 fn excludes_later_write_of_partitioned_holder_from_snapshot() {
-    run_on_three_nodes(async |cluster, _, volume| {
-        let data = write_data(&volume, 0, BLOCK, 1).await;
+    run_scenario(create_options(&[400; 9]), create_config("first"), async |cluster, _, volume| {
+        let offsets = (0..16).map(|stripe_index| stripe_index * STRIPE);
+        let write_stripes = |seed| {
+            join_all(offsets.clone().map(|offset| volume.write(offset, generate_data(seed, BLOCK))))
+        };
+        volume.attach().await.unwrap();
         partition_first_client_from_controllers(cluster);
         sleep(Duration::from_secs(5)).await;
+        assert!(write_stripes(1).await.iter().all(Result::is_ok));
         cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Heartbeat>());
         create_snapshot(cluster, "disk", "base").await;
 
-        let result = volume.write(0, generate_data(2, BLOCK)).await;
+        let results = write_stripes(2).await;
 
         cluster.network().remove_faults();
-        assert_content(&open_as(cluster, "second", "disk@base").await, 0, &data).await;
-        assert_eq!(get_error_kind(result), Some(ErrorKind::Io));
+        let snapshot = open_as(cluster, "second", "disk@base").await;
+        for offset in offsets {
+            assert_content(&snapshot, offset, &generate_data(1, BLOCK)).await;
+        }
+        assert!(results.iter().all(Result::is_err), "results={results:?}");
     });
 }
 
