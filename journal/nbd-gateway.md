@@ -51,7 +51,7 @@ because the new socket is registered with the same epoll instance, and its first
 socket's hangup. Over TCP a FIN can queue behind unsent data. The guess that no server can close that gap
 was wrong; `fault-testing.md` has the probe that does, and why only overlapping requests wait now.
 
-Observed: removing the wait or the hangup check each fails one test in `tests/server/reconnection.rs`.
+Observed: removing the wait or the hangup check each fails one test in `tests/reconnection.rs`.
 
 ## Deliberate departures, for QEMU's sake
 

@@ -2,8 +2,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use qblock_nbd::{ClientError, ErrorCode, Extent, MAX_PAYLOAD_BYTES, NbdClient, RequestError};
 
-use crate::memory_device::DEVICE_BYTES;
-use crate::test_server::{generate_data, run_with_server};
+use crate::support::memory_device::DEVICE_BYTES;
+use crate::support::test_server::{generate_data, run_with_server};
 
 #[tokio::test]
 async fn reads_back_pipelined_unaligned_writes_over_tcp_and_unix_sockets() {

@@ -7,12 +7,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::io::AsyncWriteExt;
 
-use crate::memory_device::DEVICE_BYTES;
-use crate::raw_client::{
+use crate::support::memory_device::DEVICE_BYTES;
+use crate::support::raw_client::{
     OPT_EXPORT_NAME, OPT_GO, OPT_SET_META_CONTEXT, OPT_STRUCTURED_REPLY, encode_context_query,
     encode_export_query, encode_option, encode_request, encode_write,
 };
-use crate::test_server::{TestServer, generate_data, run_with_server};
+use crate::support::test_server::{TestServer, generate_data, run_with_server};
 
 /// Selects the seeds, as `START..END`.
 const SEEDS_VARIABLE: &str = "QBLOCK_NBD_FUZZ_SEEDS";

@@ -2,11 +2,9 @@
 
 mod client;
 mod fuzzing;
-mod memory_device;
 mod negotiation;
-mod raw_client;
 mod real_clients;
-mod reconnection;
-mod test_server;
+#[path = "../support/mod.rs"]
+pub mod support;
 mod tls;
 mod transmission;

@@ -1,15 +1,15 @@
 use qblock_nbd::{ClientError, NbdClient, Socket, negotiate};
 use tokio::net::UnixStream;
 
-use crate::memory_device::DEVICE_BYTES;
-use crate::raw_client::{
+use crate::support::memory_device::DEVICE_BYTES;
+use crate::support::raw_client::{
     CMD_BLOCK_STATUS, CMD_FLUSH, EINVAL, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST,
     OPT_LIST_META_CONTEXT, OPT_SET_META_CONTEXT, OPT_STARTTLS, OPT_STRUCTURED_REPLY, REP_ACK,
     REP_ERR_INVALID, REP_ERR_POLICY, REP_ERR_TOO_BIG, REP_ERR_UNKNOWN, REP_ERR_UNSUP,
     REP_META_CONTEXT, REP_SERVER, RawClient, encode_context_query, encode_export_query,
     encode_option, encode_request, encode_string,
 };
-use crate::test_server::run_with_server;
+use crate::support::test_server::run_with_server;
 
 #[tokio::test]
 async fn continues_negotiation_after_each_invalid_option() {

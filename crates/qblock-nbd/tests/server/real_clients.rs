@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 use qblock_nbd::{ErrorCode, RequestError};
 use serde_json::{Value, json};
 
-use crate::memory_device::DEVICE_BYTES;
-use crate::test_server::{generate_data, run_with_server};
+use crate::support::memory_device::DEVICE_BYTES;
+use crate::support::test_server::{generate_data, run_with_server};
 
 #[tokio::test]
 #[ignore = "requires nbdinfo"]

@@ -8,11 +8,11 @@ use rcgen::{
     date_time_ymd,
 };
 
-use crate::raw_client::{
+use crate::support::raw_client::{
     OPT_EXPORT_NAME, OPT_GO, OPT_LIST, OPT_STRUCTURED_REPLY, REP_ERR_TLS_REQD, RawClient,
     encode_export_query, encode_option,
 };
-use crate::test_server::{TestServer, run_with_server};
+use crate::support::test_server::{TestServer, run_with_server};
 
 const REVOKED_SERIAL_NUMBER: u64 = 77;
 

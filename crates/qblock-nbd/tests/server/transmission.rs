@@ -1,12 +1,12 @@
 use futures::future::try_join_all;
 use qblock_nbd::MAX_PAYLOAD_BYTES;
 
-use crate::memory_device::DEVICE_BYTES;
-use crate::raw_client::{
+use crate::support::memory_device::DEVICE_BYTES;
+use crate::support::raw_client::{
     CMD_BLOCK_STATUS, CMD_CACHE, CMD_FLAG_FAST_ZERO, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE,
     CMD_WRITE_ZEROES, EINVAL, ENOSPC, ENOTSUP, EPERM, RawClient, encode_request, encode_write,
 };
-use crate::test_server::{generate_data, run_with_server, wait_until};
+use crate::support::test_server::{generate_data, run_with_server, wait_until};
 
 #[tokio::test]
 async fn returns_specified_error_and_continues_after_each_invalid_request() {

@@ -19,7 +19,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use crate::memory_device::{DEVICE_BYTES, MemoryDevice};
+use crate::support::memory_device::{DEVICE_BYTES, MemoryDevice};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(300);
 

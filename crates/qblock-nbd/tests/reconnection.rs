@@ -1,3 +1,10 @@
+//! Ordering of requests across a client's closed and new connections.
+//!
+//! No test in this executable may start a process. Until its `exec`, a child holds a duplicate of
+//! every descriptor, so a socket that another test drops would stay open.
+
+pub mod support;
+
 use std::io::{ErrorKind, Write};
 
 use bytes::Bytes;
@@ -6,8 +13,8 @@ use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio_util::either::Either;
 
-use crate::raw_client::{CMD_DISC, RawClient, encode_request, encode_write};
-use crate::test_server::{run_with_server, wait_until};
+use crate::support::raw_client::{CMD_DISC, RawClient, encode_request, encode_write};
+use crate::support::test_server::{run_with_server, wait_until};
 
 #[tokio::test]
 async fn delays_new_connection_until_earlier_writes_finish() {
