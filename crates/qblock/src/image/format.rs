@@ -45,7 +45,7 @@ pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Re
     } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES) {
         format!(
             "is compressed or archived; import its content with:\n  \
-             {command} {file} | qblock volume import {name} -"
+             {command} {file} | qblock volume import {name} - --size SIZE  # of the raw image"
         )
     } else {
         return Ok(());
@@ -78,7 +78,7 @@ mod tests {
             (&tar_header, "tar -xOf 'my disk' |"),
             (b"QFI\xfb\0\0\0\x03", "qemu-img convert -n -p -W -f qcow2 -O raw 'my disk' nbd://"),
             (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", "-f vmdk"),
-            (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden -"),
+            (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden - --size SIZE"),
         ];
         for (header, expected) in cases {
             let message = check_raw_format(header, "my disk", "golden").unwrap_err().to_string();

@@ -28,9 +28,12 @@ pub struct ImportOptions {
     name: String,
     /// A raw image or block device, or - for standard input
     file: PathBuf,
-    /// Fail unless the image has exactly this size, which detects a pipe that ends early
+    /// Fail unless the image has exactly this size. Required for a pipe
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
+    /// Accept a pipe without --size. If its writer fails, the volume is truncated without an error
+    #[arg(long, conflicts_with = "size")]
+    unknown_size: bool,
     /// Import the bytes unchanged even if they look like another format, such as qcow2
     #[arg(long)]
     raw: bool,
@@ -53,6 +56,11 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
     }
     reader.size_bytes.map_or(Ok(()), |size_bytes| check_size(size_bytes, options.size))?;
     let expected_bytes = reader.size_bytes.or(options.size);
+    ensure!(
+        expected_bytes.is_some() || options.unknown_size,
+        "the image {file:?} is a stream, whose truncation cannot be detected; pass its exact size \
+         with --size, or pass --unknown-size and check the exit status of its writer"
+    );
 
     abort_abandoned_import(admin, name).await?;
     let termination = listen_for_termination()?;

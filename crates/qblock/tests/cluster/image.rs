@@ -13,7 +13,7 @@ use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data};
 
 /// Returns an import of `name` that has attached its volume and waits for more input.
 fn start_stalled_import(cluster: &TestCluster, name: &str) -> KillOnDrop {
-    let mut command = cluster.create_command(&format!("volume import {name} -"));
+    let mut command = cluster.create_command(&format!("volume import {name} - --unknown-size"));
     let import = KillOnDrop(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
     import.0.stdin.as_ref().unwrap().write_all(&generate_data(1, 4 * MIB)).unwrap();
     import
@@ -65,7 +65,7 @@ fn preserves_exact_size_and_content_through_pipes() {
     fs::write(cluster.resolve_path("input.raw"), &image).unwrap();
 
     cluster.run_script(
-        "cat input.raw | $QBLOCK volume import disk -
+        "cat input.raw | $QBLOCK volume import disk - --unknown-size
          $QBLOCK snapshot create disk@monday
          $QBLOCK volume export disk@monday - | cmp input.raw -",
     );
@@ -87,7 +87,9 @@ fn leaves_no_volume_when_import_fails() {
     cluster.assert_fails("volume import disk missing.raw", "missing.raw");
     cluster.assert_fails("volume import disk large.raw", "out of space");
     let output = cluster.run_script("! echo data | $QBLOCK volume import disk - --size 1M 2>&1");
+    let unsized_output = cluster.run_script("! echo data | $QBLOCK volume import disk - 2>&1");
 
+    assert!(unsized_output.contains("with --size"), "unsized_output={unsized_output}");
     assert!(output.contains("has 5 bytes, but 1048576 bytes were expected"), "output={output}");
     cluster.assert_fails("volume info disk", "no volume is named");
 }
