@@ -53,29 +53,32 @@ fn refuses_whole_requests_and_keeps_working_at_its_quota() {
 #[test]
 #[ignore = "requires root, loop devices and e2fsprogs"]
 fn refuses_whole_requests_and_keeps_working_on_filesystem_filled_by_another_program() {
-    check_full_filesystem("truncate --size 256M nodes.img; mkfs.ext4 -q -m 0 -b 4096 nodes.img");
+    check_full_filesystem("mkfs.ext4 -q -m 0 -b 4096");
 }
 
 #[test]
 #[ignore = "requires root, loop devices and xfsprogs"]
 fn refuses_whole_requests_and_keeps_working_on_full_xfs() {
-    check_full_filesystem("truncate --size 300M nodes.img; mkfs.xfs -q nodes.img");
+    check_full_filesystem("mkfs.xfs -q");
 }
 
 #[test]
 #[ignore = "requires root, loop devices and btrfs-progs"]
 fn refuses_whole_requests_and_keeps_working_on_full_btrfs() {
-    check_full_filesystem("truncate --size 300M nodes.img; mkfs.btrfs -q nodes.img");
+    check_full_filesystem("mkfs.btrfs -q");
 }
 
-/// Creates the nodes anew on the image `nodes.img` that `format_script` creates, and fills it.
-fn check_full_filesystem(format_script: &str) {
+/// Creates the nodes anew on a filesystem that `format_command` creates, and fills it.
+///
+/// Without the other file it holds all three quotas, so no node can take another's space.
+fn check_full_filesystem(format_command: &str) {
     let cluster = TestCluster::start("--nodes 3 --quota 256MiB");
     cluster.run("cluster down");
     let _unmount = UnmountOnDrop(&cluster);
-    cluster.run_script(format_script);
+    cluster.run_script(&format!("truncate --size 1G nodes.img; {format_command} nodes.img"));
     cluster.run_script(
         "mkdir mount; mount -o loop nodes.img mount; rm -r cluster/{controller,node}-*/data
+         fallocate --length 700M mount/other
          for name in node-0 node-1 node-2; do
              mkdir mount/$name; ln -s $PWD/mount/$name cluster/$name/data
          done",
@@ -83,7 +86,7 @@ fn check_full_filesystem(format_script: &str) {
     cluster.run("cluster up --detach");
 
     check_full_cluster(&cluster, || {
-        drop(cluster.run_script("! cat /dev/zero > mount/other; sync -f mount"))
+        drop(cluster.run_script("! cat /dev/zero >> mount/other; sync -f mount"))
     });
 
     cluster.run_script("rm mount/other; sync -f mount");
