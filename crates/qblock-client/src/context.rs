@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
-use crate::write::{CreditLedger, ReserveShares, VersionCache};
+use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
 pub(crate) struct ClientContext {
@@ -21,6 +21,7 @@ pub(crate) struct ClientContext {
     pub shares: ReserveShares,
     /// Size of the acknowledged writes that each node has yet to answer.
     pub backlog_bytes: RefCell<FxHashMap<NodeId, usize>>,
+    pub missed_discards: MissedDiscards,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
     pub counters: RefCell<ClientCounters>,
@@ -33,6 +34,7 @@ impl ClientContext {
             credits: CreditLedger::new(Rc::clone(&cluster), &config),
             shares: ReserveShares::new(&config),
             backlog_bytes: RefCell::default(),
+            missed_discards: MissedDiscards::default(),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),
             counters: RefCell::default(),

@@ -105,6 +105,11 @@ impl Round {
             .find(|voter| !voter.is_waiting() && !voter.has_granted(index))
             .map(|voter| voter.member.node_id);
         self.context.counters.borrow_mut().missed_block_count += u64::from(missed_by.is_some());
+        if let Some(node_id) = missed_by
+            && matches!(self.blocks[index].proposal.content, Content::Omitted)
+        {
+            self.context.missed_discards.record_miss(node_id);
+        }
         let mark = CommitMark { key, ballot, missed_by };
         for voter in self.voters.iter().filter(|voter| is_recipient(voter)) {
             self.context.cluster.queue_commit_mark(&self.group, voter.member.node_id, mark);

@@ -6,6 +6,7 @@ mod batch;
 mod commit;
 mod credits;
 mod discard;
+mod discard_repair;
 mod edit;
 mod indeterminate;
 mod missed_blocks;
@@ -20,6 +21,7 @@ mod voter_call;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use credits::CreditLedger;
+pub(crate) use discard_repair::MissedDiscards;
 pub(crate) use queue::WriteQueue;
 pub(crate) use shares::ReserveShares;
 pub(crate) use version_cache::VersionCache;

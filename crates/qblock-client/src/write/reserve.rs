@@ -166,6 +166,11 @@ impl Round {
                     Some(BlockError::OutOfSpace { is_reclamation_expected: true, .. }) => {
                         Retry::AfterReclamation
                     }
+                    Some(BlockError::OutOfSpace { .. })
+                        if self.context.missed_discards.record_refusal(voter.member.node_id) =>
+                    {
+                        Retry::AfterReclamation
+                    }
                     Some(BlockError::OutOfSpace { .. }) => Retry::Never,
                     _ => continue,
                 };

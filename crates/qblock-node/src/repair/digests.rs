@@ -89,6 +89,7 @@ pub(crate) async fn find_different_buckets(
 }
 
 pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
+    node.repair.may_have_missed_discards.set(node.store.get_usage().required_slots > 0);
     // Hints are cheaper, and partners deliver theirs within `retry_delay` of this node's return.
     sleep(node.add_jitter(node.config.retry_delay * 2)).await;
     loop {
@@ -105,6 +106,7 @@ pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
                 tracing::debug!(%partner_id, %error, "cannot list a partner's entries");
             }
         }
+        node.repair.may_have_missed_discards.set(false);
         sleep(node.add_jitter(node.config.maintenance_interval * interval_count as u32)).await;
     }
 }

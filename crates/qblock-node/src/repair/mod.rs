@@ -12,7 +12,7 @@ mod payload_queue;
 mod scrub;
 mod source;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use qblock_quorum::CallError;
 use qblock_rpc::Router;
@@ -32,6 +32,8 @@ use crate::service::Session;
 #[derive(Default)]
 pub(crate) struct Repair {
     pub payload_needed: Notify,
+    /// Set from a restart until the first digest comparison has ended.
+    pub may_have_missed_discards: Cell<bool>,
     payload_queue: RefCell<PayloadQueue>,
     hint_queued: Notify,
     hints: RefCell<Hints>,

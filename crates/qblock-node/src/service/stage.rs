@@ -31,6 +31,10 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
         .filter(|proposal| node.lacks_payload(proposal) && !node.store.has_slot(proposal.key))
         .map(|proposal| proposal.key)
         .collect();
+    if new_keys.len() > node.store.count_available_slots(SpaceClass::NewBlock) as usize {
+        // A refusal must not overtake an acknowledged discard that waits for log space here.
+        node.queue_for_log_space(0, 0).await;
+    }
     let earlier_demand = node.sum_earlier_demand(age);
     let (admission, awaited_slots) = match is_admitted {
         true => (Admission::Reserved, 0),

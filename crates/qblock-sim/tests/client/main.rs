@@ -2,6 +2,7 @@
 
 mod allocation;
 mod attachment;
+mod discard_space;
 mod model;
 mod permits;
 mod read_copies;

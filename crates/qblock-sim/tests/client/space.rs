@@ -37,7 +37,7 @@ async fn fill_volume(cluster: &Cluster, volume: &Volume) -> u64 {
 }
 
 /// Runs `scenario` with the length of the written part of a volume that fills the cluster.
-fn run_on_full_cluster(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
+pub fn run_on_full_cluster(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
     run_scenario(
         create_options(&[48; 3]),
         create_config("first"),

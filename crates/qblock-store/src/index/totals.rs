@@ -14,6 +14,7 @@ use crate::{DIGEST_BUCKET_COUNT, EntryCounts};
 pub(super) struct Contribution {
     pub counts: EntryCounts,
     pending_slots: u32,
+    discarded_slots: u32,
     digest: u64,
 }
 
@@ -30,7 +31,9 @@ impl Contribution {
             incomplete_count: (state.payload_status != PayloadStatus::Present).into(),
         };
         let pending_slots = counts.slot_count.saturating_sub(1);
-        Self { counts, pending_slots, digest: compute_entry_digest(key, &state) }
+        let discarded_slots =
+            (counts.slot_count > 0 && state.record.kind != RecordKind::Payload).into();
+        Self { counts, pending_slots, discarded_slots, digest: compute_entry_digest(key, &state) }
     }
 }
 
@@ -41,6 +44,7 @@ impl Add for Contribution {
         Self {
             counts: self.counts + other.counts,
             pending_slots: self.pending_slots + other.pending_slots,
+            discarded_slots: self.discarded_slots + other.discarded_slots,
             digest: self.digest ^ other.digest,
         }
     }
@@ -61,6 +65,8 @@ pub(crate) struct Totals {
     pub cached_slots: u32,
     /// Slots of pending versions whose commit will free a predecessor.
     pub pending_slots: u32,
+    /// Further slots that the commit of a pending record without payload will free.
+    pub discarded_slots: u32,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
     /// Counts required groups only, apart from a recount in progress.
     layers: FxHashMap<(VolumeId, LayerId), EntryCounts>,
@@ -91,6 +97,7 @@ impl Totals {
         new: Contribution,
     ) {
         self.pending_slots = self.pending_slots + new.pending_slots - old.pending_slots;
+        self.discarded_slots = self.discarded_slots + new.discarded_slots - old.discarded_slots;
         let group = self.groups.entry(group_id).or_insert_with(|| Box::new(EMPTY_GROUP));
         let bucket_index = compute_bucket_index(key.volume_id, key.block_index.to_stripe_index());
         group.bucket_digests[bucket_index] ^= old.digest ^ new.digest;

@@ -78,7 +78,8 @@ impl State {
     }
 
     pub fn count_transient_slots(&self) -> u32 {
-        self.count_promised_slots() + self.index.totals().pending_slots
+        let totals = self.index.totals();
+        self.count_promised_slots() + totals.pending_slots + totals.discarded_slots
             - self.count_used_overwrite_share()
             + self.count_withheld_slots(SpaceClass::NewBlock)
     }
@@ -265,7 +266,9 @@ impl State {
 
     fn is_reclamation_expected(&self, class: SpaceClass, lacking_slots: u32) -> bool {
         let excess_slots = self.count_admitted_slots().saturating_sub(self.get_slot_limit(class));
-        let transient_slots = self.get_reserved_slots() + self.index.totals().pending_slots;
+        let totals = self.index.totals();
+        let transient_slots =
+            self.get_reserved_slots() + totals.pending_slots + totals.discarded_slots;
         transient_slots + self.count_withheld_slots(class)
             >= excess_slots.saturating_add(lacking_slots)
     }

@@ -43,7 +43,9 @@ impl NodeContext {
         }
         match signals.forecast.get().filter(|&(_, expiry_time)| now < expiry_time) {
             Some((ReclamationForecast::None, _))
-                if !is_local_reclamation_expected && !self.membership.is_purge_urgent() =>
+                if !is_local_reclamation_expected
+                    && !self.membership.is_purge_urgent()
+                    && !self.repair.may_have_missed_discards.get() =>
             {
                 ReclamationForecast::None
             }
