@@ -132,7 +132,7 @@ fn exports_only_to_unmounted_block_device_of_sufficient_size() {
 
     run_with_block_device(
         &cluster,
-        "head -c 1M /dev/urandom | tee small.raw | $QBLOCK volume import small -
+        "head -c 1M /dev/urandom | tee small.raw | $QBLOCK volume import small - --size 1M
          mkfs.ext4 -q $DEVICE
          (! $QBLOCK volume export large $DEVICE --force 2>&1) | grep 'has 16777216 bytes'
          mkdir mount
