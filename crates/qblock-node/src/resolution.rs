@@ -137,7 +137,7 @@ async fn resolve_entries(
             (!is_resolved).then_some(key)
         })
         .buffer_unordered(CONCURRENT_RESOLUTIONS)
-        .filter_map(async |key| key)
+        .filter_map(std::future::ready)
         .collect()
         .await
 }
