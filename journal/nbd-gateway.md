@@ -66,6 +66,9 @@ Observed: removing the wait or the hangup check each fails one test in `tests/re
 - A pipe's length is unknown until it ends. Growing the volume as data arrives costs a Raft commit and a
   catalog broadcast per step. The import instead creates the hidden volume at the maximum size, which is
   free, and `CompleteVolume` sets the real one.
+- That made `xz -dc damaged.xz | qblock volume import NAME -` report success for a truncated volume. Guessing
+  the size from a partition table fails for other content, and decompressors write whole buffers, so alignment
+  proves nothing. A pipe now needs `--size`, or an explicit `--unknown-size`.
 - Cleanup by name can lose data: import A pauses, B replaces the incomplete volume and finishes, A resumes,
   fails, and deletes B's result. `AbortImport` takes a `volume_id` and refuses a complete volume.
 - **Wrong guess, observed:** dropping the volume handle was expected to permit the cleanup after SIGINT. Writes

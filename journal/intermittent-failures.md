@@ -1,0 +1,53 @@
+# Tests that failed intermittently
+
+`.ci/run` failed two tests at 6435230 that had passed in earlier runs. Counts are measured, with the
+executables of that commit unless another is named.
+
+## A closed NBD connection that was still open
+
+Two reconnection tests read the wrong data, and the documentation listed that as a defect of the server.
+
+| Hypothesis | Experiment | Result |
+| --- | --- | --- |
+| A reset between the probe's `SO_ERROR` and `SIOCOUTQ` calls looks like an acknowledgement | Query a socket after its probe byte was reset | Wrong: the byte still counted as unacknowledged, 300 of 300 times |
+| The server orders the read before it has noticed the hangup | Run only the two tests, under load | No failure in 600 runs |
+| Another test's child process holds a duplicate of the dropped socket until its `exec` | Run them beside three tests that start clients | 38 and 2 failures in 120 runs |
+
+The server was right: the client's kernel had acknowledged the probe, because the socket was open. The
+unchanged tests now have an executable of their own. Calling `shutdown` would also have worked, but would
+have left a plain `close` untested. A lock around `spawn` would not: the parent resumes before `exec` has
+closed the descriptors (reasoning).
+
+## `ENOSPC` directly after a discard
+
+A discard is acknowledged by two members, but a write of new blocks fails if any member reports that
+nothing can free space. The suspects were the slots retained for an ended connection, and repair taking the
+freed space. Neither was needed to reproduce it. The simulator showed four ways, each now a test in
+`discard_space.rs` with a mutant:
+
+| State of the discard on the third member | Fix |
+| --- | --- |
+| Accepted, without its commit mark. Only an entry's second slot counted as transient, and a tombstone adds none | The store counts the slots under pending tombstones |
+| Waiting for log space, which a `Stage` does not need | A `Stage` that does not fit waits in the same queue |
+| Lost with the connection; hints arrive about 120 ms later | The client retries for 3 s after that member's first refusal |
+| Missed while stopped, and another client writes | A restarted node expects reclamation until its first digest comparison ends |
+
+The failure in CI left no evidence of which it was, and 40 runs of the four process tests did not repeat it.
+Retrying every refusal for a few seconds would have covered all four in one line. It was rejected, because
+it delays every true `ENOSPC` and still fails when a member's disk stalls for longer.
+
+## Three quotas on a smaller filesystem
+
+In 2 of those 40 runs the XFS test never completed its last write, after the other program's file was
+deleted. Three nodes with quotas of 256 MiB shared 220 MiB. Each probes a full filesystem every 500 ms, and
+the first to find space grew for the write and its credits: to 1,728 slots, leaving 736 and 608 to the
+others. Files do not shrink below the quota, so this was permanent. The test was wrong to overcommit; its
+filesystem now holds all three quotas once the file is deleted.
+
+## A guest that did not reconnect
+
+[nbd-gateway.md](nbd-gateway.md) attributes one failure of the QEMU test to a connection that was opened while
+a listener closed. One of the two listeners was removed then. To measure the other, 40 to 60 `qemu-io`
+processes each had a read in flight while their gateway was killed and restarted. All 43,460 reconnections
+over about 840 kills succeeded, 12,520 of them with four busy loops per core. A killed process cannot
+prevent this race, so the gateway is unchanged, and the cause of the one failure remains an inference.
