@@ -32,13 +32,13 @@ freed space. Neither was needed to reproduce it. The simulator showed four ways,
 | Lost with the connection; hints arrive about 120 ms later | The client retries for 3 s after that member's first refusal |
 | Missed while stopped, and another client writes | A restarted node expects reclamation until its first digest comparison ends |
 
-The failure in CI left no evidence of which it was, and 40 runs of the four process tests did not repeat it.
+The failure in CI left no evidence of which it was, and 42 runs of the four process tests did not repeat it.
 Retrying every refusal for a few seconds would have covered all four in one line. It was rejected, because
 it delays every true `ENOSPC` and still fails when a member's disk stalls for longer.
 
 ## Three quotas on a smaller filesystem
 
-In 2 of those 40 runs the XFS test never completed its last write, after the other program's file was
+In 2 of those 42 runs the XFS test never completed its last write, after the other program's file was
 deleted. Three nodes with quotas of 256 MiB shared 220 MiB. Each probes a full filesystem every 500 ms, and
 the first to find space grew for the write and its credits: to 1,728 slots, leaving 736 and 608 to the
 others. Files do not shrink below the quota, so this was permanent. The test was wrong to overcommit; its

@@ -1,12 +1,14 @@
 //! QEMU's tools, libnbd, fio and kernel filesystems against a cluster.
 
 use std::fs::File;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 
 use serde_json::{Value, json};
 
-use crate::support::{KillOnDrop, MIB, TestCluster, generate_data, wait_until};
+use crate::support::{
+    KillOnDrop, MIB, TestCluster, generate_data, generate_loopback_address, wait_until,
+};
 
 /// Creates the volume `disk`, and `input.raw` with data from 3 to 40 MiB. Both have 128 MiB.
 fn start_cluster_with_image() -> TestCluster {
@@ -91,19 +93,20 @@ fn passes_fio_verification_with_mixed_sizes_on_two_connections() {
 #[ignore = "requires openssl, qemu-img and nbdcopy"]
 fn serves_qemu_and_libnbd_over_tls_and_applies_replaced_authority_without_restart() {
     let cluster = start_cluster_with_image();
-    cluster.create_tls_directories([127, 0, 0, 1].into());
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = generate_loopback_address();
+    cluster.create_tls_directories(address.ip());
     let arguments = format!("gateway run --listen {address} --tls-directory server");
     let mut command = cluster.create_command(&arguments);
     let _gateway = KillOnDrop(command.env("QBLOCK_LOG", "error").spawn().unwrap());
     wait_until(|| TcpStream::connect(address).is_ok(), |&is_listening| is_listening);
 
-    let (uri, port) = (format!("'nbds://{address}/disk?tls-certificates=client'"), address.port());
+    let uri = format!("'nbds://{address}/disk?tls-certificates=client'");
+    let (host, port) = (address.ip(), address.port());
     cluster.run_script(&format!(
         "nbdcopy input.raw {uri}
          qemu-img compare --object tls-creds-x509,id=tls,endpoint=client,dir=client --image-opts \
              driver=file,filename=input.raw \
-             driver=nbd,host=127.0.0.1,port={port},export=disk,tls-creds=tls"
+             driver=nbd,host={host},port={port},export=disk,tls-creds=tls"
     ));
 
     cluster.run_script(&format!("! nbdcopy nbd://{address}/disk null:"));
