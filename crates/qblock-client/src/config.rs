@@ -28,7 +28,7 @@ pub struct ClientConfig {
     pub space_timeout: Duration,
     /// Time for which new blocks wait for the reservation on a third member that may be full.
     pub third_reservation_timeout: Duration,
-    /// Size of a node's overwrite share and of its write-back share, in blocks.
+    /// Size of a node's overwrite share, in blocks.
     pub reserve_share_blocks: u32,
     /// Smallest number of credits requested from a node that receives writes.
     pub min_credit_count: u32,

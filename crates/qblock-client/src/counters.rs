@@ -28,8 +28,8 @@ pub struct ClientCounters {
     pub resent_block_count: u64,
     /// Committed blocks that one member refused or did not answer.
     pub missed_block_count: u64,
-    /// Stripes that took two more round trips, because a full member might miss them.
-    pub permit_count: u64,
+    /// Stripes that took two phases, because a member had no reservation or an accept failed.
+    pub two_phase_stripe_count: u64,
     /// Repeated reservations and accepts, for any reason.
     pub write_retry_count: u64,
     /// Reservations that were repeated because a node expected to free space.

@@ -24,7 +24,7 @@ use crate::pacer::Pacer;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
 use crate::report::SpaceRefusal;
-use crate::service::{MissedBlockPermits, SessionRegistry};
+use crate::service::{Retention, SessionRegistry};
 use crate::{NodeConfig, NodeCounters};
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -38,7 +38,7 @@ pub(crate) struct NodeContext {
     pub membership: Membership,
     pub pacer: Pacer,
     pub sessions: SessionRegistry,
-    pub missed_block_permits: MissedBlockPermits,
+    pub retention: Retention,
     pub reclamation: Reclamation,
     pub repair: Repair,
     pub resolution_needed: Notify,
@@ -68,7 +68,7 @@ impl NodeContext {
             store,
             cluster,
             journal,
-            missed_block_permits: MissedBlockPermits::default(),
+            retention: Retention::default(),
             sessions: SessionRegistry::default(),
             reclamation: Reclamation::default(),
             repair: Repair::default(),

@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use bytes::Bytes;
-use qblock_protocol::{AttachEpoch, ClusterState, GroupId, Revision, StateUpdate, VolumeId};
+use qblock_protocol::message::block::FenceReservations;
+use qblock_protocol::{
+    AttachEpoch, ClusterState, GroupId, NodeId, Revision, StateUpdate, VolumeId,
+};
 use qblock_store::{JournalError, LogSequence, Recovery, Store};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -42,6 +45,9 @@ pub(crate) enum Change {
         volume_id: VolumeId,
         merged_layer_count: u32,
     },
+    /// Upper bound of the slots that are retained, or reserved for writes (R15).
+    ReservationBound(u32),
+    ReservationFence(FenceReservations),
 }
 
 /// Everything in the journal except the cluster state.
@@ -50,6 +56,8 @@ struct Contents {
     floors: BTreeMap<VolumeId, BTreeMap<GroupId, AttachEpoch>>,
     swept_layer_counts: BTreeMap<VolumeId, u32>,
     membership: Metadata,
+    reservation_bound: u32,
+    reservation_fences: BTreeMap<NodeId, FenceReservations>,
 }
 
 impl Contents {
@@ -64,6 +72,10 @@ impl Contents {
             }
             Change::SweptLayers { volume_id, merged_layer_count } => {
                 self.swept_layer_counts.insert(volume_id, merged_layer_count);
+            }
+            Change::ReservationBound(slot_count) => self.reservation_bound = slot_count,
+            Change::ReservationFence(fence) => {
+                self.reservation_fences.insert(fence.member.node_id, fence);
             }
         }
     }
@@ -147,6 +159,14 @@ impl Journal {
         self.contents.borrow().swept_layer_counts.get(&volume_id).copied().unwrap_or_default()
     }
 
+    pub fn get_reservation_bound(&self) -> u32 {
+        self.contents.borrow().reservation_bound
+    }
+
+    pub fn get_reservation_fence(&self, node_id: NodeId) -> Option<FenceReservations> {
+        self.contents.borrow().reservation_fences.get(&node_id).copied()
+    }
+
     /// Applies `change` and queues it.
     pub fn append(&self, change: Change) {
         self.queue_item(&Item::Change(&change));
@@ -214,11 +234,12 @@ fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
 #[cfg(test)]
 mod tests {
     use qblock_protocol::message::session::LogPosition;
+    use qblock_protocol::{Incarnation, Member, ReservationEpoch};
     use qblock_store::RecoveryOutcome;
 
     use super::{
-        AttachEpoch, Bytes, Change, ClusterState, GroupId, Journal, LogSequence, MetadataChange,
-        NodeError, Recovery, Revision, StateUpdate, VolumeId,
+        AttachEpoch, Bytes, Change, ClusterState, FenceReservations, GroupId, Journal, LogSequence,
+        MetadataChange, NodeError, NodeId, Recovery, Revision, StateUpdate, VolumeId,
     };
 
     const VOLUME_ID: VolumeId = VolumeId::new(7);
@@ -231,6 +252,8 @@ mod tests {
         2, 1, 7, 8, 9,             // floor
         2, 2, 7, 3,                // swept layers
         2, 0, 1, 4, 5, 6,          // boot
+        2, 3, 40,                  // reservation bound
+        2, 4, 2, 3, 11,            // reservation fence
     ];
     #[rustfmt::skip]
     const GOLDEN_SNAPSHOT: &[u8] = &[
@@ -242,6 +265,7 @@ mod tests {
         1, 1, 7, 1, 8, 9,          // floors
         1, 7, 3,                   // swept layers
         0, 1, 4, 5, 6, 0, 0,       // membership
+        40, 1, 2, 2, 3, 11,        // reservation bound and fences
     ];
 
     fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
@@ -263,6 +287,10 @@ mod tests {
         journal.append(Change::SweptLayers { volume_id: VOLUME_ID, merged_layer_count: 3 });
         let boot = LogPosition { boot_count: 4, sequence: 5, boot_id: 6 };
         journal.append(Change::Membership(MetadataChange::AddBoot(boot)));
+        journal.append(Change::ReservationBound(40));
+        let member = Member { node_id: NodeId::new(2), incarnation: Incarnation::new(3) };
+        let epoch = ReservationEpoch::new(11);
+        journal.append(Change::ReservationFence(FenceReservations { member, epoch }));
 
         assert_eq!(*journal.queue.borrow(), GOLDEN_RECORD);
     }

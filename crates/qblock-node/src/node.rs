@@ -35,6 +35,7 @@ impl Node {
         })?;
         let node = NodeContext::new(config, store, cluster, journal);
         membership::start(&node, &recovery).await?;
+        node.restore_retained_slots();
         Ok(Self(node))
     }
 
@@ -45,6 +46,7 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn_local(service::create_router(node).serve(listener));
         tasks.spawn_local(service::run_session_expiry(node.clone()));
+        tasks.spawn_local(service::run_retention(node.clone()));
         tasks.spawn_local(reclamation::run_demotion(node.clone()));
         tasks.spawn_local(reclamation::run_garbage_collection(node.clone()));
         tasks.spawn_local(resolution::run_resolution(node.clone()));

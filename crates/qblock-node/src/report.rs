@@ -117,7 +117,9 @@ impl NodeContext {
             space: self.create_space_report(),
             repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
             is_out_of_space: self.is_out_of_space(),
-            wait_reasons: self.describe_repair_wait().into_iter().collect(),
+            wait_reasons: (self.describe_repair_wait().into_iter())
+                .chain(self.describe_retention_wait())
+                .collect(),
             needs_map: self.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(self.store.get_max_snapshot_bytes() / 16 * 15),

@@ -24,13 +24,13 @@ const CONCURRENT_RESOLUTIONS: usize = 16;
 /// The highest ballot of each unsettled entry, and the time at which it was first seen.
 type FirstSightings = BTreeMap<BlockKey, (Ballot, Instant)>;
 
-fn get_highest_ballot(state: &BlockState) -> Ballot {
+pub(crate) fn get_highest_ballot(state: &BlockState) -> Ballot {
     state.prepared.max(state.ballot)
 }
 
 /// A promise above the accepted ballot also needs resolution: it belongs to an unfinished attempt,
 /// which could still propose a record that it saw earlier.
-fn is_unsettled(state: &BlockState) -> bool {
+pub(crate) fn is_unsettled(state: &BlockState) -> bool {
     !state.is_committed || state.prepared > state.ballot
 }
 
@@ -133,7 +133,7 @@ async fn resolve_entries(
             // A higher ballot means that a writer or reader is at work, which is left to finish.
             let is_resolved = get_highest_ballot(&state) == ballot
                 && keys_with_majority.contains(&key)
-                && resolve_entry(node, key, ballot).await;
+                && resolve_entry(node, key, &state).await;
             (!is_resolved).then_some(key)
         })
         .buffer_unordered(CONCURRENT_RESOLUTIONS)
@@ -142,9 +142,9 @@ async fn resolve_entries(
         .await
 }
 
-/// Runs both Paxos phases above `lower_bound`. Returns whether a record was committed.
-async fn resolve_entry(node: &NodeContext, key: BlockKey, lower_bound: Ballot) -> bool {
-    match node.cluster.resolve_block(key, lower_bound).await {
+/// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
+async fn resolve_entry(node: &NodeContext, key: BlockKey, state: &BlockState) -> bool {
+    match node.cluster.resolve_block(key, get_highest_ballot(state), !state.is_committed).await {
         Ok(resolution) => {
             node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
             node.apply_commit_mark(key, resolution.ballot);

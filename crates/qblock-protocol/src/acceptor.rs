@@ -8,7 +8,7 @@ use crate::{AttachEpoch, Ballot, Record};
 pub enum PayloadStatus {
     /// The payload is stored, or the record needs none.
     Present,
-    /// The record was accepted without payload, which R1 permits for a committed version.
+    /// The record was accepted without payload, which R1 permits for a replicated version.
     Missing,
     /// A stored page failed its checksum.
     Damaged,
@@ -24,6 +24,8 @@ pub struct BlockState {
     pub record: Record,
     /// Whether a majority is known to have accepted `record` under `ballot`.
     pub is_committed: bool,
+    /// Whether `record` is pending, and its payload is known to be durable on a majority.
+    pub is_replicated: bool,
     pub payload_status: PayloadStatus,
 }
 
@@ -50,6 +52,7 @@ impl BlockState {
             ballot: Ballot::from_fence(floor),
             record: Record::ABSENT,
             is_committed: false,
+            is_replicated: false,
             payload_status: PayloadStatus::Present,
         }
     }

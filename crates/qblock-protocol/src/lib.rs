@@ -21,7 +21,7 @@ pub use geometry::{
 };
 pub use identifier::{
     AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,
-    Revision, StripeIndex, VolumeId,
+    ReservationEpoch, Revision, StripeIndex, VolumeId,
 };
 pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};

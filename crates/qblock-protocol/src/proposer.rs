@@ -18,6 +18,8 @@ pub struct Tally {
     pub is_committed: bool,
     /// Whether the record is known committed under that ballot or an earlier one.
     pub is_version_committed: bool,
+    /// Whether the record's payload is known to be durable on a majority.
+    pub is_replicated: bool,
     /// The highest promise of any member.
     pub promise: Ballot,
 }
@@ -33,13 +35,15 @@ impl Tally {
         let count_ballot = |ballot| states.iter().filter(|state| state.ballot == ballot).count();
         let is_committed =
             |state: &BlockState| state.is_committed || count_ballot(state.ballot) >= QUORUM_SIZE;
+        let is_version_committed =
+            states.iter().any(|state| state.record == highest.record && is_committed(state));
         Self {
             highest,
             ballot_count: count_ballot(highest.ballot),
             is_committed: is_committed(&highest),
-            is_version_committed: states
-                .iter()
-                .any(|state| state.record == highest.record && is_committed(state)),
+            is_version_committed,
+            is_replicated: is_version_committed
+                || states.iter().any(|state| state.ballot == highest.ballot && state.is_replicated),
             promise: states
                 .iter()
                 .fold(Ballot::ZERO, |promise, state| promise.max(state.get_promise(fence))),

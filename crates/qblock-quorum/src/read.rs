@@ -351,12 +351,12 @@ impl ReadRound<'_> {
                         .await?,
                 )
             }
-            ReadStep::Resolve(layer_id, tally) => (
-                layer_id,
-                cluster
-                    .resolve_in_context(context, self.get_key(index, layer_id), tally.promise)
-                    .await?,
-            ),
+            ReadStep::Resolve(layer_id, tally) => {
+                let key = self.get_key(index, layer_id);
+                let resolution =
+                    cluster.resolve_in_context(context, key, tally.promise, !tally.is_committed);
+                (layer_id, resolution.await?)
+            }
         };
         let mut value = self.create_value(index, layer_id, ballot, record);
         if record.kind == RecordKind::Absent {

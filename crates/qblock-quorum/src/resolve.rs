@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, CommitMark, Prepare, Proposal, ReadCopy, WriteReply,
+    Accept, AcceptMode, Admission, BlockError, CommitMark, Prepare, Proposal, ReadCopy, WriteReply,
 };
 use qblock_protocol::proposer::Tally;
 use qblock_protocol::{
@@ -36,16 +36,18 @@ fn has_payload(state: &BlockState, record: Record) -> bool {
 impl Cluster {
     /// Makes one attempt to commit the highest accepted record of `key` under a new ballot above
     /// `lower_bound`. No proposal at or below `lower_bound` can commit another record afterwards.
+    /// `is_write_back` states that the record may be uncommitted; see [`Prepare`].
     pub async fn resolve_block(
         self: &Rc<Self>,
         key: BlockKey,
         lower_bound: Ballot,
+        is_write_back: bool,
     ) -> Result<Resolution, QuorumError> {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
-        match self.resolve_in_context(&context, key, lower_bound).await {
+        match self.resolve_in_context(&context, key, lower_bound, is_write_back).await {
             // The caller did not know the members' promises, so this is not yet contention.
             Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) => {
-                self.resolve_in_context(&context, key, rejected.promise).await
+                self.resolve_in_context(&context, key, rejected.promise, is_write_back).await
             }
             result => result,
         }
@@ -57,6 +59,7 @@ impl Cluster {
         context: &VoteContext,
         key: BlockKey,
         lower_bound: Ballot,
+        is_write_back: bool,
     ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let ballot = lower_bound
@@ -64,7 +67,7 @@ impl Cluster {
             .to_next_round(self.generate_random());
         let mut votes = Votes::new(self, header);
         for voter in context.group.iter_voters() {
-            votes.add_request(voter, Prepare { header, key, ballot });
+            votes.add_request(voter, Prepare { header, key, ballot, is_write_back });
         }
         let mut states = votes.collect_majority(key, |result| result).await?;
         let result = self.commit_highest_record(context, key, ballot, &states).await;
@@ -91,8 +94,9 @@ impl Cluster {
     ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let block_states: Vec<BlockState> = states.iter().map(|&(_, state)| state).collect();
-        let Tally { highest: BlockState { record, .. }, is_version_committed, .. } =
-            Tally::new(&block_states, header.attach_epoch);
+        let Tally {
+            highest: BlockState { record, .. }, is_version_committed, is_replicated, ..
+        } = Tally::new(&block_states, header.attach_epoch);
         let is_holder = |voter| {
             states.iter().any(|(member, state)| *member == voter && has_payload(state, record))
         };
@@ -105,6 +109,7 @@ impl Cluster {
             };
         }
 
+        let mode = if is_replicated { AcceptMode::Replicated } else { AcceptMode::Unconditional };
         let request_accepts = async |admission| {
             let mut votes = Votes::new(self, header);
             for voter in context.group.iter_voters() {
@@ -114,7 +119,8 @@ impl Cluster {
                     .map_or(Content::Omitted, Content::Block);
                 let proposals =
                     vec![Proposal { key, ballot, record, content, committed_ballot: None }];
-                votes.add_request(voter, Accept { header, admission, credits: None, proposals });
+                let request = Accept { header, admission, mode, credits: None, proposals };
+                votes.add_request(voter, request);
             }
             let get_result = |mut reply: WriteReply| {
                 reply.results.pop().unwrap_or(Err(BlockError::BlockRequired))
@@ -124,13 +130,15 @@ impl Cluster {
         // A full member never regains the slots of its write-back share by itself, so it spends
         // them only if no majority accepts otherwise.
         let mut result = None;
-        if pages.is_some() && !is_version_committed {
+        if is_replicated {
+            result = Some(request_accepts(Admission::Repair).await);
+        } else if pages.is_some() {
             result = timeout(SHARE_DELAY, request_accepts(Admission::Repair)).await.ok();
         }
         match result {
             None
             | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. })) => {
-                request_accepts(Admission::WriteBack { is_version_committed }).await?;
+                request_accepts(Admission::WriteBack).await?;
             }
             Some(result) => result?,
         }

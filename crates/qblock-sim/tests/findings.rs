@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::block::{Accept, Commit, SyncCommit};
+use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::message::session::PushState;
@@ -19,9 +19,7 @@ fn create_options() -> ClusterOptions {
 }
 
 fn drop_commit_marks(cluster: &Cluster) -> RuleId {
-    cluster.network().add_rule(RuleAction::Drop, |message| {
-        message.is_request::<Commit>() || message.is_request::<SyncCommit>()
-    })
+    cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>)
 }
 
 async fn fill_and_kill_first_node(cluster: &Cluster) {

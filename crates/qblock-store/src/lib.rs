@@ -27,4 +27,4 @@ pub use report::{
 };
 pub use reservation::{Reservation, SpaceClass, StagedContent};
 pub use scope::{DIGEST_BUCKET_COUNT, Scope, compute_bucket_index};
-pub use store::Store;
+pub use store::{AcceptKind, Store};

@@ -106,7 +106,7 @@ impl Reader<'_> {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        let may_skip_r5 = || self.handle.is_some_and(|handle| handle.is_unable_to_attach());
+        let may_skip_r5 = || self.may_skip_r5();
         let cluster = &self.context.cluster;
         Ok(cluster.read_blocks(self.volume_id, self.target, queries, may_skip_r5).await?.blocks)
     }

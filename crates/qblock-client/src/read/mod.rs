@@ -41,6 +41,11 @@ impl<'a> Reader<'a> {
     pub fn new(context: &'a Rc<ClientContext>, volume_id: VolumeId, target: ReadTarget) -> Self {
         Self { context, volume_id, target, is_parent_expected: None, handle: None }
     }
+
+    /// Returns whether a read follows only R4 if a member has no space for what R5 requires.
+    fn may_skip_r5(self) -> bool {
+        self.target == ReadTarget::Head && self.handle.is_some_and(Volume::is_unable_to_attach)
+    }
 }
 
 /// A block and the pages to read from it.

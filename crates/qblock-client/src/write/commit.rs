@@ -3,10 +3,11 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use qblock_protocol::Content;
-use qblock_protocol::message::block::{Admission, BlockError, CommitMark, Proposal};
+use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, CommitMark, Proposal};
+use qblock_protocol::{Content, RecordKind};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::plan::{BlockWrite, StripeWrite};
 use super::round::{Round, Voter};
@@ -17,12 +18,9 @@ use crate::attachment::Attachment;
 use crate::join::try_join_stripes;
 use crate::volume_state::VolumeState;
 
-/// A repeated accept completes a write that was reserved on a majority.
-const RETRY_PHASE: Phase = Phase::Accept(Admission::Reserved);
-
 impl VolumeState {
     /// Commits the blocks of reserved rounds. The failure of one stripe does not stop the others.
-    /// The error is indeterminate if any stripe has sent an accept (R2).
+    /// Every error is indeterminate (R2).
     pub(super) async fn commit_stripes(
         self: &Rc<Self>,
         attachment: &Attachment,
@@ -31,10 +29,7 @@ impl VolumeState {
         let commit_stripe =
             async |round| Ok::<_, Infallible>(self.commit_stripe(attachment, round).await);
         let Ok(results) = try_join_stripes(rounds, &commit_stripe).await;
-        let has_sent_accept = (results.iter())
-            .any(|result| result.as_ref().err().is_none_or(VolumeError::is_indeterminate));
-        let result: Result<(), _> = results.into_iter().collect();
-        result.map_err(|error| if has_sent_accept { error.into_indeterminate() } else { error })
+        results.into_iter().collect()
     }
 
     async fn commit_stripe(
@@ -42,17 +37,10 @@ impl VolumeState {
         attachment: &Attachment,
         mut round: Round,
     ) -> Result<(), VolumeError> {
-        let mut missed_block_permit = None;
-        if round.find_missed_blocks().is_some() {
-            // Boxed to keep the future of the common case small.
-            missed_block_permit =
-                Box::pin(self.acquire_missed_block_permit(attachment, &mut round)).await?;
-        }
         let deadline = self.context.compute_deadline();
         let mut backoff = None;
-        round.start_first_accept();
         loop {
-            let result = round.wait_for_quorum(RETRY_PHASE, deadline).await;
+            let result = round.collect_accepts(backoff.is_some(), deadline).await;
             for (index, block) in round.iter_blocks().filter(|&(index, _)| round.has_quorum(index))
             {
                 self.record_commit(&block.proposal);
@@ -62,7 +50,7 @@ impl VolumeState {
             }
             round.send_urgent_marks();
             let Err(error) = result else {
-                self.complete_third_member(round, missed_block_permit);
+                self.complete_third_member(round);
                 return Ok(());
             };
             let blocks = round.into_uncommitted_blocks(attachment);
@@ -76,7 +64,6 @@ impl VolumeState {
                 };
             let next_round = next_round.map_err(VolumeError::into_indeterminate);
             round = next_round.inspect_err(|_| self.record_indeterminate_writes(&blocks))?;
-            round.start_phase(|_| RETRY_PHASE);
             self.context.counters.borrow_mut().write_retry_count += 1;
         }
     }
@@ -99,6 +86,51 @@ impl VolumeState {
 }
 
 impl Round {
+    /// Has a majority accept the blocks. That takes one phase only if every member has reserved
+    /// them (R15). A retry takes two, because a fenced reservation may have caused it.
+    async fn collect_accepts(
+        &mut self,
+        is_retry: bool,
+        deadline: Instant,
+    ) -> Result<(), QuorumError> {
+        let has_payload = |block: &BlockWrite| block.proposal.record.kind == RecordKind::Payload;
+        let mode = match self.list_reservation_epochs() {
+            _ if !self.blocks.iter().any(has_payload) => AcceptMode::Unconditional,
+            Some(epochs) if !is_retry => AcceptMode::OnePhase(epochs),
+            _ => {
+                self.context.counters.borrow_mut().two_phase_stripe_count += 1;
+                let result =
+                    self.run_accept_phase(AcceptMode::PersistOnly, is_retry, deadline).await;
+                if result.is_err() {
+                    // A block that is persisted on a majority is not committed.
+                    self.voters.iter_mut().for_each(|voter| voter.granted_mask = 0);
+                    return result;
+                }
+                AcceptMode::Replicated
+            }
+        };
+        self.run_accept_phase(mode, is_retry, deadline).await
+    }
+
+    /// A repeated accept completes a write that was reserved on a majority, so it counts as reserved.
+    async fn run_accept_phase(
+        &mut self,
+        mode: AcceptMode,
+        is_retry: bool,
+        deadline: Instant,
+    ) -> Result<(), QuorumError> {
+        let full_mask = self.get_full_mask();
+        self.start_phase(|voter| {
+            let is_reserved =
+                is_retry || voter.credit_use.is_covered || voter.granted_mask == full_mask;
+            Phase::Accept(
+                if is_reserved { Admission::Reserved } else { Admission::Unreserved },
+                mode,
+            )
+        });
+        self.wait_for_quorum(Phase::Accept(Admission::Reserved, mode), deadline).await
+    }
+
     pub fn queue_commit_marks(&self, index: usize, is_recipient: impl Fn(&Voter) -> bool) {
         let Proposal { key, ballot, .. } = self.blocks[index].proposal;
         let missed_by = (self.voters.iter())
@@ -120,7 +152,8 @@ impl Round {
     /// clients may be waiting.
     pub fn send_urgent_marks(&self) {
         let is_patch = |block: &BlockWrite| matches!(block.proposal.content, Content::Patch { .. });
-        if self.has_full_member() && !self.blocks.iter().all(is_patch) {
+        let is_full = |voter: &Voter| self.context.shares.is_node_full(voter.member.node_id);
+        if self.voters.iter().any(is_full) && !self.blocks.iter().all(is_patch) {
             self.context.cluster.send_commit_marks();
         }
     }

@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
-use qblock_protocol::{BLOCKS_PER_STRIPE, NodeId};
+use qblock_protocol::{BLOCKS_PER_STRIPE, GroupEntry, NodeId, ReservationEpoch};
 use qblock_quorum::{Cluster, NodeConnection};
 use rustc_hash::FxHashMap;
 use tokio::task::spawn_local;
@@ -33,12 +33,14 @@ pub(super) struct CreditUse {
     pub is_covered: bool,
     /// Whether the node's latest grant showed that it has free space for new blocks.
     pub has_free_space: bool,
+    /// The epoch of the credits, if a one-phase write may rely on them.
+    pub epoch: Option<ReservationEpoch>,
     demand_total: u64,
 }
 
 impl CreditUse {
     /// A node that is nearly full grants less than the window, and less than a stripe.
-    pub fn is_free_space_shown_by(self, grant: CreditGrant) -> bool {
+    pub fn is_free_space_shown_by(self, grant: &CreditGrant) -> bool {
         let expected_count = self.update.requested_count.clamp(1, BLOCKS_PER_STRIPE as u32);
         grant.granted_total >= self.update.spent_total + u64::from(expected_count)
     }
@@ -47,8 +49,10 @@ impl CreditUse {
 /// The totals of one connection.
 #[derive(Default)]
 struct CreditAccount {
-    granted_total: u64,
+    /// The latest grant, with the highest total.
+    grant: CreditGrant,
     spent_total: u64,
+    returned_total: u64,
     /// Blocks that needed space, with or without a credit.
     demand_total: u64,
     /// Value of `demand_total` after the latest request that was answered.
@@ -62,29 +66,37 @@ struct CreditAccount {
 
 impl CreditAccount {
     fn count_credits(&self) -> u64 {
-        self.granted_total - self.spent_total
+        self.grant.granted_total - self.spent_total
     }
 
     fn spend_credits(&mut self, block_count: u64, min_window: u32) -> CreditUse {
         let is_covered = block_count <= self.count_credits();
-        self.spent_total += block_count.min(self.count_credits());
+        let attached_count = block_count.min(self.count_credits());
+        self.spent_total += attached_count;
         self.demand_total += block_count;
         if block_count > 0 && !self.is_suspended {
             let demand = (self.demand_total - self.answered_total) * WINDOW_FACTOR;
             self.window = self.window.max(demand.min(MAX_WINDOW) as u32).max(min_window);
         }
         let requested_count = self.window.max(self.previous_window);
-        let update = UpdateCredits { spent_total: self.spent_total, requested_count };
+        let update = UpdateCredits {
+            spent_total: self.spent_total,
+            returned_total: self.returned_total,
+            attached_count: attached_count as u32,
+            requested_count,
+        };
         CreditUse {
             update,
             is_covered,
             has_free_space: self.has_free_space,
+            epoch: None,
             demand_total: self.demand_total,
         }
     }
 
-    fn record_grant(&mut self, credit_use: CreditUse, grant: CreditGrant) {
-        self.granted_total = self.granted_total.max(grant.granted_total);
+    fn record_grant(&mut self, credit_use: CreditUse, grant: &CreditGrant) {
+        let granted_total = self.grant.granted_total.max(grant.granted_total);
+        self.grant = CreditGrant { granted_total, ..grant.clone() };
         self.answered_total = self.answered_total.max(credit_use.demand_total);
         self.has_free_space = credit_use.is_free_space_shown_by(grant);
     }
@@ -108,6 +120,7 @@ impl CreditAccount {
     fn take_excess_credits(&mut self) -> Option<CreditUse> {
         let excess_count = self.count_credits().saturating_sub(self.previous_window.into());
         self.spent_total += excess_count;
+        self.returned_total += excess_count;
         // The reply to the last request can have been lost or dropped together with its grant.
         let is_idle = self.previous_window == 0 && !self.is_suspended;
         let is_grant_unknown = is_idle && self.answered_total < self.demand_total;
@@ -130,6 +143,7 @@ impl CreditLedger {
     pub(super) fn spend_credits(
         self: &Rc<Self>,
         connection: &NodeConnection,
+        group: &GroupEntry,
         block_count: usize,
     ) -> CreditUse {
         self.schedule_return();
@@ -139,7 +153,8 @@ impl CreditLedger {
         if entry.0.connection_id() != connection.connection_id() {
             *entry = create_entry();
         }
-        entry.1.spend_credits(block_count as u64, self.min_credit_count)
+        let epoch = entry.1.grant.get_epoch(group);
+        CreditUse { epoch, ..entry.1.spend_credits(block_count as u64, self.min_credit_count) }
     }
 
     /// Applies the reply to the request that carried `credit_use`.
@@ -147,7 +162,7 @@ impl CreditLedger {
         self: &Rc<Self>,
         connection: &NodeConnection,
         credit_use: CreditUse,
-        grant: CreditGrant,
+        grant: &CreditGrant,
         is_out_of_space: bool,
     ) {
         if let Some((current, account)) = self.accounts.borrow_mut().get_mut(&connection.node_id())
@@ -172,7 +187,7 @@ impl CreditLedger {
         spawn_local(async move {
             let call_timeout = ledger.cluster.config().call_timeout;
             if let Ok(grant) = connection.call(&credit_use.update, call_timeout).await {
-                ledger.record_grant(&connection, credit_use, grant, false);
+                ledger.record_grant(&connection, credit_use, &grant, false);
             }
         });
     }
@@ -211,7 +226,7 @@ mod tests {
     fn grant_in_full(account: &mut CreditAccount, credit_use: CreditUse) {
         let update = credit_use.update;
         let granted_total = update.spent_total + u64::from(update.requested_count);
-        account.record_grant(credit_use, CreditGrant { granted_total });
+        account.record_grant(credit_use, &CreditGrant { granted_total, ..Default::default() });
     }
 
     #[test]
@@ -246,7 +261,7 @@ mod tests {
         account.end_interval();
 
         let credit_use = account.end_interval().expect("the node may have granted credits");
-        account.record_grant(credit_use, CreditGrant { granted_total: 8 });
+        account.record_grant(credit_use, &CreditGrant { granted_total: 8, ..Default::default() });
 
         assert_eq!(account.end_interval().map(|credit_use| credit_use.update.spent_total), Some(8));
     }

@@ -44,7 +44,7 @@ impl VolumeState {
         // A later attach epoch follows an unclean detach, after which every read is stable.
         while is_unresolved()
             && self.is_epoch_current(ballot.attach_epoch)
-            && let Err(error) = self.context.cluster.resolve_block(key, ballot).await
+            && let Err(error) = self.context.cluster.resolve_block(key, ballot, true).await
         {
             if !backoff.wait_for_retry().await {
                 return Err(error);

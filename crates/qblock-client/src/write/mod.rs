@@ -1,6 +1,6 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
 //! (`credits`, `shares`, `reserve`) and committing (`round`, `voter_call`, `commit`,
-//! `missed_blocks`, `third_member`).
+//! `third_member`).
 
 mod batch;
 mod commit;
@@ -9,7 +9,6 @@ mod discard;
 mod discard_repair;
 mod edit;
 mod indeterminate;
-mod missed_blocks;
 mod plan;
 mod queue;
 mod reserve;

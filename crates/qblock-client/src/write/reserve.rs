@@ -1,15 +1,17 @@
 //! Reserving space for every block of a write before any accept is sent (R2).
 
-use qblock_protocol::message::block::{Admission, BlockError, Release};
-use qblock_protocol::{NodeId, QUORUM_SIZE};
+use std::time::Duration;
+
+use qblock_protocol::message::block::{BlockError, Release};
+use qblock_protocol::{NodeId, QUORUM_SIZE, REPLICA_COUNT, ReservationEpoch};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
 use super::plan::StripeWrite;
-use super::round::{Round, Voter};
-use super::voter_call::{BlockMask, Phase};
+use super::round::{Round, Voter, VoterStatus};
+use super::voter_call::Phase;
 use crate::attachment::Attachment;
 use crate::join::try_join_stripes;
 use crate::volume_state::VolumeState;
@@ -54,11 +56,10 @@ impl VolumeState {
         if rounds.is_empty() {
             return Ok(rounds);
         }
-        rounds.iter().for_each(Round::flag_unreachable_voters);
         let is_staged = self.context.config.write_path == WritePath::Staged
             || !rounds.iter().all(Round::is_covered_by_credits);
         if is_staged {
-            let phase = Phase::Stage { submit_time, is_admitted: false };
+            let phase = Phase::Stage { submit_time };
             // Boxed to keep the future of the common case small.
             let staging =
                 try_join_stripes(&mut rounds, |round| round.stage_blocks(phase, deadline));
@@ -76,70 +77,56 @@ impl VolumeState {
 }
 
 impl Voter {
-    /// Returns whether credits or staging have reserved the blocks in `mask`.
-    pub fn is_reserved(&self, mask: BlockMask) -> bool {
-        self.credit_use.is_covered || self.granted_mask == mask
+    /// Returns the epoch in which credits or staging have reserved every block.
+    fn get_reservation_epoch(&self) -> Option<ReservationEpoch> {
+        match &self.status {
+            _ if self.credit_use.is_covered => self.credit_use.epoch,
+            VoterStatus::Replied(reply) if reply.results.iter().all(Result::is_ok) => reply.epoch,
+            _ => None,
+        }
     }
 }
 
 impl Round {
-    /// Starts the accept phase after [`VolumeState::reserve_stripes`].
-    pub fn start_first_accept(&mut self) {
-        let full_mask = self.get_full_mask();
-        for voter in &mut self.voters {
-            // The `Stage` that still waits for the handshake will never be sent.
-            if voter.connection.as_ref().is_some_and(|connection| !connection.is_ready()) {
-                voter.staged_mask = 0;
-            }
-        }
-        self.start_phase(|voter| {
-            let is_reserved = voter.is_reserved(full_mask);
-            Phase::Accept(if is_reserved { Admission::Reserved } else { Admission::Unreserved })
-        });
+    /// Returns the members' epochs if all have reserved the blocks. Call it before the accepts.
+    pub fn list_reservation_epochs(&self) -> Option<[ReservationEpoch; REPLICA_COUNT]> {
+        // A leaving member does not vote, but does again if the change is aborted.
+        let voters: &[Voter; REPLICA_COUNT] = self.voters[..].try_into().ok()?;
+        let [first, second, third] = voters.each_ref().map(Voter::get_reservation_epoch);
+        Some([first?, second?, third?])
     }
 
+    /// Staging on an idle third member costs a round trip, and a second phase a disk sync as well.
     fn is_covered_by_credits(&self) -> bool {
+        let is_idle = |voter: &Voter| {
+            !voter.credit_use.is_covered
+                && voter.connection.as_ref().is_some_and(|connection| {
+                    connection.is_ready() && connection.pending_call_count() == 0
+                })
+                && !self.context.shares.is_node_full(voter.member.node_id)
+        };
         self.voters.iter().filter(|voter| voter.credit_use.is_covered).count() >= QUORUM_SIZE
-            && !self.voters.iter().any(|voter| self.needs_reservation(voter))
-    }
-
-    /// A responsive third member's reservation also saves the permit for missed blocks.
-    fn needs_reservation(&self, voter: &Voter) -> bool {
-        let node_id = voter.member.node_id;
-        !voter.credit_use.is_covered
-            && (self.needs_space_check(voter)
-                || (voter.is_reachable()
-                    && self.find_missed_blocks().is_some_and(|missed| missed.0 == node_id)))
-            && !self.context.cluster.is_node_suspected(node_id)
+            && !self.voters.iter().any(|voter| is_idle(voter) || self.needs_space_check(voter))
     }
 
     /// New blocks may do without a third member only while the cluster has free space for their
     /// third copy. A responsive member that may be full must therefore be asked.
     fn needs_space_check(&self, voter: &Voter) -> bool {
-        !voter.credit_use.has_free_space
+        !voter.credit_use.is_covered
+            && !voter.credit_use.has_free_space
             && voter.connection.is_some()
             && self.blocks.iter().any(|block| !block.is_overwrite)
+            && !self.context.cluster.is_node_suspected(voter.member.node_id)
     }
 
-    pub async fn stage_blocks(
-        &mut self,
-        phase: Phase,
-        deadline: Instant,
-    ) -> Result<(), AttemptError> {
+    async fn stage_blocks(&mut self, phase: Phase, deadline: Instant) -> Result<(), AttemptError> {
+        let start_time = Instant::now();
         self.start_phase(|_| phase);
         let result = self.wait_for_quorum(phase, deadline).await;
-        let is_awaited = |voter: &&Voter| voter.is_waiting() && self.needs_reservation(voter);
-        if result.is_ok()
-            && let Some(voter) = self.voters.iter().find(is_awaited)
-        {
-            let node_id = voter.member.node_id;
-            let reply_timeout = self.context.config.third_reservation_timeout;
-            if timeout(reply_timeout, self.receive_result()).await.is_err() {
-                self.context.cluster.mark_node_slow(node_id);
-            }
+        if result.is_ok() {
+            self.wait_for_third_reservation(start_time.elapsed()).await;
         }
         match (result, self.find_space_refusal()) {
-            (Ok(()), _) if matches!(phase, Phase::Stage { is_admitted: true, .. }) => Ok(()),
             (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => Ok(()),
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })
@@ -147,6 +134,23 @@ impl Round {
             (_, Some((retry, node_id))) => {
                 Err(AttemptError { error: self.create_space_error(node_id), retry })
             }
+        }
+    }
+
+    /// The third member's reservation saves a phase, which would take at least `quorum_duration`.
+    async fn wait_for_third_reservation(&mut self, quorum_duration: Duration) {
+        let is_awaited = |voter: &&Voter| {
+            voter.is_waiting()
+                && !voter.credit_use.is_covered
+                && !self.context.cluster.is_node_suspected(voter.member.node_id)
+        };
+        let Some(voter) = self.voters.iter().find(is_awaited) else { return };
+        let (node_id, max_timeout) =
+            (voter.member.node_id, self.context.config.third_reservation_timeout);
+        if !self.needs_space_check(voter) {
+            timeout(quorum_duration.min(max_timeout), self.receive_result()).await.ok();
+        } else if timeout(max_timeout, self.receive_result()).await.is_err() {
+            self.context.cluster.mark_node_slow(node_id);
         }
     }
 
@@ -180,7 +184,7 @@ impl Round {
         refusals.into_iter().min()
     }
 
-    pub fn create_space_error(&self, node_id: NodeId) -> VolumeError {
+    fn create_space_error(&self, node_id: NodeId) -> VolumeError {
         let state = self.context.cluster.state();
         let node_name = state.get_node(node_id).map(|node| node.name.clone());
         VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default() }
@@ -197,7 +201,7 @@ impl Round {
         });
     }
 
-    pub fn send_release(&self) {
+    fn send_release(&self) {
         let proposals = self.blocks.iter().map(|block| &block.proposal);
         let versions = proposals.map(|proposal| (proposal.key, proposal.record.version)).collect();
         let release = Release { versions };

@@ -6,7 +6,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::{LocalBoxFuture, OptionFuture};
-use qblock_protocol::message::block::{BlockError, VoteHeader};
+use qblock_protocol::message::block::{AcceptMode, BlockError, VoteHeader};
 use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection, QuorumError};
 use qblock_rpc::RpcError;
@@ -36,9 +36,9 @@ pub(super) struct Voter {
     /// `None` if the node cannot be called now.
     pub connection: Option<NodeConnection>,
     pub credit_use: CreditUse,
-    /// Blocks that the member has staged or accepted, depending on the phase.
+    /// Blocks that the member has staged, persisted or accepted, depending on the phase.
     pub granted_mask: BlockMask,
-    /// Blocks whose staging on `connection` was sent and has not been refused.
+    /// Blocks whose content an earlier phase sent on `connection`, and that were not refused.
     pub staged_mask: BlockMask,
     pub status: VoterStatus,
 }
@@ -52,7 +52,12 @@ pub(super) enum VoterStatus {
 
 impl Voter {
     /// Spends up to `credit_count` credits. Fails while the node's backlog is at its limit.
-    fn connect(context: &ClientContext, member: Member, credit_count: usize) -> Self {
+    fn connect(
+        context: &ClientContext,
+        group: &GroupEntry,
+        member: Member,
+        credit_count: usize,
+    ) -> Self {
         let backlog_bytes = context.backlog_bytes.borrow().get(&member.node_id).copied();
         let connection = match backlog_bytes {
             Some(bytes) if bytes > context.config.max_backlog_bytes => {
@@ -62,16 +67,12 @@ impl Voter {
         };
         let (credit_use, connection, status) = match connection {
             Ok(connection) => {
-                let credit_use = context.credits.spend_credits(&connection, credit_count);
+                let credit_use = context.credits.spend_credits(&connection, group, credit_count);
                 (credit_use, Some(connection), VoterStatus::Idle)
             }
             Err(error) => (CreditUse::default(), None, VoterStatus::Failed(error)),
         };
         Self { member, connection, credit_use, granted_mask: 0, staged_mask: 0, status }
-    }
-
-    pub fn is_reachable(&self) -> bool {
-        self.connection.as_ref().is_some_and(NodeConnection::is_ready)
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -113,7 +114,9 @@ impl Round {
         let credit_count = blocks.iter().filter(|block| block.needs_space()).count();
         let mut voters = Vec::with_capacity(REPLICA_COUNT);
         voters.extend(
-            group.iter_voters().map(|member| Voter::connect(&context, member, credit_count)),
+            group
+                .iter_voters()
+                .map(|member| Voter::connect(&context, &group, member, credit_count)),
         );
         Ok(Self { context, group, blocks, voters, header })
     }
@@ -142,10 +145,14 @@ impl Round {
     fn start_call(&mut self, voter_index: usize, phase: Phase) {
         let voter = &mut self.voters[voter_index];
         let Some(connection) = &voter.connection else { return };
+        // An earlier phase that still waits for the handshake will never be sent.
+        if !connection.is_ready() {
+            voter.staged_mask = 0;
+        }
         let call = VoterCall {
             context: Rc::clone(&self.context),
             header: self.header,
-            node_ids: self.group.members.map(|member| member.node_id),
+            group: self.group,
             member: voter.member,
             connection: connection.clone(),
             credit_use: voter.credit_use,
@@ -153,7 +160,8 @@ impl Round {
             blocks: Rc::clone(&self.blocks),
             staged_mask: voter.staged_mask,
         };
-        if matches!(phase, Phase::Stage { .. }) {
+        voter.credit_use.update.attached_count = 0;
+        if matches!(phase, Phase::Stage { .. } | Phase::Accept(_, AcceptMode::PersistOnly)) {
             voter.staged_mask = BlockMask::MAX;
         }
         voter.status = VoterStatus::Waiting(Box::pin(call.request_votes()));
@@ -226,7 +234,7 @@ impl Round {
         for voter_index in 0..self.voters.len() {
             let voter = &mut self.voters[voter_index];
             if !voter.is_waiting() && voter.granted_mask != full_mask {
-                *voter = Voter::connect(&self.context, voter.member, 0);
+                *voter = Voter::connect(&self.context, &self.group, voter.member, 0);
                 voter.credit_use.is_covered = false;
                 self.start_call(voter_index, phase);
             }

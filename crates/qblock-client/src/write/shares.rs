@@ -16,8 +16,7 @@ pub(crate) struct ReserveShares {
     share_blocks: usize,
     overwrite_timeout: Duration,
     overwrites: Arc<Semaphore>,
-    /// Whether each node's latest reply showed no free space. A node that is down can return just
-    /// as full.
+    /// Whether each node's latest reply showed no free space.
     full_flags: RefCell<FxHashMap<NodeId, bool>>,
 }
 
@@ -34,10 +33,6 @@ impl ReserveShares {
 
     pub(super) fn set_node_full(&self, node_id: NodeId, is_full: bool) {
         self.full_flags.borrow_mut().insert(node_id, is_full);
-    }
-
-    pub(super) fn is_node_known(&self, node_id: NodeId) -> bool {
-        self.full_flags.borrow().contains_key(&node_id)
     }
 
     pub(super) fn is_node_full(&self, node_id: NodeId) -> bool {

@@ -1,32 +1,20 @@
 //! The work that remains after a majority has accepted a write.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use qblock_protocol::PAGE_BYTES;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
 
-use super::missed_blocks::MissedBlockPermit;
 use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
 
 /// Memory that an unanswered call is assumed to hold in addition to its payload.
 const CALL_OVERHEAD_BYTES: usize = PAGE_BYTES;
-/// Time after the quorum at which a silent member of a full group is assumed to miss the write.
-const MISSED_BLOCK_TIMEOUT: Duration = Duration::from_millis(2);
 
 impl VolumeState {
     /// Continues the call that is still outstanding after the quorum, in the background.
-    pub(super) fn complete_third_member(
-        self: &Rc<Self>,
-        mut round: Round,
-        missed_block_permit: Option<MissedBlockPermit>,
-    ) {
+    pub(super) fn complete_third_member(self: &Rc<Self>, mut round: Round) {
         let Some(voter_index) = round.voters.iter().position(Voter::is_waiting) else {
-            if let Some(permit) = missed_block_permit {
-                round.release_missed_blocks(permit);
-            }
             return;
         };
         let member = round.voters[voter_index].member;
@@ -35,10 +23,6 @@ impl VolumeState {
         let pending_id = self.pending_replicas.begin_operation();
         let volume = Rc::clone(self);
         spawn_local(async move {
-            if let Some(permit) = missed_block_permit {
-                Box::pin(timeout(MISSED_BLOCK_TIMEOUT, round.receive_result())).await.ok();
-                round.release_missed_blocks(permit);
-            }
             round.receive_result().await;
             for index in 0..round.blocks.len() {
                 // The other members get a second mark only to learn that this one missed the block.

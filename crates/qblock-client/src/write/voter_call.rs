@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Proposal, ReadCopy, Stage, VoteHeader,
+    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, Stage, UpdateCredits, VoteHeader,
 };
-use qblock_protocol::{Content, Member, NodeId, Pages, REPLICA_COUNT};
+use qblock_protocol::{Content, GroupEntry, Member, Pages, ReservationEpoch};
 use qblock_quorum::{CallError, NodeConnection};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, sleep};
@@ -18,8 +18,8 @@ use crate::context::ClientContext;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Phase {
-    Stage { submit_time: Instant, is_admitted: bool },
-    Accept(Admission),
+    Stage { submit_time: Instant },
+    Accept(Admission, AcceptMode),
 }
 
 /// Set of indexes into a [`StripeWrite`].
@@ -28,13 +28,15 @@ pub(super) type BlockMask = u16;
 pub(super) struct VoterReply {
     /// One result for each block.
     pub results: Vec<Result<(), BlockError>>,
+    /// The epoch of the staged blocks, if a one-phase write may rely on them.
+    pub epoch: Option<ReservationEpoch>,
 }
 
 pub(super) struct VoterCall {
     pub context: Rc<ClientContext>,
     pub header: VoteHeader,
-    /// The group's members, which can supply the rest of a patched block.
-    pub node_ids: [NodeId; REPLICA_COUNT],
+    /// Its members can supply the rest of a patched block.
+    pub group: GroupEntry,
     pub member: Member,
     pub connection: NodeConnection,
     pub credit_use: CreditUse,
@@ -53,42 +55,42 @@ impl VoterCall {
                 Proposal { content: Content::Omitted, ..block.proposal }
             }
         });
-        let mut results = self.send_proposals(proposals.collect()).await?;
-        if results.contains(&Err(BlockError::BlockRequired)) {
+        let mut reply = self.send_proposals(proposals.collect(), self.credit_use.update).await?;
+        if reply.results.contains(&Err(BlockError::BlockRequired)) {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.resend_whole_blocks(&mut results)).await?;
+            Box::pin(self.resend_whole_blocks(&mut reply.results)).await?;
         }
-        Ok(VoterReply { results })
+        Ok(reply)
     }
 
     async fn send_proposals(
         &self,
         proposals: Vec<Proposal>,
-    ) -> Result<Vec<Result<(), BlockError>>, CallError> {
+        credits: UpdateCredits,
+    ) -> Result<VoterReply, CallError> {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
-        let (credits, proposal_count) = (credit_use.update, proposals.len());
+        let proposal_count = proposals.len();
         let reply = match self.phase {
-            Phase::Stage { submit_time, is_admitted } => {
-                let request =
-                    Stage { header, is_admitted, credits, age: submit_time.elapsed(), proposals };
+            Phase::Stage { submit_time } => {
+                let request = Stage { header, credits, age: submit_time.elapsed(), proposals };
                 context.cluster.request_vote(connection, member, &request).await?
             }
-            Phase::Accept(admission) => {
-                let request = Accept { header, admission, credits: Some(credits), proposals };
+            Phase::Accept(admission, mode) => {
+                let request = Accept { header, admission, mode, credits: Some(credits), proposals };
                 context.cluster.request_vote(connection, member, &request).await?
             }
         };
         let is_out_of_space =
             reply.results.iter().any(|result| matches!(result, Err(BlockError::OutOfSpace { .. })));
-        context.credits.record_grant(connection, credit_use, reply.credits, is_out_of_space);
+        context.credits.record_grant(connection, credit_use, &reply.credits, is_out_of_space);
         if is_out_of_space || credits.requested_count > 0 {
-            let is_full = is_out_of_space || !credit_use.is_free_space_shown_by(reply.credits);
+            let is_full = is_out_of_space || !credit_use.is_free_space_shown_by(&reply.credits);
             context.shares.set_node_full(member.node_id, is_full);
         }
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }
-        Ok(reply.results)
+        Ok(VoterReply { results: reply.results, epoch: reply.credits.get_epoch(&self.group) })
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
@@ -106,7 +108,8 @@ impl VoterCall {
             join_all(rebuilds).await.into_iter().flatten().unzip();
         if !proposals.is_empty() {
             self.context.counters.borrow_mut().resent_block_count += proposals.len() as u64;
-            let new_results = self.send_proposals(proposals).await?;
+            let credits = UpdateCredits { attached_count: 0, ..self.credit_use.update };
+            let new_results = self.send_proposals(proposals, credits).await?.results;
             results.into_iter().zip(new_results).for_each(|(result, new)| *result = new);
         }
         Ok(())
@@ -120,7 +123,7 @@ impl VoterCall {
             Content::Patch { base_version, changed, pages } => (*base_version, *changed, pages),
         };
         let cluster = &self.context.cluster;
-        let mut node_ids = self.node_ids;
+        let mut node_ids = self.group.members.map(|member| member.node_id);
         node_ids.sort_by_key(|&id| (cluster.is_node_suspected(id), id == self.member.node_id));
         let read_version = async |version| {
             let request = ReadCopy { key: proposal.key, version, pages: !changed };

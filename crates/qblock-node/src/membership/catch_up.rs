@@ -57,6 +57,7 @@ fn merge_states([first, second]: [BlockState; 2]) -> BlockState {
     BlockState {
         prepared: first.prepared.max(second.prepared).max(highest.ballot),
         is_committed: highest.is_committed || is_on_majority,
+        is_replicated: highest.is_replicated && !is_on_majority,
         ..highest
     }
 }

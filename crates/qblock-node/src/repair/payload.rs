@@ -19,7 +19,6 @@ use super::payload_queue::PayloadRepair;
 use super::synchronize_keys;
 use crate::context::NodeContext;
 use crate::entries::LISTING_PAGE_SIZE;
-use crate::service::MAX_CREDIT_COUNT;
 
 /// Number of blocks that are fetched concurrently.
 const REPAIR_BATCH_SIZE: usize = 16;
@@ -104,14 +103,8 @@ impl NodeContext {
 pub(crate) async fn run_payload_repair(node: Rc<NodeContext>) {
     let queue = &node.repair.payload_queue;
     let mut next_reload_time = Instant::now();
-    // The other members may have acknowledged writes that relied on credits from before this start.
-    // Their write-back needs the slots first (promise 3).
-    let is_restart = node.membership.get_member().is_some();
-    let resolution_deadline = Instant::now() + node.config.get_resolution_period();
     loop {
-        let withheld_slots =
-            if is_restart && Instant::now() < resolution_deadline { MAX_CREDIT_COUNT } else { 0 };
-        let repairs = select_repairs(&node, withheld_slots);
+        let repairs = select_repairs(&node);
         if !repairs.is_empty() {
             join_all(repairs.into_iter().map(|repair| complete_repair(&node, repair))).await;
             yield_now().await;
@@ -135,14 +128,12 @@ pub(crate) async fn run_payload_repair(node: Rc<NodeContext>) {
     }
 }
 
-/// Skips each repair that needs a new slot while at most `withheld_slots` are available.
-fn select_repairs(node: &NodeContext, withheld_slots: u32) -> Vec<PayloadRepair> {
+fn select_repairs(node: &NodeContext) -> Vec<PayloadRepair> {
     let queue = node.repair.payload_queue.borrow();
     queue.select_batch(REPAIR_BATCH_SIZE, Instant::now(), |group_id, first_key| {
         let copy_count = node.count_reachable_copies(&node.get_voting_group(group_id)?);
         let class = node.select_repair_class(first_key, copy_count);
-        let withheld_slots = if class == SpaceClass::Overwrite { 0 } else { withheld_slots };
-        (node.store.count_available_slots(class) > withheld_slots).then_some(copy_count)
+        (node.store.count_available_slots(class) > 0).then_some(copy_count)
     })
 }
 

@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Commit, Prepare, Proposal, SyncCommit, Vote, VoteResult,
+    Accept, AcceptMode, Admission, BlockError, Commit, Prepare, Proposal, VoteHeader, VoteResult,
     WriteReply,
 };
 use qblock_protocol::{BlockState, Content, RecordKind, VolumeEntry};
-use qblock_store::{LogSequence, Reservation, WriteError};
+use qblock_store::{AcceptKind, LogSequence, Reservation, Store, WriteError};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -22,14 +22,16 @@ pub(super) async fn handle_prepare(
     request: Prepare,
 ) -> VoteResult<Result<BlockState, BlockError>> {
     let node = &session.node;
-    let Prepare { header, key, ballot } = request;
+    let Prepare { header, key, ballot, is_write_back } = request;
     validate_blocks(header, node.config.store.group_count, [key.block_index].into_iter())?;
     node.wait_for_log_space(1, 0).await;
     let volume = node.check_header(header)?;
     validate_ballot(&volume, key, ballot)?;
     node.counters.borrow_mut().prepare_count += 1;
     let result = node.check_ballot(&volume, key, ballot).and_then(|state| {
-        node.store.prepare(key, ballot, state).map_err(|error| node.convert_write_error(error))?;
+        let prepare = if is_write_back { Store::prepare_write_back } else { Store::prepare };
+        prepare(&node.store, key, ballot, state)
+            .map_err(|error| node.convert_write_error(error))?;
         Ok(node.get_block_state(key))
     });
     Ok(node.cast_vote(node.store.get_block_sequence(key), result).await)
@@ -40,12 +42,15 @@ pub(super) async fn handle_prepare(
 pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
     let node = &session.node;
     let start_time = Instant::now();
-    let Accept { header, admission, credits, mut proposals } = request;
+    let Accept { header, admission, mode, credits, mut proposals } = request;
     if let Some(update) = credits {
-        session.space.borrow_mut().credits.spend(update, start_time);
+        session.space.borrow_mut().credits.apply_update(update, start_time);
     }
     let volume = node.check_header(header)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    let attached_count = credits.map_or(0, |update| update.attached_count);
+    let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(attached_count);
+    let write_guard = session.write_locks.lock_write(&proposals).await;
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
     let data_bytes = proposals.iter().map(|proposal| session.get_patch_bytes(proposal)).sum();
     node.queue_for_log_space(mutation_count, data_bytes).await;
@@ -54,7 +59,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let mut reservations = SmallVec::<[_; 1]>::with_capacity(proposals.len());
     let mut patch_bytes = 0;
     for proposal in &mut proposals {
-        let reservation = session.admit_proposal(proposal, admission).await;
+        let reservation = session.admit_proposal(proposal, admission, &mut credit_slots).await;
         if reservation.as_ref().is_ok_and(|slots| slots.slot_count() > 0)
             && node.is_patch_too_large(proposal, patch_bytes)
         {
@@ -66,16 +71,32 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     }
     node.wait_for_log_space(proposals.len(), patch_bytes).await;
 
-    let volume = node.check_header(header)?;
-    let is_whole_block = |proposal: &&Proposal| {
-        proposal.record.kind == RecordKind::Payload && session.get_patch_bytes(proposal) == 0
+    // Other members may accept a one-phase write that this one refuses.
+    let needs_retention = |proposal: &Proposal| {
+        matches!(mode, AcceptMode::OnePhase(_)) && proposal.record.kind == RecordKind::Payload
     };
-    node.store.prefer_consecutive_slots(proposals.iter().filter(is_whole_block).count());
+    let volume = node.check_header(header).inspect_err(|_| {
+        session.retain_slots(proposals.iter().map(needs_retention).map(u32::from).sum());
+    })?;
+    let fence_result = node.check_reservation_fences(header.group_id, mode);
+    let kind = node.select_accept_kind(header, mode);
+    if mode != AcceptMode::Replicated {
+        let is_whole_block = |proposal: &&Proposal| {
+            proposal.record.kind == RecordKind::Payload && session.get_patch_bytes(proposal) == 0
+        };
+        node.store.prefer_consecutive_slots(proposals.iter().filter(is_whole_block).count());
+    }
     let mut sequence = LogSequence::default();
     let mut written_bytes = 0;
     let mut results = Vec::with_capacity(proposals.len());
     for (proposal, reservation) in proposals.into_iter().zip(reservations) {
-        let result = session.accept_proposal(&volume, proposal, admission, reservation);
+        let (key, version, is_retained_on_error) =
+            (proposal.key, proposal.record.version, needs_retention(&proposal));
+        let reservation = fence_result.and(reservation);
+        let result = session.accept_proposal(&volume, proposal, admission, kind, reservation);
+        if result.is_err() && is_retained_on_error && !session.has_staged_slot(key, version) {
+            session.retain_slots(1);
+        }
         results.push(result.map(|(proposal_sequence, content_bytes)| {
             sequence = sequence.max(proposal_sequence);
             written_bytes += content_bytes;
@@ -87,10 +108,11 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         node.check_high_water();
     }
 
-    let Vote { position, value: results } = node.cast_vote(sequence, results).await;
-    let end_time = Instant::now();
-    node.pacer.record_foreground_latency(end_time - start_time);
-    Ok(Vote { position, value: WriteReply { credits: session.refill_credits(end_time), results } })
+    drop((credit_slots, write_guard));
+    let credits = session.refill_credits(Instant::now());
+    let vote = node.cast_vote(sequence, WriteReply { credits, results }).await;
+    node.pacer.record_foreground_latency(start_time.elapsed());
+    Ok(vote)
 }
 
 pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
@@ -112,12 +134,17 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     }
 }
 
-pub(super) async fn handle_sync_commit(session: Rc<Session>, SyncCommit(commit): SyncCommit) {
-    handle_commit(session.clone(), commit).await;
-    session.node.wait_until_marks_durable().await;
-}
-
 impl NodeContext {
+    fn select_accept_kind(&self, header: VoteHeader, mode: AcceptMode) -> AcceptKind {
+        match mode {
+            AcceptMode::Unconditional | AcceptMode::OnePhase(_) => AcceptKind::Ordinary,
+            AcceptMode::PersistOnly => AcceptKind::PersistOnly {
+                floor: self.journal.get_floor(header.volume_id, header.group_id),
+            },
+            AcceptMode::Replicated => AcceptKind::Replicated,
+        }
+    }
+
     /// Applies the commit marks that `proposals` carry. They can free the slots that these need.
     pub(super) async fn apply_carried_marks(&self, proposals: &[Proposal]) {
         for proposal in proposals {
@@ -135,15 +162,16 @@ impl Session {
         &self,
         proposal: &Proposal,
         admission: Admission,
+        credit_slots: &mut Reservation,
     ) -> Result<Reservation, BlockError> {
         let node = &self.node;
         let (key, version) = (proposal.key, proposal.record.version);
         verify_content(proposal)?;
         let mut reservation = Reservation::default();
         if !self.is_staged(key, version)
-            && !matches!(admission, Admission::WriteBack { .. } | Admission::Repair)
+            && !matches!(admission, Admission::WriteBack | Admission::Repair)
         {
-            reservation = self.take_credit_slot(proposal);
+            reservation = node.take_credit_slot(proposal, credit_slots);
             if admission == Admission::Unreserved && reservation.slot_count() == 0 {
                 node.admit_record(key)?;
             }
@@ -163,9 +191,13 @@ impl Session {
         match &proposal.content {
             Content::Block(_) => 0,
             Content::Patch { pages, .. } => pages.data().len(),
-            Content::Omitted => (self.space.borrow().staged)
-                .get(&(proposal.key, proposal.record.version))
-                .map_or(0, |block| block.patch_bytes),
+            Content::Omitted => {
+                let (key, version) = (proposal.key, proposal.record.version);
+                match self.space.borrow().staged.get(&(key, version)) {
+                    Some(block) => block.patch_bytes,
+                    None => self.node.store.get_pending_patch_bytes(key, version),
+                }
+            }
         }
     }
 
@@ -175,14 +207,15 @@ impl Session {
         volume: &VolumeEntry,
         proposal: Proposal,
         admission: Admission,
+        kind: AcceptKind,
         reservation: Result<Reservation, BlockError>,
     ) -> Result<(LogSequence, usize), BlockError> {
         let node = &self.node;
         let Proposal { key, ballot, record, .. } = proposal;
         let staged = self.take_staged(key, record.version);
         node.check_ballot(volume, key, ballot)?;
-        match reservation.and_then(|slot| self.store_proposal(proposal, slot, staged)) {
-            Err(_) if admission == (Admission::WriteBack { is_version_committed: true }) => {
+        match reservation.and_then(|slot| self.store_proposal(proposal, kind, slot, staged)) {
+            Err(_) if admission == Admission::Repair && kind == AcceptKind::Replicated => {
                 let sequence = (node.store.accept_without_payload(key, ballot, record))
                     .map_err(|error| node.convert_write_error(error))?;
                 node.counters.borrow_mut().accepted_without_payload_count += 1;
@@ -196,6 +229,7 @@ impl Session {
     fn store_proposal(
         &self,
         proposal: Proposal,
+        kind: AcceptKind,
         mut reservation: Reservation,
         staged: Option<(Content, Reservation)>,
     ) -> Result<(LogSequence, usize), BlockError> {
@@ -206,7 +240,7 @@ impl Session {
                 content = staged_content;
             }
         }
-        match self.node.store.accept(key, ballot, record, &content, &mut reservation) {
+        match self.node.store.accept_as(kind, key, ballot, record, &content, &mut reservation) {
             Ok(sequence) => Ok((sequence, content.count_page_bytes())),
             Err(error) => {
                 // The write stays admitted (R2), so its slot is kept for the repeated proposal.

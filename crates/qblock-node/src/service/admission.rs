@@ -36,16 +36,21 @@ impl NodeContext {
             && !self.store.has_payload(proposal.key, proposal.record.version)
     }
 
-    /// Each reserved slot may need a row, and the recovery reserve has rows too.
-    pub(super) fn has_free_rows(&self) -> bool {
-        let usage = self.store.get_usage();
-        let protected_rows = usage.reserved_slots + 2 * self.config.store.reserve_share_slots;
-        usage.row_count + protected_rows < usage.max_row_count
+    /// Takes the slot of the credit that the sender spent for `proposal`, if it spent one.
+    pub(super) fn take_credit_slot(
+        &self,
+        proposal: &Proposal,
+        credit_slots: &mut Reservation,
+    ) -> Reservation {
+        if proposal.record.kind != RecordKind::Payload && self.store.has_slot(proposal.key) {
+            return Reservation::default();
+        }
+        credit_slots.split_off(1)
     }
 
     /// Admits the record of a write that has no reservation.
     pub(super) fn admit_record(&self, key: BlockKey) -> Result<(), BlockError> {
-        if self.has_free_rows() || self.store.get_state(key).is_some() {
+        if self.store.has_free_rows() || self.store.get_state(key).is_some() {
             return Ok(());
         }
         Err(self.refuse_for_space(false))
@@ -82,9 +87,7 @@ impl NodeContext {
         let forecast = self.request_reclamation(is_local_reclamation_expected);
         BlockError::OutOfSpace {
             is_reclamation_expected: forecast != ReclamationForecast::None,
-            // A write that proceeds without this node can need its whole write-back share.
-            is_repair_expected: forecast == ReclamationForecast::Sufficient
-                && self.store.is_write_back_share_free(),
+            is_repair_expected: forecast == ReclamationForecast::Sufficient,
         }
     }
 
@@ -92,7 +95,9 @@ impl NodeContext {
         for error in results.iter().filter_map(|result| result.err()) {
             let mut counters = self.counters.borrow_mut();
             match error {
-                BlockError::Rejected(_) | BlockError::Unreachable => {
+                BlockError::Rejected(_)
+                | BlockError::Unreachable
+                | BlockError::ReservationFenced => {
                     counters.rejected_ballot_count += 1;
                 }
                 BlockError::OutOfSpace { is_reclamation_expected, .. } => {
@@ -108,14 +113,6 @@ impl NodeContext {
 }
 
 impl Session {
-    /// Returns the slot of the credit that the sender spent for `proposal`, if it spent one.
-    pub(super) fn take_credit_slot(&self, proposal: &Proposal) -> Reservation {
-        if proposal.record.kind != RecordKind::Payload && self.node.store.has_slot(proposal.key) {
-            return Reservation::default();
-        }
-        self.space.borrow_mut().credits.take_spent_slot()
-    }
-
     /// Reserves the slot for a whole block of `key`.
     pub(super) async fn reserve_slot(
         &self,
@@ -127,11 +124,10 @@ impl Session {
             _ if node.store.has_slot(key) => SpaceClass::Overwrite,
             Admission::Unreserved => SpaceClass::NewBlock,
             Admission::Reserved => SpaceClass::AdmittedWrite,
-            Admission::WriteBack { .. } | Admission::Repair => SpaceClass::Repair,
+            Admission::WriteBack | Admission::Repair => SpaceClass::Repair,
         };
         let mut result = node.reserve_in_class(class).await;
-        // A committed version can be accepted without payload, so it leaves the share to others.
-        if result.is_err() && admission == (Admission::WriteBack { is_version_committed: false }) {
+        if result.is_err() && admission == Admission::WriteBack {
             result = node.reserve_in_class(SpaceClass::WriteBack).await;
         }
         if let Err(WriteError::OutOfSpace {

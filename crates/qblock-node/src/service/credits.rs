@@ -1,5 +1,6 @@
 //! Credits: slots that are reserved for a connection before it needs them (R2).
 
+use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,12 +12,13 @@ use super::Session;
 use crate::context::NodeContext;
 
 /// Most credits that one connection holds: 32 MiB, the largest request.
-pub(crate) const MAX_CREDIT_COUNT: u32 = 512;
+const MAX_CREDIT_COUNT: u32 = 512;
 /// A connection holds at most this fraction of the slots that it could be granted.
 const CREDIT_SHARE_DIVISOR: u32 = 4;
 
 pub(super) struct Credits {
     granted_total: u64,
+    returned_total: u64,
     requested_count: u32,
     /// One slot for each unspent credit.
     unspent: Reservation,
@@ -32,6 +34,7 @@ impl Credits {
     pub fn new(now: Instant) -> Self {
         Self {
             granted_total: 0,
+            returned_total: 0,
             requested_count: 0,
             unspent: Reservation::default(),
             grant_time: now,
@@ -56,38 +59,28 @@ impl Credits {
         self.has_credits_older_than(duration, now) && now >= self.spend_time + duration
     }
 
-    /// Applies `update` and returns the slots of the credits that it newly counts as spent.
-    fn apply_update(&mut self, update: UpdateCredits) -> Reservation {
-        let spent_total = self.granted_total - u64::from(self.count_unspent());
-        let Some(spent_count) = update.spent_total.checked_sub(spent_total) else {
-            return Reservation::default();
-        };
-        self.requested_count = update.requested_count;
-        self.unspent.split_off(spent_count.try_into().unwrap_or(u32::MAX))
-    }
-
-    /// Applies the update of a stage or accept, keeping the slots for [`Self::take_spent_slot`].
-    pub fn spend(&mut self, update: UpdateCredits, now: Instant) {
+    /// Frees the slots of returned credits, and keeps those of other spent credits for
+    /// [`Self::take_spent_slots`].
+    pub fn apply_update(&mut self, update: UpdateCredits, now: Instant) {
         if self.spent.slot_count() == 0 {
             self.spend_time = now;
         }
-        let slots = self.apply_update(update);
-        self.spent.merge(slots);
+        let spent_total = self.granted_total - u64::from(self.count_unspent());
+        let Some(spent_count) = update.spent_total.checked_sub(spent_total) else { return };
+        self.requested_count = update.requested_count;
+        self.spent.merge(self.unspent.split_off(spent_count.try_into().unwrap_or(u32::MAX)));
+        let returned_count = update.returned_total.saturating_sub(self.returned_total);
+        self.returned_total += returned_count;
+        drop(self.take_spent_slots(returned_count.try_into().unwrap_or(u32::MAX)));
     }
 
-    /// Applies an update without proposals, and frees the slots of the returned credits.
-    pub fn release(&mut self, update: UpdateCredits) {
-        drop(self.apply_update(update));
+    pub fn take_spent_slots(&mut self, slot_count: u32) -> Reservation {
+        self.spent.split_off(slot_count)
     }
 
-    pub fn take_spent_slot(&mut self) -> Reservation {
-        self.spent.split_off(1)
-    }
-
-    pub fn expire_spent(&mut self, timeout: Duration, now: Instant) {
-        if now >= self.spend_time + timeout {
-            self.spent = Reservation::default();
-        }
+    /// Returns the number of slots that expired.
+    pub fn expire_spent(&mut self, timeout: Duration, now: Instant) -> u32 {
+        if now >= self.spend_time + timeout { mem::take(&mut self.spent).slot_count() } else { 0 }
     }
 
     fn grant(&mut self, slots: Reservation, now: Instant) {
@@ -112,7 +105,8 @@ impl Credits {
 }
 
 impl Session {
-    /// Grants the requested credits that can be reserved without waiting.
+    /// Grants the requested credits that can be reserved without waiting. The reply that carries
+    /// the grant must wait until the journal is durable.
     pub(super) fn refill_credits(&self, now: Instant) -> CreditGrant {
         let credits = &mut self.space.borrow_mut().credits;
         let mut slot_count = credits.count_grantable(&self.node);
@@ -123,7 +117,13 @@ impl Session {
             }
             slot_count /= 2;
         }
-        CreditGrant { granted_total: credits.granted_total }
+        self.node.raise_reservation_bound();
+        CreditGrant {
+            granted_total: credits.granted_total,
+            epoch: self.node.get_reservation_epoch(),
+            excluded_node_ids: self.node.retention.list_excluded_ids(),
+            revision: self.node.cluster.state().revision(),
+        }
     }
 }
 
@@ -131,6 +131,9 @@ pub(super) async fn handle_update_credits(
     session: Rc<Session>,
     request: UpdateCredits,
 ) -> CreditGrant {
-    session.space.borrow_mut().credits.release(request);
-    session.refill_credits(Instant::now())
+    let now = Instant::now();
+    session.space.borrow_mut().credits.apply_update(request, now);
+    let grant = session.refill_credits(now);
+    session.node.wait_until_metadata_durable().await;
+    grant
 }

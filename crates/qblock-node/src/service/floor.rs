@@ -70,7 +70,9 @@ async fn obtain_partner_keys(
     let group = GroupHeader { group_id, group_epoch };
     let selection = Selection::Volume { volume_id, attach_epoch };
     match apply_partner_listing(node, partner_id, group, selection, obtain_entry).await {
-        Err(RepairError::Write(WriteError::TableFull { .. })) if !node.has_free_rows() => Ok(false),
+        Err(RepairError::Write(WriteError::TableFull { .. })) if !node.store.has_free_rows() => {
+            Ok(false)
+        }
         result => result.map(|()| true),
     }
 }

@@ -91,6 +91,7 @@ pub(super) async fn handle_locate_block(
                 ballot: copy.version.to_ballot(),
                 record: Record { version: copy.version, kind: RecordKind::Payload },
                 is_committed: true,
+                is_replicated: false,
                 payload_status: PayloadStatus::Present,
             },
             committed_predecessor: None,

@@ -6,21 +6,22 @@ mod copies;
 mod credits;
 mod floor;
 mod inspect;
-mod missed_blocks;
 mod patches;
 mod read;
+mod reservation_fence;
+mod retention;
 mod session;
 mod space_queue;
 mod stage;
 mod state;
 mod validation;
+mod write_lock;
 
 use std::rc::Rc;
 
 use qblock_rpc::Router;
 
-pub(crate) use self::credits::MAX_CREDIT_COUNT;
-pub(crate) use self::missed_blocks::MissedBlockPermits;
+pub(crate) use self::retention::{Retention, run_retention};
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;
 use crate::{membership, repair};
@@ -39,11 +40,9 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(accept::handle_prepare)
         .route(accept::handle_accept)
         .route(accept::handle_commit)
-        .route(accept::handle_sync_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)
-        .route(missed_blocks::handle_acquire_permit)
-        .route(missed_blocks::handle_release_permit)
+        .route(reservation_fence::handle_fence_reservations)
         .route(credits::handle_update_credits)
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)

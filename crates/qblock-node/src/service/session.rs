@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use qblock_protocol::{BlockKey, Version};
+use qblock_protocol::{BlockKey, ReservationEpoch, Version};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, sleep};
 
 use super::credits::Credits;
 use super::space_queue::SpaceQueue;
 use super::stage::StagedBlock;
+use super::write_lock::WriteLocks;
 use crate::context::NodeContext;
 
 /// Shortest time between two searches of all sessions for space.
@@ -25,11 +26,14 @@ pub(crate) struct Session {
     pub node: Rc<NodeContext>,
     pub connection: ServerConnection,
     pub(super) space: Rc<RefCell<SessionSpace>>,
+    pub(super) write_locks: WriteLocks,
 }
 
 /// Dropping it releases all its reservations.
 pub(super) struct SessionSpace {
     connection: ServerConnection,
+    /// The node's epoch when the connection began.
+    pub first_epoch: ReservationEpoch,
     pub credits: Credits,
     pub staged: BTreeMap<(BlockKey, Version), StagedBlock>,
 }
@@ -38,11 +42,12 @@ impl Session {
     pub(super) fn new(node: &Rc<NodeContext>, connection: ServerConnection) -> Self {
         let space = Rc::new(RefCell::new(SessionSpace {
             connection: connection.clone(),
+            first_epoch: node.get_reservation_epoch(),
             credits: Credits::new(Instant::now()),
             staged: BTreeMap::new(),
         }));
         node.sessions.spaces.borrow_mut().push(Rc::downgrade(&space));
-        Self { node: node.clone(), connection, space }
+        Self { node: node.clone(), connection, space, write_locks: WriteLocks::default() }
     }
 }
 
@@ -50,7 +55,8 @@ impl Drop for Session {
     fn drop(&mut self) {
         let space = self.space.borrow();
         let staged_count = space.staged.values().filter(|block| block.has_slot).count();
-        self.node.retain_slots(space.credits.count_slots() + staged_count as u32);
+        self.node
+            .retain_slots(space.credits.count_slots() + staged_count as u32, space.first_epoch);
     }
 }
 
@@ -58,8 +64,6 @@ impl Drop for Session {
 pub(crate) struct SessionRegistry {
     spaces: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     last_reclaim_time: Cell<Option<Instant>>,
-    /// Expiry time and slot count of each ended connection's reservations.
-    retained_slots: RefCell<Vec<(Instant, u32)>>,
     pub(super) space_queue: SpaceQueue,
 }
 
@@ -102,29 +106,13 @@ impl NodeContext {
         });
     }
 
-    /// Keeps the slots that an ended connection had reserved free for write-back (promise 3). The
-    /// other members may have acknowledged writes that relied on them and never arrived here.
-    fn retain_slots(&self, slot_count: u32) {
-        if slot_count > 0 {
-            let now = Instant::now();
-            let expiry_time = now + self.config.get_resolution_period();
-            self.sessions.retained_slots.borrow_mut().push((expiry_time, slot_count));
-            self.update_retained_slots(now);
-        }
-    }
-
-    fn update_retained_slots(&self, now: Instant) {
-        let mut retained_slots = self.sessions.retained_slots.borrow_mut();
-        retained_slots.retain(|&(expiry_time, _)| now < expiry_time);
-        self.store.set_retained_slots(retained_slots.iter().map(|&(_, count)| count).sum());
-    }
-
     fn expire_staged_space(&self, now: Instant) {
-        self.update_retained_slots(now);
         let timeout = self.config.stage_timeout;
         self.sessions.visit_spaces(|space| {
-            space.staged.retain(|_, block| now < block.stage_time + timeout);
-            space.credits.expire_spent(self.config.credit_timeout, now);
+            let expired = space.staged.extract_if(.., |_, block| now >= block.stage_time + timeout);
+            let slot_count = expired.filter(|(_, block)| block.has_slot).count() as u32
+                + space.credits.expire_spent(self.config.credit_timeout, now);
+            self.retain_slots(slot_count, space.first_epoch);
         });
     }
 }
@@ -135,6 +123,7 @@ pub(crate) async fn run_session_expiry(node: Rc<NodeContext>) {
         let (now, idle_timeout) =
             (Instant::now(), node.config.credit_timeout * IDLE_TIMEOUT_FACTOR);
         node.expire_staged_space(now);
+        node.lower_reservation_bound();
         // A client never returns credits whose grant it did not receive.
         node.revoke_credits(|credits| credits.is_idle_for(idle_timeout, now));
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Admission, BlockError, Proposal, Release, Stage, VoteResult, WriteReply,
+    Admission, BlockError, CreditGrant, Proposal, Release, Stage, VoteResult, WriteReply,
 };
 use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, StagedContent, WriteError};
@@ -23,10 +23,15 @@ pub(super) struct StagedBlock {
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
     let node = &session.node;
-    let Stage { header, is_admitted, credits, age, proposals } = request;
-    session.space.borrow_mut().credits.spend(credits, Instant::now());
+    let Stage { header, credits, age, proposals } = request;
+    session.space.borrow_mut().credits.apply_update(credits, Instant::now());
     let volume = node.check_header(header)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
+    let mut credit_slots =
+        session.space.borrow_mut().credits.take_spent_slots(credits.attached_count);
+    let write_guard = session.write_locks.lock_write(&proposals).await;
+    // A block can expire while a later one waits for its slot.
+    let epoch = node.get_reservation_epoch();
     let new_keys: Vec<_> = (proposals.iter())
         .filter(|proposal| node.lacks_payload(proposal) && !node.store.has_slot(proposal.key))
         .map(|proposal| proposal.key)
@@ -36,13 +41,11 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
         node.queue_for_log_space(0, 0).await;
     }
     let earlier_demand = node.sum_earlier_demand(age);
-    let (admission, awaited_slots) = match is_admitted {
-        true => (Admission::Reserved, 0),
-        false => (Admission::Unreserved, earlier_demand.slot_count),
-    };
     let mut results = Vec::with_capacity(proposals.len());
     for proposal in proposals {
-        let mut result = session.stage_proposal(&volume, proposal, awaited_slots, admission).await;
+        let mut result = session
+            .stage_proposal(&volume, proposal, earlier_demand.slot_count, &mut credit_slots)
+            .await;
         // The repair of a write that proceeds without this node would take freed space too.
         if let Err(BlockError::OutOfSpace { is_repair_expected, .. }) = &mut result {
             *is_repair_expected &= !earlier_demand.is_blocked;
@@ -51,7 +54,11 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     }
     node.record_space_demand(&new_keys, age, &results);
     node.count_refusals(&results);
-    let credits = session.refill_credits(Instant::now());
+    // The sender keeps relying on its credits for the refused blocks.
+    let refused_count = results.iter().filter(|result| result.is_err()).count() as u32;
+    session.retain_slots(refused_count.min(credits.attached_count));
+    drop((credit_slots, write_guard));
+    let credits = CreditGrant { epoch, ..session.refill_credits(Instant::now()) };
     Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results }).await)
 }
 
@@ -69,7 +76,7 @@ impl Session {
         volume: &VolumeEntry,
         proposal: Proposal,
         awaited_slots: u32,
-        admission: Admission,
+        credit_slots: &mut Reservation,
     ) -> Result<(), BlockError> {
         let node = &self.node;
         let Proposal { key, ballot, record, .. } = proposal;
@@ -80,18 +87,16 @@ impl Session {
             if node.store.has_payload(key, base_version));
         let mut reservation = match self.take_staged(key, record.version) {
             Some((_, reservation)) => reservation,
-            None => self.take_credit_slot(&proposal),
+            None => node.take_credit_slot(&proposal, credit_slots),
         };
         if reservation.slot_count() == 0 {
-            if admission == Admission::Unreserved {
-                node.admit_record(key)?;
-            }
+            node.admit_record(key)?;
             if node.lacks_payload(&proposal) && !has_base {
                 let available_slots = node.store.count_available_slots(SpaceClass::NewBlock);
                 if (1..=awaited_slots).contains(&available_slots) && !node.store.has_slot(key) {
                     return Err(node.refuse_for_space(true));
                 }
-                reservation = self.reserve_slot(key, admission).await?;
+                reservation = self.reserve_slot(key, Admission::Unreserved).await?;
             }
         }
         self.insert_staged(key, record.version, proposal.content, reservation)

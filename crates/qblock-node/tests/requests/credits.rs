@@ -8,8 +8,8 @@ use tokio::time::sleep;
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, run_test, wait_until};
 
 /// Asks until the node's file has grown, and returns the total granted on `connection`.
-async fn request_credits(connection: &Connection, requested_count: u32) -> u64 {
-    let request = UpdateCredits { spent_total: 0, requested_count };
+pub async fn request_credits(connection: &Connection, requested_count: u32) -> u64 {
+    let request = UpdateCredits { requested_count, ..Default::default() };
     for _ in 0..10 {
         connection.call(&request).await.unwrap();
         sleep(Duration::from_millis(20)).await;
@@ -39,8 +39,11 @@ fn releases_credits_when_returned_or_connection_ends() {
         let connection = cluster.open_connection(0);
         assert_eq!(request_credits(&connection, 8).await, 8);
 
-        connection.call(&UpdateCredits { spent_total: 5, requested_count: 0 }).await.unwrap();
-        let delayed = UpdateCredits { spent_total: 0, requested_count: 8 };
+        connection
+            .call(&UpdateCredits { spent_total: 5, returned_total: 5, ..Default::default() })
+            .await
+            .unwrap();
+        let delayed = UpdateCredits { requested_count: 8, ..Default::default() };
         assert_eq!(connection.call(&delayed).await.unwrap().granted_total, 8);
         assert_eq!(cluster.get_usage(0).reserved_slots, 3);
 
@@ -89,7 +92,12 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
                 proposal.committed_ballot = Some(cluster.create_proposal(0, sequence - 1).ballot);
             }
             let mut accept = cluster.create_accept(Admission::Reserved, proposals);
-            accept.credits = Some(UpdateCredits { spent_total, requested_count: 32 });
+            accept.credits = Some(UpdateCredits {
+                spent_total,
+                returned_total: 0,
+                attached_count: 16,
+                requested_count: 32,
+            });
             let reply = cluster.connection(0).call(&accept).await.unwrap().unwrap().value;
             assert_eq!(reply.results, [Ok(()); 16]);
             granted_total = reply.credits.granted_total;

@@ -1,5 +1,6 @@
 use qblock_protocol::message::block::{
-    Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError, VoteResult,
+    AcceptMode, Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError,
+    VoteResult,
 };
 use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record};
 
@@ -87,7 +88,7 @@ fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
         let (key, ballot) = (create_key(0, 0), Ballot::from_fence(NEXT_EPOCH));
         let (record, content) = (Record::ABSENT, Content::Omitted);
         let proposal = Proposal { key, ballot, record, content, committed_ballot: None };
-        let admission = Admission::WriteBack { is_version_committed: false };
+        let admission = Admission::WriteBack;
         cluster.send_accept(0, admission, &proposal).await.unwrap();
 
         let marks = vec![CommitMark { key, ballot, missed_by: None }];
@@ -98,5 +99,19 @@ fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
             state.is_some_and(|state| state.is_committed && state.ballot > ballot)
         };
         wait_until(|| ALL_NODES.into_iter().all(is_resolved)).await;
+    });
+}
+
+#[test]
+fn keeps_vote_of_floor_for_key_whose_payload_is_persisted() {
+    run_test(32, async |cluster| {
+        detach_uncleanly(cluster).await;
+        raise_floor(cluster).await.unwrap();
+        let (mode, proposal) = (AcceptMode::PersistOnly, cluster.create_proposal(0, 1));
+
+        cluster.send_accept_in_mode(0, Admission::Unreserved, mode, &proposal).await.unwrap();
+
+        let state = cluster.node(0).store().get_state(proposal.key).unwrap();
+        assert_eq!((state.ballot, state.record), (Ballot::from_fence(NEXT_EPOCH), Record::ABSENT));
     });
 }

@@ -10,8 +10,8 @@ use qblock_controller::{MemoryLog, ServiceConfig};
 use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::message::block::{
-    Accept, Admission, BlockError, Commit, CommitMark, Prepare, Proposal, Stage, UpdateCredits,
-    VoteHeader,
+    Accept, AcceptMode, Admission, BlockError, Commit, CommitMark, Prepare, Proposal, Stage,
+    UpdateCredits, VoteHeader,
 };
 use qblock_protocol::message::control::NodeDescription;
 use qblock_protocol::message::session::PushState;
@@ -181,7 +181,13 @@ impl TestCluster {
     }
 
     pub fn create_accept(&self, admission: Admission, proposals: Vec<Proposal>) -> Accept {
-        Accept { header: self.create_header(), admission, credits: None, proposals }
+        Accept {
+            header: self.create_header(),
+            admission,
+            mode: AcceptMode::Unconditional,
+            credits: None,
+            proposals,
+        }
     }
 
     pub async fn send_accept(
@@ -190,19 +196,24 @@ impl TestCluster {
         admission: Admission,
         proposal: &Proposal,
     ) -> Result<(), BlockError> {
-        let request = self.create_accept(admission, vec![proposal.clone()]);
+        self.send_accept_in_mode(index, admission, AcceptMode::Unconditional, proposal).await
+    }
+
+    pub async fn send_accept_in_mode(
+        &self,
+        index: usize,
+        admission: Admission,
+        mode: AcceptMode,
+        proposal: &Proposal,
+    ) -> Result<(), BlockError> {
+        let request = Accept { mode, ..self.create_accept(admission, vec![proposal.clone()]) };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 
     pub async fn send_stage(&self, index: usize, proposal: &Proposal) -> Result<(), BlockError> {
         let (credits, proposals) = (UpdateCredits::default(), vec![proposal.clone()]);
-        let request = Stage {
-            header: self.create_header(),
-            is_admitted: false,
-            credits,
-            age: Duration::ZERO,
-            proposals,
-        };
+        let request =
+            Stage { header: self.create_header(), credits, age: Duration::ZERO, proposals };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 
@@ -213,7 +224,12 @@ impl TestCluster {
     ) -> Result<BlockState, BlockError> {
         let header = self.create_header();
         let ballot = Ballot::from_fence(header.attach_epoch).to_next_round(1);
-        self.connections[index].call(&Prepare { header, key, ballot }).await.unwrap().unwrap().value
+        self.connections[index]
+            .call(&Prepare { header, key, ballot, is_write_back: false })
+            .await
+            .unwrap()
+            .unwrap()
+            .value
     }
 
     /// Has the given nodes accept and commit `sequence` for each block.

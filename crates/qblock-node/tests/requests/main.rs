@@ -8,5 +8,7 @@ mod listing;
 mod patches;
 mod pushed_state;
 mod reclamation;
+mod retention;
 mod staging;
+mod two_phase;
 mod voting;

@@ -23,11 +23,12 @@ fn create_patch(
 fn stores_whole_blocks_when_pending_patches_exceed_their_share_of_log() {
     run_test(100, async |cluster| {
         cluster.write_blocks(&ALL_NODES, 0..4, 1).await;
-        let credits = UpdateCredits { spent_total: 0, requested_count: 4 };
+        let credits = UpdateCredits { requested_count: 4, ..Default::default() };
         cluster.connection(0).call(&credits).await.unwrap();
         let patches = [0, 1, 2, 3].map(|block_index| create_patch(cluster, block_index, 2, 6));
         let proposals = patches.iter().map(|(proposal, _)| proposal.clone()).collect();
-        let credits = Some(UpdateCredits { spent_total: 4, requested_count: 0 });
+        let credits =
+            Some(UpdateCredits { spent_total: 4, attached_count: 4, ..Default::default() });
         let request = Accept { credits, ..cluster.create_accept(Admission::Reserved, proposals) };
 
         let vote = cluster.connection(0).call(&request).await.unwrap().unwrap();

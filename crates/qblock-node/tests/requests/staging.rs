@@ -87,3 +87,19 @@ fn reserves_slot_for_patch_only_on_member_without_its_base() {
         assert_eq!(ALL_NODES.map(|index| cluster.get_usage(index).reserved_slots), [0, 0, 1]);
     });
 }
+
+#[test]
+fn accepts_omitted_content_whose_stage_still_waits_for_file_growth() {
+    run_test(64, async |cluster| {
+        let proposal = cluster.create_proposal(0, 1);
+        let omitted = omit_content(&proposal);
+
+        let results = tokio::join!(
+            biased;
+            cluster.send_stage(0, &proposal),
+            cluster.send_accept(0, Admission::Unreserved, &omitted),
+        );
+
+        assert_eq!(results, (Ok(()), Ok(())));
+    });
+}

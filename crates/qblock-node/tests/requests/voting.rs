@@ -1,4 +1,6 @@
-use qblock_protocol::message::block::{Accept, Admission, BlockError, Prepare, VoteError};
+use qblock_protocol::message::block::{
+    Accept, AcceptMode, Admission, BlockError, Prepare, VoteError,
+};
 use qblock_protocol::{
     AttachEpoch, BlockIndex, Content, GroupEpoch, GroupId, LayerId, PageMask, PayloadStatus,
     RecordKind, Version, VolumeEntry, VolumeId,
@@ -92,20 +94,26 @@ fn recovers_latest_fence_after_power_loss_across_journal_snapshots() {
 }
 
 #[test]
-fn accepts_without_payload_on_full_node_only_if_version_is_committed() {
+fn accepts_without_payload_on_full_node_only_if_version_is_replicated() {
     run_test(32, async |cluster| {
         cluster.write_blocks(&ALL_NODES, 0..32 - RESERVE_SLOTS, 1).await;
-        let write_back = async |block_index, is_version_committed| {
-            let admission = Admission::WriteBack { is_version_committed };
-            cluster.send_accept(0, admission, &cluster.create_proposal(block_index, 1)).await
+        let write_back = async |block_index, admission, mode| {
+            cluster
+                .send_accept_in_mode(0, admission, mode, &cluster.create_proposal(block_index, 1))
+                .await
         };
         let mut block_index = 100;
-        while write_back(block_index, false).await.is_ok() {
+        while write_back(block_index, Admission::WriteBack, AcceptMode::Unconditional).await.is_ok()
+        {
             block_index += 1;
         }
+        write_back(block_index, Admission::Repair, AcceptMode::Unconditional).await.unwrap_err();
         assert_eq!(cluster.node(0).store().get_state(create_key(block_index, 0)), None);
 
-        assert_eq!(write_back(block_index, true).await, Ok(()));
+        assert_eq!(
+            write_back(block_index, Admission::Repair, AcceptMode::Replicated).await,
+            Ok(())
+        );
 
         let state = cluster.node(0).store().get_state(create_key(block_index, 0)).unwrap();
         assert_eq!(state.payload_status, PayloadStatus::Missing);
@@ -135,8 +143,12 @@ fn rejects_accept_below_prepared_ballot() {
     run_test(64, async |cluster| {
         cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
         let (header, proposal) = (cluster.create_header(), cluster.create_proposal(0, 2));
-        let prepare =
-            Prepare { header, key: proposal.key, ballot: proposal.ballot.to_next_round(1) };
+        let prepare = Prepare {
+            header,
+            key: proposal.key,
+            ballot: proposal.ballot.to_next_round(1),
+            is_write_back: false,
+        };
         cluster.connection(0).call(&prepare).await.unwrap().unwrap().value.unwrap();
 
         let result = cluster.send_accept(0, Admission::Unreserved, &proposal).await;
@@ -162,7 +174,7 @@ fn rejects_write_back_below_fence() {
         let proposal = cluster.create_proposal(0, 1);
         cluster.change_volume(&[0], |volume| volume.attach_epoch = AttachEpoch::new(2)).await;
 
-        let admission = Admission::WriteBack { is_version_committed: false };
+        let admission = Admission::WriteBack;
         let result = cluster.send_accept(0, admission, &proposal).await;
 
         assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");

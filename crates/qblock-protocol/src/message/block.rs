@@ -9,9 +9,9 @@ use smallvec::SmallVec;
 
 use super::session::{LogPosition, Witness};
 use crate::{
-    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
-    GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version,
-    VolumeId, define_methods,
+    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEntry,
+    GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PageMask, Pages, REPLICA_COUNT, Record,
+    ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId, define_methods,
 };
 
 define_methods! {
@@ -26,9 +26,7 @@ define_methods! {
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
     20: CacheCopy => bool, [Admin, Gateway];
-    21: SyncCommit => (), [Admin, Gateway];
-    22: AcquirePermit => bool, [Admin, Gateway];
-    23: ReleasePermit => (), [Admin, Gateway];
+    21: FenceReservations => bool, [Node];
 }
 
 impl Stage {
@@ -132,6 +130,9 @@ pub enum BlockError {
     /// record and must never vote on it again.
     #[error("no snapshot or volume head can see the key")]
     Unreachable,
+    /// The sender repeats the write in two phases.
+    #[error("the write relies on a reservation that another member has ended")]
+    ReservationFenced,
 }
 
 /// Reads blocks of one stripe through the layer chain that starts at `top_layer_id`.
@@ -177,6 +178,8 @@ pub struct Prepare {
     pub header: VoteHeader,
     pub key: BlockKey,
     pub ballot: Ballot,
+    /// Whether the key's record may be uncommitted, so that the node may use its write-back rows.
+    pub is_write_back: bool,
 }
 
 /// A record proposed for one block.
@@ -197,8 +200,6 @@ pub struct Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub header: VoteHeader,
-    /// Whether a majority had reserved the write before, so that it may use the recovery reserve.
-    pub is_admitted: bool,
     pub credits: UpdateCredits,
     /// Time since the write was submitted. A full node gives freed space to the oldest writes.
     pub age: Duration,
@@ -213,12 +214,26 @@ pub enum Admission {
     Reserved,
     /// The ordinary limits for new blocks and overwrites apply.
     Unreserved,
-    /// Write-back or resolution (R4), which has its own share of the recovery reserve. If
-    /// `is_version_committed`, the node may accept without payload (R1).
-    WriteBack { is_version_committed: bool },
-    /// A first attempt at a write-back, which may succeed without this node. It leaves the share
-    /// free, and never omits the payload.
+    /// Write-back or resolution (R4). May use the retained slots and the write-back share.
+    WriteBack,
+    /// A write-back that can succeed without a slot on this node. With [`AcceptMode::Replicated`]
+    /// the node may accept the record without payload (R1).
     Repair,
+}
+
+/// Why a reader can complete the write without one member, even if another one is full (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AcceptMode {
+    /// The records have no payload, or are written back.
+    Unconditional,
+    /// Every member has reserved the slots, in these epochs, in the order of the group's members.
+    OnePhase([ReservationEpoch; REPLICA_COUNT]),
+    /// The first of two phases. The node promises the ballot and makes the payload durable, but
+    /// does not accept the record. It keeps the payload until that ballot or a higher one commits.
+    PersistOnly,
+    /// The payload is durable on a majority: the record is committed, a member reports it as
+    /// replicated, or `PersistOnly` succeeded under the same ballot and group epoch.
+    Replicated,
 }
 
 /// Paxos phase 2 for blocks of one stripe. Record and payload are durable before the reply (R1).
@@ -226,6 +241,7 @@ pub enum Admission {
 pub struct Accept {
     pub header: VoteHeader,
     pub admission: Admission,
+    pub mode: AcceptMode,
     /// Applied before the proposals, also if the request is refused.
     pub credits: Option<UpdateCredits>,
     pub proposals: Vec<Proposal>,
@@ -242,17 +258,36 @@ pub struct WriteReply {
 ///
 /// Both sides count from the start of the connection and keep the highest total seen, so lost,
 /// repeated and reordered messages do no harm. The sender holds `granted_total - spent_total`
-/// credits, and returns them by counting them as spent.
+/// credits, and returns them by counting them as both spent and returned.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct UpdateCredits {
     pub spent_total: u64,
+    /// The part of `spent_total` on which no write relies.
+    pub returned_total: u64,
+    /// Number of spent credits that belong to this request's proposals.
+    pub attached_count: u32,
     /// Number of unspent credits that the sender asks to hold.
     pub requested_count: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CreditGrant {
     pub granted_total: u64,
+    /// Applies to the connection's unspent credits, and to the blocks that the request staged.
+    pub epoch: ReservationEpoch,
+    /// Partners that have not confirmed the node's latest [`FenceReservations`].
+    pub excluded_node_ids: Vec<NodeId>,
+    /// Revision of the node's cluster state. A partner from a later one may have missed a fence.
+    pub revision: Revision,
+}
+
+impl CreditGrant {
+    /// Returns the epoch if a one-phase write to `group` may rely on it.
+    pub fn get_epoch(&self, group: &GroupEntry) -> Option<ReservationEpoch> {
+        let is_excluded = |member: &Member| self.excluded_node_ids.contains(&member.node_id);
+        (group.revision <= self.revision && !group.members.iter().any(is_excluded))
+            .then_some(self.epoch)
+    }
 }
 
 /// Drops staged content that will not be accepted.
@@ -277,26 +312,14 @@ pub struct Commit {
     pub witnesses: Vec<Witness>,
 }
 
-/// Like [`Commit`], but the marks are durable before the reply.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SyncCommit(pub Commit);
-
-/// The key and version of a write's first block.
-pub type PermitId = (BlockKey, Version);
-
-/// Asks to write blocks that a full partner will miss. The node keeps the total of its permits
-/// within that partner's write-back share, and replies `false` if it has none free for a while.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AcquirePermit {
-    pub permit_id: PermitId,
-    pub missing_node_id: NodeId,
-    pub block_count: u32,
-}
-
-/// Returns a permit whose blocks have durable commit marks, or were never sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReleasePermit {
-    pub permit_id: PermitId,
+/// Has a partner durably refuse one-phase writes that rely on `member`'s epochs below `epoch`.
+///
+/// The reply is `true` if each entry of their shared groups that was then unsettled on the partner
+/// has since received a durable commit mark (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FenceReservations {
+    pub member: Member,
+    pub epoch: ReservationEpoch,
 }
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).

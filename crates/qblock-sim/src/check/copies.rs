@@ -1,12 +1,12 @@
 //! Comparison of the nodes' stores with what they have accepted and what is committed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::rc::Rc;
 
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, ClusterState, GroupEpoch, LayerId, Member, PayloadStatus,
-    QUORUM_SIZE, Record, RecordKind,
+    QUORUM_SIZE, Record, RecordKind, Version,
 };
 use qblock_store::{DropCounts, LogSequence};
 use tokio::time::Instant;
@@ -27,6 +27,8 @@ pub(crate) struct CopyMonitor {
 #[derive(Default)]
 struct NodeView {
     entries: BTreeMap<BlockKey, BlockState>,
+    /// Includes the versions that are persisted, which `entries` does not show.
+    pending_payloads: BTreeSet<(BlockKey, Version)>,
     obligations: BTreeMap<(BlockKey, Ballot), Obligation>,
     sequence: Option<LogSequence>,
     drops: Option<DropCounts>,
@@ -167,6 +169,7 @@ impl CopyMonitor {
     fn scan_node(&mut self, groups: &GroupLog, node: &RunningNode) -> &mut NodeView {
         let view = self.nodes.entry(node.name.clone()).or_default();
         view.entries.clear();
+        view.pending_payloads.clear();
         for group_id in node.store().list_group_ids() {
             let group = groups.get_latest_entry(group_id);
             let member = node.get_member().filter(|member| group.members.contains(member));
@@ -176,6 +179,8 @@ impl CopyMonitor {
                 let payload_status =
                     if is_intact { PayloadStatus::Present } else { payload_status };
                 view.entries.insert(key, BlockState { payload_status, ..state });
+                let versions = node.store().list_pending_payloads(key).into_iter();
+                view.pending_payloads.extend(versions.map(|version| (key, version)));
                 let history = self.keys.entry(key).or_default();
                 history.record_ballot(&node.name, ballot);
                 if let Some((_, committed)) = node.store().get_committed_record(key) {
@@ -280,10 +285,12 @@ impl CopyMonitor {
 
     /// Returns whether the node has the payload of `record`, or a complete successor.
     fn has_copy(&self, name: &str, key: BlockKey, record: Record) -> bool {
-        let state = self.nodes.get(name).and_then(|view| view.entries.get(&key));
-        state.is_some_and(|state| {
-            state.record.version >= record.version && state.payload_status == PayloadStatus::Present
-        })
+        let Some(view) = self.nodes.get(name) else { return false };
+        view.pending_payloads.contains(&(key, record.version))
+            || view.entries.get(&key).is_some_and(|state| {
+                state.record.version >= record.version
+                    && state.payload_status == PayloadStatus::Present
+            })
     }
 
     /// Checks that every majority of each current replica set has a copy of each required record.
@@ -326,7 +333,7 @@ impl CopyMonitor {
     }
 
     /// Returns whether the node has replaced `record` in a vote after `activation`. R1 lets such a
-    /// vote omit the payload of a committed version.
+    /// vote omit the payload of a replicated version.
     fn has_voted_for_successor(
         &self,
         name: &str,

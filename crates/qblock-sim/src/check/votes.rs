@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Accept, Admission, Proposal, Read, ReadReply, Stage, VoteHeader,
+    Accept, AcceptMode, Admission, Proposal, Read, ReadReply, Stage, VoteHeader,
 };
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, Content, GroupEpoch, PAGES_PER_BLOCK,
@@ -83,17 +83,20 @@ impl VoteLog {
             self.staged_values.extend(proposals.iter().map(|proposal| {
                 ((proposal.key, proposal.record.version), list_values(&proposal.content))
             }));
-        } else if let Some(Accept { header, admission, proposals, .. }) = message.decode_request() {
+        } else if let Some(Accept { header, admission, mode, proposals, .. }) =
+            message.decode_request()
+        {
             self.record_values(&proposals);
-            if !matches!(admission, Admission::WriteBack { .. } | Admission::Repair) {
+            if !matches!(admission, Admission::WriteBack | Admission::Repair) {
                 let epoch = self
                     .writer_epochs
                     .entry((message.sender.clone(), header.volume_id))
                     .or_default();
                 *epoch = header.attach_epoch.max(*epoch);
             }
-            let needs_payload = admission != Admission::WriteBack { is_version_committed: true };
-            let acceptances = proposals.iter().map(|&Proposal { key, ballot, record, .. }| {
+            let needs_payload = (admission, mode) != (Admission::Repair, AcceptMode::Replicated);
+            let voted = proposals.iter().filter(|_| mode != AcceptMode::PersistOnly);
+            let acceptances = voted.map(|&Proposal { key, ballot, record, .. }| {
                 let has_payload = needs_payload && record.kind == RecordKind::Payload;
                 Acceptance { key, ballot, record, has_payload, group_epoch: header.group_epoch }
             });

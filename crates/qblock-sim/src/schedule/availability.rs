@@ -3,29 +3,62 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use qblock_protocol::NodeMode;
+use qblock_protocol::message::block::Commit;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use tokio::time::{Instant, sleep};
+use qblock_protocol::{NodeMode, PAGES_PER_BLOCK, VolumeEntry};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{AMPLE_SLOT_COUNT, Driver};
-use crate::{RequestError, wait_until};
+use crate::{RequestError, RuleAction, wait_until};
 
 /// Time in which a request must succeed once a majority is reachable.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
 
 impl Driver {
-    /// Checks promise 3: with all controllers and one node down, a new gateway reads every block.
-    /// Disks stay as full as the faults left them.
+    /// Checks promise 3 without one node, and then at once without another one instead. Disks stay
+    /// as full as the faults left them.
     pub(super) async fn check_availability(&self) {
         let cluster = &self.cluster;
         cluster.increment_counter("checks.availability");
         cluster.network().remove_faults();
-        let node_names = cluster.list_node_names();
-        let absent_name = match cluster.count_damaged_nodes() {
-            0 => self.pick_item(&node_names),
-            _ => self.faulty_node_name.borrow().clone(),
-        };
+        if self.draw_bool(0.5) {
+            self.write_without_marks().await;
+        }
+        for _ in 0..2 {
+            let absent_name = match cluster.count_damaged_nodes() {
+                0 => self.pick_item(&cluster.list_node_names()),
+                _ => self.faulty_node_name.borrow().clone(),
+            };
+            self.read_without_node(&absent_name).await;
+        }
+    }
+
+    /// Writes every block while all commit marks are lost, and one node receives nothing and has its
+    /// filesystem filled.
+    async fn write_without_marks(&self) {
+        let cluster = &self.cluster;
+        let full_name = self.pick_item(&cluster.list_node_names());
+        cluster.fill_filesystem(&full_name, 0);
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.sender.starts_with("gateway")
+                && (message.is_to(&full_name) || message.is_request::<Commit>())
+        });
+        let mut writes = Vec::new();
+        for volume in self.list_volumes() {
+            let gateway = self.get_writer(&volume.name);
+            let pages = self.schedule.workload.list_regions().into_iter().flatten();
+            writes.extend(pages.step_by(PAGES_PER_BLOCK).map(|page_index| {
+                cluster.write(&gateway, &volume.name, page_index..page_index + 1)
+            }));
+        }
+        let _ = timeout(self.draw_duration(MAX_BURST_DURATION), join_all(writes)).await;
+    }
+
+    /// With all controllers and `absent_name` down, a new gateway reads every volume and snapshot.
+    async fn read_without_node(&self, absent_name: &str) {
+        let (cluster, node_names) = (&self.cluster, self.cluster.list_node_names());
         tracing::info!(absent_name, "checking availability");
         for name in cluster.list_process_names() {
             match node_names.contains(&name) && name != absent_name {
@@ -33,13 +66,24 @@ impl Driver {
                 false => cluster.kill_process(&name),
             }
         }
+        cluster.network().remove_faults();
         let gateway = cluster.add_gateway();
         for volume in self
             .list_volumes()
             .iter()
             .filter(|volume| cluster.has_acknowledged_data(volume.volume_id))
         {
-            self.read_export(&gateway, &volume.name).await;
+            // Without controllers, a snapshot that the nodes have not received cannot be opened.
+            let mut volume = VolumeEntry::clone(volume);
+            volume.snapshots.retain(|snapshot| {
+                cluster.list_running_nodes().iter().all(|node| {
+                    let state = node.cluster().state();
+                    state
+                        .get_volume(volume.volume_id)
+                        .is_some_and(|entry| entry.snapshots.contains(snapshot))
+                })
+            });
+            self.read_volume(&gateway, &volume).await;
         }
     }
 
@@ -77,11 +121,7 @@ impl Driver {
     pub(super) async fn check_final_requests(&self) {
         for volume in self.list_volumes() {
             let (name, gateway) = (&volume.name, self.pick_gateway());
-            let snapshots =
-                volume.snapshots.iter().map(|snapshot| format!("{name}@{}", snapshot.name));
-            for export in snapshots.chain([name.clone()]) {
-                self.read_export(&gateway, &export).await;
-            }
+            self.read_volume(&gateway, &volume).await;
             let transfer = VolumeCommand::Transfer { gateway_name: gateway.clone() };
             retry_until_success(&format!("a write to {name}"), async || {
                 let result = self.cluster.write(&gateway, name, self.draw_pages(0.0)).await;
@@ -92,6 +132,17 @@ impl Driver {
             })
             .await;
         }
+    }
+
+    async fn read_volume(&self, gateway: &str, volume: &VolumeEntry) {
+        let name = &volume.name;
+        let snapshots = volume.snapshots.iter().map(|snapshot| format!("{name}@{}", snapshot.name));
+        for export in snapshots.chain([name.clone()]) {
+            self.read_export(gateway, &export).await;
+        }
+        let read_status =
+            async || self.cluster.is_hole(gateway, name, self.draw_pages(1.0).start).await;
+        retry_until_success(&format!("promise 3: block status of {name}"), read_status).await;
     }
 
     async fn read_export(&self, gateway: &str, export: &str) {

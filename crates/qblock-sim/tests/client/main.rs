@@ -4,7 +4,6 @@ mod allocation;
 mod attachment;
 mod discard_space;
 mod model;
-mod permits;
 mod read_copies;
 mod replication;
 mod requests;

@@ -150,7 +150,7 @@ fn completes_write_after_higher_promise_to_reader() {
         let version =
             cluster.get_node("node-0").unwrap().store().get_state(key).unwrap().record.version;
         let next_ballot: Ballot = Version { sequence: version.sequence + 1, ..version }.to_ballot();
-        client.cluster().resolve_block(key, next_ballot).await.unwrap();
+        client.cluster().resolve_block(key, next_ballot, true).await.unwrap();
 
         let patch = write_data(&volume, 0, PAGE, 2).await;
 
@@ -240,7 +240,7 @@ fn reads_parent_after_resolution_of_unwritten_block_of_clone() {
 
         client
             .cluster()
-            .resolve_block(get_head_key(cluster, &clone, 0), Ballot::ZERO)
+            .resolve_block(get_head_key(cluster, &clone, 0), Ballot::ZERO, true)
             .await
             .unwrap();
 

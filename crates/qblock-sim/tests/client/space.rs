@@ -6,17 +6,16 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
-use qblock_protocol::message::block::{Accept, AcquirePermit, SyncCommit};
+use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, Setting};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
-use tokio::time::{sleep, timeout};
+use qblock_sim::{Cluster, RuleAction};
+use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
     create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
-    get_head_key, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
-    write_data,
+    measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
@@ -163,31 +162,6 @@ fn refuses_new_blocks_when_no_node_has_free_space_for_third_copy() {
 }
 
 #[test]
-fn limits_blocks_that_full_member_misses_until_commit_marks_are_durable() {
-    // R13 never lets a node relocate its only group, so the small node needs many.
-    let options = ClusterOptions { group_count: 256, ..create_options(&[400, 400, 400, 48]) };
-    run_scenario(options, create_config("first"), async |cluster, client, volume| {
-        cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<OfferGroups>());
-        let mut offsets = (0..).map(|index| index * STRIPE).filter(|&offset| {
-            let group_id = cluster.compute_group_id(get_head_key(cluster, &volume, offset));
-            cluster.list_member_names(group_id).contains(&"node-3".to_owned())
-        });
-        while client.get_counters().missed_block_count < 10 {
-            write_data(&volume, offsets.next().unwrap(), BLOCK, 1).await;
-        }
-        cluster.network().add_rule(RuleAction::Hold, |message| message.is_request::<SyncCommit>());
-
-        let writes = offsets.take(10).map(|offset| volume.write(offset, generate_data(2, BLOCK)));
-        let results = join_all(writes.map(|write| timeout(Duration::from_secs(1), write))).await;
-
-        let acknowledged_count = results.into_iter().flatten().flatten().count();
-        assert_eq!(acknowledged_count as u32, create_config("").reserve_share_blocks);
-        cluster.network().remove_faults();
-        cluster.wait_until_healed().await;
-    });
-}
-
-#[test]
 fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
     run_on_full_cluster(async |cluster, client, volume, end| {
         // The cluster has free space, but relocation makes no progress, so the members keep writes
@@ -222,20 +196,18 @@ fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
 }
 
 #[test]
-fn completes_admitted_write_whose_holders_fill_while_its_permit_fails() {
+fn completes_admitted_write_whose_holders_fill_while_its_accepts_are_lost() {
     run_on_three_nodes(async |cluster, _, volume| {
         write_data(&volume, 0, STRIPE, 1).await;
         cluster.cut_power("node-2");
         write_data(&volume, STRIPE, BLOCK, 2).await;
         sleep(TIMEOUT / 4).await;
         let network = cluster.network();
-        let rule_id =
-            network.add_rule(RuleAction::Drop, |message| message.is_request::<AcquirePermit>());
-        let permit_request =
-            network.wait_for_message(|message| message.is_request::<AcquirePermit>());
+        let rule_id = network.add_rule(RuleAction::Drop, |message| message.is_request::<Accept>());
+        let accept = network.wait_for_message(|message| message.is_request::<Accept>());
 
         let (data, ()) = join(write_data(&volume, 3 * STRIPE - BLOCK, 2 * BLOCK, 3), async {
-            permit_request.await;
+            accept.await;
             let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.03));
             cluster.administer(command).await.unwrap();
             network.remove_rule(rule_id);

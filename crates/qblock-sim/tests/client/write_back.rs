@@ -1,24 +1,28 @@
-//! Promise 3 when a full member must store writes whose commit marks were lost.
+//! Promise 3 when a full member must accept writes whose commit marks were lost.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_client::Volume;
-use qblock_protocol::message::block::{Accept, Commit, Prepare, SyncCommit};
+use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::OfferGroups;
+use qblock_protocol::{Content, PageMask, Pages, Record, RecordKind, Version};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, STRIPE, assert_content, create_config, create_options, create_volume, generate_data,
-    get_entry, get_head_key, open_as, run_scenario, write_data,
+    get_entry, get_head_key, measure_duration, open_as, run_scenario, write_data,
 };
 
 const FAILING_NODE: &str = "node-0";
 /// Shorter than the time after which the holders would resolve the writes themselves.
 const BURST_DURATION: Duration = Duration::from_millis(500);
+
+/// Longer than every timeout of a node.
+const RESOLUTION_DELAY: Duration = Duration::from_secs(60);
 
 fn list_members(cluster: &Cluster, volume: &Volume, offset: u64) -> [String; 3] {
     cluster.list_member_names(cluster.compute_group_id(get_head_key(cluster, volume, offset)))
@@ -56,8 +60,7 @@ async fn write_without_marks(
 ) -> Vec<(String, u64)> {
     let network = cluster.network();
     network.add_rule(RuleAction::Hold, move |message| {
-        message.sender.starts_with(client_prefix)
-            && (message.is_request::<Commit>() || message.is_request::<SyncCommit>())
+        message.sender.starts_with(client_prefix) && message.is_request::<Commit>()
     });
     let writes = blocks.into_iter().map(async |(volume, offset)| {
         let write = volume.write(offset, generate_data(offset, BLOCK));
@@ -122,6 +125,7 @@ fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
 
         let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
 
+        assert_eq!(acknowledged_blocks.len(), 24);
         assert_readable(cluster, acknowledged_blocks).await;
     });
 }
@@ -155,14 +159,20 @@ fn reads_blocks_missed_by_member_that_repair_fills_after_its_return() {
 fn leaves_share_of_full_member_free_while_other_two_can_commit() {
     run_with_full_member(async |cluster, volume, offset| {
         let node = cluster.get_node("node-3").unwrap();
-        cluster.network().add_rule(RuleAction::Drop, |message| {
-            message.is_from("first")
-                && message.is_request::<Accept>()
-                && !message.is_to(FAILING_NODE)
-        });
+        let (key, data) = (get_head_key(cluster, volume, offset), generate_data(2, BLOCK));
+        let version =
+            Version { attach_epoch: get_entry(cluster, volume).attach_epoch, sequence: 1 };
+        let record = Record { version, kind: RecordKind::Payload };
+        let content = Content::Block(Pages::new(key, PageMask::ALL, data.clone()));
+        let store = cluster.get_node(FAILING_NODE).unwrap().store().clone();
+        let mut reservation = store.reserve(SpaceClass::NewBlock, 1).await.unwrap();
 
-        let data = generate_data(2, BLOCK);
-        timeout(Duration::from_secs(20), volume.write(offset, data.clone())).await.unwrap_err();
+        // A one-phase write has reached only this member, which is in the majority that resolves it.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Prepare>() && message.is_to("node-3")
+        });
+        store.accept(key, version.to_ballot(), record, &content, &mut reservation).unwrap();
+        sleep(Duration::from_secs(20)).await;
 
         assert_content(&open_as(cluster, "reader", "disk").await, offset, &data).await;
         let free_slots = node.store().count_available_slots(SpaceClass::WriteBack);
@@ -185,21 +195,23 @@ fn reads_blocks_missed_by_member_that_fills_after_revoking_their_credits() {
         network.add_rule(RuleAction::Hold, |message| {
             message.is_from("writer") && message.is_to("node-2")
         });
-        let permit_count = client.get_counters().permit_count;
+        let two_phase_stripe_count = client.get_counters().two_phase_stripe_count;
         let blocks = (1..=14).map(|index| (&volume, index * STRIPE));
         let acknowledged_blocks = crash_during_burst(cluster, blocks.collect()).await;
         assert_eq!(acknowledged_blocks.len(), 14);
-        assert_eq!(client.get_counters().permit_count, permit_count);
+        assert_eq!(client.get_counters().two_phase_stripe_count, two_phase_stripe_count);
 
         // New blocks win their race with the resolution of the pending ones.
         let rule_id = network.add_rule(RuleAction::Hold, |message| message.is_request::<Prepare>());
         let fill = async {
             let mut offset = BLOCK;
-            while other_volume.write(offset, generate_data(1, BLOCK)).await.is_ok() {
+            loop {
+                other_volume.write(offset, generate_data(1, BLOCK)).await.ok();
                 offset += BLOCK;
+                sleep(Duration::from_millis(10)).await;
             }
         };
-        timeout(Duration::from_secs(4), fill).await.ok();
+        timeout(RESOLUTION_DELAY, fill).await.ok();
         assert!(cluster.get_node("node-2").unwrap().get_counters().credit_revocation_count > 0);
         network.remove_rule(rule_id);
 
@@ -233,7 +245,7 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
 
         kill_node_and_controllers(cluster, FAILING_NODE);
         cluster.start_process("node-2");
-        sleep(Duration::from_secs(4)).await;
+        sleep(RESOLUTION_DELAY).await;
         network.remove_rule(rule_id);
 
         assert_readable(cluster, acknowledged_blocks).await;
@@ -292,4 +304,87 @@ fn reads_blocks_that_full_member_missed_when_nodes_of_two_groups_are_down() {
         assert!(acknowledged_blocks.len() >= 4, "acknowledged_blocks={acknowledged_blocks:?}");
         assert_readable(cluster, acknowledged_blocks).await;
     });
+}
+
+#[test]
+fn reads_overwrites_of_blocks_that_full_member_lacks_after_repeated_failures() {
+    run_scenario(create_options(&[400, 400, 56]), create_config("first"), async |cluster, _, _| {
+        let mut acknowledged_blocks = Vec::new();
+        for name in ["writer-0", "writer-1", "writer-2"] {
+            let writer = create_writer(cluster, name).await;
+            cluster.kill_process("node-2");
+            let blocks = Vec::from_iter((0..30).map(|index| (&writer, index * STRIPE)));
+            for &(_, offset) in &blocks {
+                write_data(&writer, offset, BLOCK, 1).await;
+            }
+            acknowledged_blocks.extend(write_without_marks(cluster, name, blocks).await);
+            kill_node_and_controllers(cluster, FAILING_NODE);
+            cluster.start_process("node-2");
+
+            assert_readable(cluster, acknowledged_blocks.clone()).await;
+            cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
+            sleep(Duration::from_secs(10)).await;
+        }
+        assert_eq!(acknowledged_blocks.len(), 90);
+    });
+}
+
+#[test]
+fn reads_returned_version_from_member_that_only_persisted_it() {
+    run_with_full_member(async |cluster, volume, offset| {
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, |message| {
+            let mode = message.decode_request::<Accept>().map(|accept| accept.mode);
+            message.is_from("first")
+                && !message.is_to(FAILING_NODE)
+                && mode == Some(AcceptMode::Replicated)
+        });
+        let data = generate_data(offset, BLOCK);
+        timeout(BURST_DURATION, volume.write(offset, data)).await.unwrap_err();
+        network.add_rule(RuleAction::Hold, |message| message.is_from("first"));
+        let members = list_members(cluster, volume, offset);
+        let holder =
+            members.iter().find(|name| ![FAILING_NODE, "node-3"].contains(&name.as_str())).unwrap();
+        let blocks = vec![("disk".to_owned(), offset)];
+        kill_node_and_controllers(cluster, holder);
+        let full_node = cluster.get_node("node-3").unwrap();
+        let slot_count = full_node.store().count_available_slots(SpaceClass::WriteBack);
+        let _reservation =
+            full_node.store().reserve(SpaceClass::WriteBack, slot_count).await.unwrap();
+        assert_readable(cluster, blocks.clone()).await;
+
+        cluster.kill_process(FAILING_NODE);
+        cluster.start_process(holder);
+
+        assert_readable(cluster, blocks).await;
+    });
+}
+
+#[test]
+fn delays_no_overwrite_while_one_nearly_full_member_is_paused() {
+    for paused_name in ["node-0", "node-1", "node-2"] {
+        run_scenario(
+            create_options(&[300; 3]),
+            create_config("first"),
+            async |cluster, _, volume| {
+                for index in 0..272 {
+                    write_data(&volume, index * BLOCK, BLOCK, 1).await;
+                }
+                cluster.pause_process(paused_name);
+
+                let writers = (0..4).map(async |index| {
+                    let mut durations = Vec::new();
+                    for seed in 0..200 {
+                        durations.push(
+                            measure_duration(write_data(&volume, index * BLOCK, BLOCK, seed)).await,
+                        );
+                    }
+                    durations
+                });
+                let max_duration = join_all(writers).await.into_iter().flatten().max().unwrap();
+
+                assert!(max_duration < Duration::from_millis(50), "max_duration={max_duration:?}");
+            },
+        );
+    }
 }

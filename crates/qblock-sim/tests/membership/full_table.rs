@@ -2,10 +2,12 @@
 
 use std::rc::Rc;
 
+use futures::future::join_all;
 use qblock_client::ErrorKind;
 use qblock_protocol::PAGES_PER_BLOCK;
+use qblock_protocol::message::block::{Commit, Prepare};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -118,6 +120,7 @@ fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_witho
         kill_controllers(&cluster);
         let gateway = cluster.add_gateway();
 
+        assert!(cluster.is_hole(&gateway, VOLUME, 0).await.unwrap());
         let discarded = cluster.read(&gateway, VOLUME, pages).await;
         assert!(discarded.unwrap().iter().all(|&value| value == 0));
         for (block_index, &value) in LIVE_BLOCK_INDEXES.zip(&values) {
@@ -126,5 +129,37 @@ fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_witho
         cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
         cluster.wait_until_healed().await;
         assert_live_values(&cluster, &values).await;
+    });
+}
+
+#[test]
+fn reads_blocks_without_commit_marks_through_member_whose_table_repair_has_filled() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![200, 200, 32], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.kill_process("node-2");
+        let mut values = Vec::new();
+        for block_index in 0..100 {
+            values.push(write_block(&cluster, block_index).await);
+        }
+        sleep(OBSERVATION_PERIOD).await;
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+        values.extend(join_all((100..104).map(|index| write_block(&cluster, index))).await);
+        cluster.kill_process(WRITER);
+        cluster.kill_process("node-0");
+        kill_controllers(&cluster);
+
+        // Repair wins its race with the resolution of the pending blocks.
+        network.add_rule(RuleAction::Hold, Message::is_request::<Prepare>);
+        cluster.start_process("node-2");
+        sleep(OBSERVATION_PERIOD).await;
+        network.remove_faults();
+
+        let gateway = cluster.add_gateway();
+        for (block_index, value) in (0..).zip(values) {
+            assert_eq!(read_block(&cluster, &gateway, block_index).await, value);
+        }
     });
 }

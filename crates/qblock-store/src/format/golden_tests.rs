@@ -30,6 +30,7 @@ const ROW_HEADER: RowHeader = RowHeader {
         ballot: VERSION.to_ballot(),
         record: RECORD,
         is_committed: true,
+        is_replicated: true,
         payload_status: PayloadStatus::Damaged,
     },
     slot_index: Some(SlotIndex(7)),
@@ -122,7 +123,7 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
     let (key, version, row_index, slot_index) = (KEY, VERSION, RowIndex(28), SlotIndex(7));
     let checksums = Checksums::from_pages(PageMask::ALL, &create_pages());
     let put_pending = |payload| {
-        let pending = PendingVersion { ballot: version.to_ballot(), record: RECORD, payload };
+        let pending = PendingVersion::new(version.to_ballot(), RECORD, true, payload);
         LogEntry::PutPending { key, pending: Rc::new(pending) }
     };
     let location = Some(SnapshotLocation { area_index: 1, length_bytes: 10, crc: 11 });

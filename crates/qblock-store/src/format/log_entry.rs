@@ -8,12 +8,28 @@ use serde::{Deserialize, Serialize};
 
 use super::{Checksums, RowHeader, RowIndex, SlotIndex};
 
-/// An accepted record whose predecessor is still in the key's row.
+/// An accepted or persisted record whose predecessor is still in the key's row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PendingVersion {
+    /// The version stays until this ballot or a higher one commits.
     pub ballot: Ballot,
+    /// Below `ballot` if the version was only persisted under it; zero if it was never accepted.
+    pub accepted_ballot: Ballot,
     pub record: Record,
+    pub is_replicated: bool,
     pub payload: PendingPayload,
+}
+
+impl PendingVersion {
+    /// Returns a version that is accepted under `ballot`.
+    pub fn new(
+        ballot: Ballot,
+        record: Record,
+        is_replicated: bool,
+        payload: PendingPayload,
+    ) -> Self {
+        Self { ballot, accepted_ballot: ballot, record, is_replicated, payload }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

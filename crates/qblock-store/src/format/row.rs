@@ -18,6 +18,8 @@ pub(crate) const ROWS_PER_PAGE: u32 = (PAGE_BYTES / SECTOR_BYTES * ROWS_PER_SECT
 const USAGE_FREE: u8 = 1;
 const USAGE_ENTRY: u8 = 2;
 const USAGE_CACHED_COPY: u8 = 3;
+const IS_COMMITTED: u8 = 1;
+const IS_REPLICATED: u8 = 2;
 const NO_SLOT: u32 = u32::MAX;
 
 /// A row without its checksums: the part that the index holds in memory.
@@ -47,7 +49,7 @@ struct StoredRow {
     usage: u8,
     kind: u8,
     payload_status: u8,
-    is_committed: u8,
+    flags: u8,
     volume_id: U32,
     block_index: U32,
     layer_id: U32,
@@ -80,7 +82,8 @@ impl Row {
                 usage: if is_cached { USAGE_CACHED_COPY } else { USAGE_ENTRY },
                 kind: state.record.kind as u8,
                 payload_status: state.payload_status as u8,
-                is_committed: state.is_committed.into(),
+                flags: u8::from(state.is_committed) * IS_COMMITTED
+                    + u8::from(state.is_replicated) * IS_REPLICATED,
                 volume_id: key.volume_id.get().into(),
                 block_index: key.block_index.get().into(),
                 layer_id: key.layer_id.get().into(),
@@ -155,7 +158,8 @@ impl StoredRow {
                 prepared: self.prepared.into(),
                 ballot: self.ballot.into(),
                 record: Record { version, kind: *kinds.get(usize::from(self.kind))? },
-                is_committed: self.is_committed != 0,
+                is_committed: self.flags & IS_COMMITTED != 0,
+                is_replicated: self.flags & IS_REPLICATED != 0,
                 payload_status: *statuses.get(usize::from(self.payload_status))?,
             },
             slot_index: (self.slot_index != NO_SLOT).then(|| SlotIndex(self.slot_index.get())),

@@ -18,7 +18,7 @@ pub(crate) struct Entry {
     /// pending version, `is_committed` applies to the record and not necessarily to the ballot.
     pub base: BlockState,
     pub slot_index: Option<SlotIndex>,
-    /// Records accepted after `base`, which only the log holds.
+    /// Records accepted or persisted after `base`, which only the log holds.
     pub pending: PendingChain,
 }
 
@@ -27,14 +27,19 @@ impl Entry {
         Self { row_index, generation: 0, base, slot_index: None, pending: PendingChain::new() }
     }
 
-    /// Returns the state that the key reports: that of its highest accepted ballot.
+    /// Returns the state that the key reports: that of its highest accepted ballot. A version that
+    /// is only persisted counts as a promise.
     pub fn get_state(&self) -> BlockState {
         let mut state = self.base;
-        if let Some(pending) = self.pending.last() {
-            state.ballot = pending.ballot;
-            state.record = pending.record;
-            state.is_committed = false;
-            state.payload_status = self.get_payload_status(pending);
+        for pending in &self.pending {
+            state.prepared = state.prepared.max(pending.ballot);
+            if pending.accepted_ballot > state.ballot {
+                state.ballot = pending.accepted_ballot;
+                state.record = pending.record;
+                state.is_committed = false;
+                state.is_replicated = pending.is_replicated;
+                state.payload_status = self.get_payload_status(pending);
+            }
         }
         if state.prepared <= state.ballot {
             state.prepared = Ballot::ZERO;
@@ -88,16 +93,27 @@ impl Entry {
             .find(|pending| pending.payload.get_slot_index() == Some(slot_index))
     }
 
-    /// Returns whether the base's payload was accepted again above `ballot`, under which another
-    /// record outranked it. A writer causes that when it repeats a version after a resolution.
-    /// Replacing the base with that other record would free the slot of an accepted version (R1).
+    /// Returns whether a version above `ballot` repeats or patches the base's payload, which another
+    /// record outranked under `ballot`. A writer causes that when it repeats a version after a
+    /// resolution. Replacing the base with that other record would free a slot that is needed (R1).
     pub fn is_base_reused_above(&self, ballot: Ballot) -> bool {
+        let is_reuse = |pending: &PendingVersion| {
+            pending.record == self.base.record
+                || matches!(pending.payload, PendingPayload::Patch { .. })
+        };
         self.slot_index.is_some()
             && self.base.ballot < ballot
-            && self
-                .pending
-                .iter()
-                .any(|pending| pending.ballot > ballot && pending.record == self.base.record)
+            && self.pending.iter().any(|pending| pending.ballot > ballot && is_reuse(pending))
+    }
+
+    pub fn is_committed_base(&self, version: Version) -> bool {
+        self.base.is_committed
+            && self.base.record.version == version
+            && self.find_pending(version).is_none()
+    }
+
+    pub fn find_pending(&self, version: Version) -> Option<&PendingVersion> {
+        self.pending.iter().map(Rc::as_ref).find(|pending| pending.record.version == version)
     }
 
     /// Adds `pending` to the chain, replacing the element with the same version.
@@ -114,6 +130,7 @@ impl Entry {
             ballot: successor.ballot,
             record: successor.record,
             is_committed,
+            is_replicated: successor.is_replicated,
             payload_status: self.get_payload_status(successor),
         };
         if !matches!(successor.payload, PendingPayload::Patch { .. }) {

@@ -55,6 +55,7 @@ struct Extension {
     prepared: Ballot,
     ballot: Ballot,
     version: Version,
+    is_replicated: bool,
     pending: PendingChain,
 }
 
@@ -77,7 +78,8 @@ fn unpack_version(bits: u64) -> Version {
 
 impl EntryPacker {
     pub fn pack_row(&mut self, key: BlockKey, entry: &Entry) -> PackedRow {
-        let BlockState { prepared, ballot, record, is_committed, payload_status } = entry.base;
+        let BlockState { prepared, ballot, record, is_committed, is_replicated, payload_status } =
+            entry.base;
         let mut flags = key.block_index.to_stripe_offset() as u8;
         flags |= match (record.kind, payload_status) {
             (RecordKind::Absent, _) => KIND_ABSENT,
@@ -92,10 +94,17 @@ impl EntryPacker {
         if version_bits.is_none()
             || prepared > ballot
             || ballot != version.to_ballot()
+            || is_replicated
             || !entry.pending.is_empty()
         {
             flags |= HAS_EXTENSION;
-            let extension = Extension { prepared, ballot, version, pending: entry.pending.clone() };
+            let extension = Extension {
+                prepared,
+                ballot,
+                version,
+                is_replicated,
+                pending: entry.pending.clone(),
+            };
             self.extensions.insert(entry.row_index, Box::new(extension));
         } else {
             self.remove_extension(entry.row_index);
@@ -124,6 +133,7 @@ impl EntryPacker {
             ballot: version.to_ballot(),
             record: Record { version, kind },
             is_committed: flags & IS_COMMITTED != 0,
+            is_replicated: false,
             payload_status,
         };
         let mut entry = Entry { generation, slot_index, ..Entry::new(row_index, base) };
@@ -132,6 +142,7 @@ impl EntryPacker {
             entry.base.prepared = extension.prepared;
             entry.base.ballot = extension.ballot;
             entry.base.record.version = extension.version;
+            entry.base.is_replicated = extension.is_replicated;
             entry.pending = extension.pending.clone();
         }
         entry

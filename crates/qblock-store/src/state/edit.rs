@@ -32,8 +32,11 @@ impl Edit {
 
     /// Gives the base a payload of the same version, and changes nothing else.
     pub fn replace_base_payload(&mut self, payload: PendingPayload) {
-        let BlockState { ballot, record, is_committed, .. } = self.new.base;
-        self.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+        let BlockState { ballot, record, is_committed, is_replicated, .. } = self.new.base;
+        self.replace_base(
+            PendingVersion::new(ballot, record, is_replicated, payload),
+            is_committed,
+        );
     }
 }
 
@@ -86,6 +89,7 @@ impl State {
         if edit.new.base.prepared <= edit.new.base.ballot {
             edit.new.base.prepared = Ballot::ZERO;
         }
+        edit.new.base.is_replicated &= !edit.new.base.is_committed;
         self.log_row_change(&edit);
         self.log_pending_changes(&edit);
         let Edit { copy_key, old, new, .. } = edit;

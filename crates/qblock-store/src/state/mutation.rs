@@ -9,7 +9,7 @@ use super::edit::Edit;
 use super::{State, estimate_log_bytes};
 use crate::format::{PendingPayload, PendingVersion, SlotIndex};
 use crate::index::{CopyKey, Entry};
-use crate::{Reservation, WriteError};
+use crate::{AcceptKind, Reservation, WriteError};
 
 /// Shares of the log, in 32nds, up to which pending versions admit another patch, another write and
 /// another resolution. With the journal's sixteenth, resident entries fill at most a quarter of the
@@ -24,8 +24,11 @@ impl State {
         key: BlockKey,
         ballot: Ballot,
         initial_state: BlockState,
+        is_write_back: bool,
     ) -> Result<(), WriteError> {
-        let mut edit = self.start_edit(CopyKey::for_entry(key), self.count_reserved_rows())?;
+        let spare_row_count =
+            if is_write_back { self.count_reserved_rows() } else { self.count_withheld_rows() };
+        let mut edit = self.start_edit(CopyKey::for_entry(key), spare_row_count)?;
         if edit.old.is_none() {
             assert_eq!(initial_state.record, Record::ABSENT, "{key}");
             edit.new.base = initial_state;
@@ -42,6 +45,7 @@ impl State {
         ballot: Ballot,
         record: Record,
         content: Option<&Content>,
+        kind: AcceptKind,
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
         let spare_row_count = match (record.kind, content) {
@@ -50,14 +54,20 @@ impl State {
             _ => self.count_reserved_rows(),
         };
         let mut edit = self.start_edit(CopyKey::for_entry(key), spare_row_count)?;
+        if let (None, AcceptKind::PersistOnly { floor }) = (&edit.old, kind) {
+            edit.new.base = BlockState::from_floor(floor);
+        }
         let accepted = edit.new.get_state();
         if ballot < accepted.ballot || (ballot == accepted.ballot && record != accepted.record) {
             return Err(WriteError::BallotConflict { key, ballot });
         }
+        let is_repeated = ballot == accepted.ballot;
+        let is_vote = is_repeated || !matches!(kind, AcceptKind::PersistOnly { .. });
+        let previous = edit.new.find_pending(record.version).cloned();
         // A base stays until a commit if it has a slot (R11), or is committed and hides lower layers.
         let is_base_retained = edit.new.slot_index.is_some() || edit.new.base.is_committed;
-        let replaces_base =
-            edit.new.pending.is_empty() && (!is_base_retained || ballot == accepted.ballot);
+        let replaces_base = (is_vote && edit.new.pending.is_empty() && !is_base_retained)
+            || (ballot == edit.new.base.ballot && previous.is_none());
         if !replaces_base {
             self.check_pending_limits(&edit.new, ballot, record.version)?;
         }
@@ -66,17 +76,31 @@ impl State {
         let payload = match (edit.new.find_intact_payload(record.version), content) {
             _ if record.kind != RecordKind::Payload => PendingPayload::None,
             (Some(payload), _) => payload,
-            (None, None) if ballot == accepted.ballot => return Ok(()),
+            (None, None) if is_repeated => return Ok(()),
             (None, None) => PendingPayload::None,
             (None, Some(Content::Omitted)) => return Err(block_required),
             (None, Some(Content::Block(block))) => self.store_block(key, block, reservation)?,
+            // A patch marks its base committed, which only a vote above that base keeps unreported.
+            (None, Some(&Content::Patch { base_version, .. }))
+                if !is_vote && !edit.new.is_committed_base(base_version) =>
+            {
+                return Err(block_required);
+            }
             (None, Some(&Content::Patch { base_version, changed, ref pages })) => {
                 self.create_patch(&mut edit, base_version, changed, pages).ok_or(block_required)?
             }
         };
-        let pending = PendingVersion { ballot, record, payload };
+        let is_replicated =
+            kind == AcceptKind::Replicated || (is_repeated && accepted.is_replicated);
+        let mut pending = PendingVersion::new(ballot, record, is_replicated, payload);
+        if !is_vote {
+            (pending.accepted_ballot, pending.is_replicated) = (previous.as_ref())
+                .map(|previous| (previous.accepted_ballot, previous.is_replicated))
+                .unwrap_or_default();
+        }
+        pending.ballot = previous.map_or(ballot, |previous| previous.ballot.max(ballot));
         if replaces_base {
-            edit.replace_base(pending, accepted.is_committed && ballot == accepted.ballot);
+            edit.replace_base(pending, accepted.is_committed && is_repeated);
         } else {
             edit.new.put_pending(pending);
         }
@@ -87,6 +111,7 @@ impl State {
     pub fn commit(&mut self, key: BlockKey, ballot: Ballot) -> Result<bool, WriteError> {
         let Some(entry) = self.index.get_entry(key) else { return Ok(false) };
         let pending = entry.pending.iter().find(|pending| pending.ballot == ballot).cloned();
+        let is_new_vote = pending.as_ref().is_some_and(|pending| pending.accepted_ballot < ballot);
         let mut edit = Edit::from_entry(CopyKey::for_entry(key), entry);
         match pending {
             Some(pending) => edit.replace_base(PendingVersion::clone(&pending), true),
@@ -95,7 +120,11 @@ impl State {
             None => edit.new.base.is_committed = true,
         }
         self.log.check_space(0)?;
-        self.apply_edit(edit);
+        if is_new_vote {
+            self.apply_reportable_edit(edit);
+        } else {
+            self.apply_edit(edit);
+        }
         Ok(true)
     }
 
@@ -109,10 +138,10 @@ impl State {
     ) -> Result<(), WriteError> {
         let mut edit = self.start_install(key, block)?;
         let base = edit.new.base;
-        let later_ballot = (edit.new.pending.iter())
+        let later = (edit.new.pending.iter())
             .find(|pending| pending.record == record && pending.ballot > ballot)
-            .map(|pending| pending.ballot);
-        if ballot < base.ballot && record != base.record && later_ballot.is_none() {
+            .cloned();
+        if ballot < base.ballot && record != base.record && later.is_none() {
             return Ok(());
         }
         let payload = self.reuse_or_store_payload(key, &edit.new, record, block, reservation)?;
@@ -121,12 +150,13 @@ impl State {
             let is_committed = ballot >= base.ballot || base.is_committed;
             let ballot = ballot.max(base.ballot);
             edit.new.pending.retain(|pending| pending.record != record);
-            edit.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+            edit.replace_base(PendingVersion::new(ballot, record, true, payload), is_committed);
             later_payload = (edit.new.find_payload(record.version, edit.new.base.payload_status))
                 .unwrap_or(PendingPayload::None);
         }
-        if let Some(ballot) = later_ballot {
-            edit.new.put_pending(PendingVersion { ballot, record, payload: later_payload });
+        if let Some(later) = later {
+            let pending = PendingVersion { is_replicated: true, payload: later_payload, ..*later };
+            edit.new.put_pending(pending);
         }
         self.apply_reportable_edit(edit);
         Ok(())
@@ -139,12 +169,15 @@ impl State {
         block: Option<&Pages>,
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
-        let BlockState { prepared, ballot, record, is_committed, .. } = new_state;
+        let BlockState { prepared, ballot, record, is_committed, is_replicated, .. } = new_state;
         let mut edit = self.start_install(key, block)?;
         let payload = self.reuse_or_store_payload(key, &edit.new, record, block, reservation)?;
         edit.new.pending.clear();
         edit.new.base.prepared = prepared;
-        edit.replace_base(PendingVersion { ballot, record, payload }, is_committed);
+        edit.replace_base(
+            PendingVersion::new(ballot, record, is_replicated, payload),
+            is_committed,
+        );
         self.apply_reportable_edit(edit);
         Ok(())
     }
@@ -163,7 +196,7 @@ impl State {
         let record = Record { version, kind: RecordKind::Payload };
         let payload =
             self.reuse_or_store_payload(key, &edit.new, record, Some(block), reservation)?;
-        edit.replace_base(PendingVersion { ballot: version.to_ballot(), record, payload }, true);
+        edit.replace_base(PendingVersion::new(version.to_ballot(), record, true, payload), true);
         self.apply_edit(edit);
         Ok(true)
     }
@@ -212,7 +245,7 @@ impl State {
     }
 
     fn start_install(&self, key: BlockKey, block: Option<&Pages>) -> Result<Edit, WriteError> {
-        let spare_row_count = if block.is_some() { 0 } else { self.count_reserved_rows() };
+        let spare_row_count = if block.is_some() { 0 } else { self.count_withheld_rows() };
         self.start_edit(CopyKey::for_entry(key), spare_row_count)
     }
 
@@ -265,7 +298,7 @@ impl State {
         ballot: Ballot,
         version: Version,
     ) -> Result<(), WriteError> {
-        let is_admitted = if entry.pending.iter().any(|other| other.record.version == version) {
+        let is_admitted = if entry.find_pending(version).is_some() {
             true
         } else if ballot.round > 0 {
             self.is_within_pending_share(0, PENDING_RESOLUTION_SHARE)

@@ -1,6 +1,5 @@
 //! Admission of reservations (R13), and the file lengths that they require.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use qblock_protocol::{Content, Settings};
@@ -12,6 +11,8 @@ use crate::{DropEvidence, Reservation, SpaceClass, SpaceUsage, StagedContent, Wr
 
 /// Each share of the recovery reserve is at least this fraction of the capacity.
 const SLOTS_PER_SHARE_SLOT: u32 = 200;
+/// This fraction of the rows is kept for the write-back of uncommitted records.
+const ROWS_PER_WRITE_BACK_ROW: u32 = 16;
 /// Copies that one attempt to reserve demotes at most.
 const MAX_DEMOTION_BATCH: u32 = 256;
 /// Growth steps by which the files stay ahead of their use.
@@ -24,8 +25,8 @@ pub(crate) struct Space {
     pub settings: Settings,
     pub totals: Rc<ReservationTotals>,
     pub is_filesystem_full: bool,
-    /// Slots that stay free for write-back in addition to its share.
-    pub retained_slots: Cell<u32>,
+    /// Slots that stay free for write-back. Its share counts toward them.
+    pub retained_slots: u32,
     quota_bytes: u64,
     quota_slots: u32,
     /// Largest numbers of slots and rows for which a caller waits until the files have grown.
@@ -58,6 +59,7 @@ impl State {
             surplus_slots: totals.surplus.slot_count,
             cached_slots: totals.cached_slots,
             reserved_slots: self.count_promised_slots(),
+            retained_slots: self.space.retained_slots,
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
             max_row_count: self.get_max_row_count(),
@@ -86,22 +88,19 @@ impl State {
 
     /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
     fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
-        let retained_slots = self.space.retained_slots.get();
-        if retained_slots == 0
-            || matches!(
-                class,
-                SpaceClass::AdmittedWrite | SpaceClass::Overwrite | SpaceClass::WriteBack
-            )
-        {
+        let excess_slots = self.count_excess_retained_slots();
+        if excess_slots == 0 || matches!(class, SpaceClass::Overwrite | SpaceClass::WriteBack) {
             return 0;
         }
-        (self.get_slot_limit(class) + retained_slots)
+        (self.get_slot_limit(class) + excess_slots)
             .saturating_sub(self.get_slot_limit(SpaceClass::AdmittedWrite))
     }
 
-    pub fn is_write_back_share_free(&self) -> bool {
-        self.count_available_slots(SpaceClass::WriteBack)
-            >= self.get_share_slots(self.get_capacity_slots())
+    /// Returns the retained slots that do not fit the write-back share. One slot of the share stays
+    /// free for the write-back of overwrites, each of which frees a slot when it commits.
+    fn count_excess_retained_slots(&self) -> u32 {
+        (self.space.retained_slots + 1)
+            .saturating_sub(self.get_share_slots(self.get_capacity_slots()))
     }
 
     fn count_used_overwrite_share(&self) -> u32 {
@@ -166,6 +165,7 @@ impl State {
             (self.config.growth_step_slots, self.slots.allocator.capacity());
         let demanded_slots = self.slots.allocator.used_count()
             + self.count_promised_slots()
+            + self.count_excess_retained_slots()
             + self.space.awaited_slots;
         let headroom_slots = HEADROOM_STEPS * step_slots
             + self.count_reserve_slots(SpaceClass::NewBlock, demanded_slots);
@@ -206,6 +206,7 @@ impl State {
     pub fn get_shrink_target(&self) -> u32 {
         let quota_slots = self.space.quota_slots;
         let mut needed_slots = self.count_admitted_slots()
+            + self.count_excess_retained_slots()
             + self.count_reserve_slots(SpaceClass::AdmittedWrite, quota_slots);
         if needed_slots > quota_slots {
             // Until relocation catches up, overwrites get as much space as on a full node.
@@ -219,18 +220,26 @@ impl State {
         self.get_reserved_slots() - self.space.totals.overwrite_slots.get()
     }
 
-    /// Returns the rows that new writes leave free, for reservations and for resolution.
+    /// Returns the rows that committed records leave free, for reservations and for write-back.
+    pub(super) fn count_withheld_rows(&self) -> u32 {
+        self.count_reserved_rows() + self.rows.capacity() / ROWS_PER_WRITE_BACK_ROW
+    }
+
+    /// Returns the rows that new writes leave free, which include some for resolution (R5).
     pub(super) fn count_protected_rows(&self) -> u32 {
-        self.count_reserved_rows() + 2 * self.config.reserve_share_slots
+        self.count_withheld_rows() + 2 * self.config.reserve_share_slots
+    }
+
+    pub fn has_free_rows(&self) -> bool {
+        self.rows.used_count() + self.count_protected_rows() < self.get_max_row_count()
     }
 
     /// Returns the rows that `class` leaves free, or `None` if it is admitted without rows.
     fn count_spare_rows(&self, class: SpaceClass) -> Option<u32> {
         match class {
             SpaceClass::Overwrite | SpaceClass::WriteBack => None,
-            SpaceClass::AdmittedWrite | SpaceClass::LastCopyRepair => {
-                Some(self.count_reserved_rows())
-            }
+            SpaceClass::LastCopyRepair => Some(self.count_reserved_rows()),
+            SpaceClass::AdmittedWrite => Some(self.count_withheld_rows()),
             _ => Some(self.count_protected_rows()),
         }
     }
@@ -239,7 +248,8 @@ impl State {
     fn request_slots(&mut self, class: SpaceClass, slot_count: u32) -> bool {
         let file_slots = self.slots.allocator.capacity();
         let reserved_slots = self.get_reserved_slots() + slot_count;
-        let admitted_slots = self.count_admitted_slots() + slot_count;
+        let admitted_slots =
+            self.count_admitted_slots() + self.count_excess_retained_slots() + slot_count;
         // The file must also contain the recovery reserve, in case the filesystem fills up next.
         let can_grow = file_slots < self.get_capacity_slots();
         let lacks_reserve = can_grow
@@ -291,7 +301,10 @@ impl State {
             SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,
             SpaceClass::Overwrite => {
                 let share_limit = self.count_admitted_slots() + unused_overwrite_slots;
-                return total_slots.saturating_sub(share_slots).max(share_limit.min(total_slots));
+                let write_back_slots = share_slots + self.count_excess_retained_slots();
+                return total_slots
+                    .saturating_sub(write_back_slots)
+                    .max(share_limit.min(total_slots));
             }
             SpaceClass::WriteBack => return total_slots.saturating_sub(unused_overwrite_slots),
         };
@@ -308,10 +321,6 @@ impl State {
             SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 2 * share_slots,
             SpaceClass::Overwrite | SpaceClass::WriteBack => share_slots,
         }
-    }
-
-    pub fn compute_share_slots(&self, quota_bytes: u64) -> u32 {
-        self.get_share_slots(self.layout.compute_slot_count(quota_bytes, 0))
     }
 
     fn get_share_slots(&self, capacity_slots: u32) -> u32 {

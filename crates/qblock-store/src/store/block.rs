@@ -3,10 +3,26 @@
 //! The caller checks epochs, fences and ballots, and verifies the checksums of `Pages`, first.
 //! A mutation takes a slot from its `reservation` only if it stores a whole block.
 
-use qblock_protocol::{Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version};
+use qblock_protocol::{
+    AttachEpoch, Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version,
+};
 
+use crate::format::PendingPayload;
 use crate::state::ReadMode;
 use crate::{LogSequence, ReadError, Reservation, Store, WriteError};
+
+/// What [`Store::accept_as`] records about a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AcceptKind {
+    Ordinary,
+    /// The payload is durable on a majority.
+    Replicated,
+    /// The payload is stored and the ballot promised, but the key keeps reporting its record. A key
+    /// without an entry gets the state of the node's absence floor.
+    PersistOnly {
+        floor: AttachEpoch,
+    },
+}
 
 impl Store {
     /// Raises the key's prepared ballot to `ballot`. A key without an entry gets one with
@@ -17,7 +33,17 @@ impl Store {
         ballot: Ballot,
         initial_state: BlockState,
     ) -> Result<LogSequence, WriteError> {
-        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state))
+        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state, false))
+    }
+
+    /// Like [`Self::prepare`], but may take one of the rows that are kept for write-back.
+    pub fn prepare_write_back(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+        initial_state: BlockState,
+    ) -> Result<LogSequence, WriteError> {
+        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state, true))
     }
 
     /// Accepts `record` under `ballot` as pending. Earlier versions stay until a commit (R11).
@@ -34,9 +60,35 @@ impl Store {
         content: &Content,
         reservation: &mut Reservation,
     ) -> Result<LogSequence, WriteError> {
+        self.accept_as(AcceptKind::Ordinary, key, ballot, record, content, reservation)
+    }
+
+    /// Like [`Self::accept`], for either phase of a two-phase write too.
+    pub fn accept_as(
+        &self,
+        kind: AcceptKind,
+        key: BlockKey,
+        ballot: Ballot,
+        record: Record,
+        content: &Content,
+        reservation: &mut Reservation,
+    ) -> Result<LogSequence, WriteError> {
         self.engine.update_block(key, |state| {
-            state.accept(key, ballot, record, Some(content), reservation)
+            state.accept(key, ballot, record, Some(content), kind, reservation)
         })
+    }
+
+    /// Returns the size of the pages that another accept of `version` writes to the log again.
+    pub fn get_pending_patch_bytes(&self, key: BlockKey, version: Version) -> usize {
+        let entry = self.engine.state().index.get_entry(key);
+        match entry
+            .as_ref()
+            .and_then(|entry| entry.find_pending(version))
+            .map(|pending| &pending.payload)
+        {
+            Some(PendingPayload::Patch { pages, .. }) => pages.data().len(),
+            _ => 0,
+        }
     }
 
     /// Returns whether patches of `data_bytes` fit the log's share for pending versions. If not,
@@ -45,7 +97,7 @@ impl Store {
         self.engine.state().can_hold_pending_patches(data_bytes)
     }
 
-    /// Accepts a version that is known committed, under `ballot`. Unless the store holds that
+    /// Accepts a version that is known replicated, under `ballot`. Unless the store holds that
     /// version, the entry then reports `PayloadStatus::Missing` (R1's exception).
     pub fn accept_without_payload(
         &self,
@@ -54,7 +106,9 @@ impl Store {
         record: Record,
     ) -> Result<LogSequence, WriteError> {
         let reservation = &mut Reservation::default();
-        self.engine.update_block(key, |state| state.accept(key, ballot, record, None, reservation))
+        self.engine.update_block(key, |state| {
+            state.accept(key, ballot, record, None, AcceptKind::Replicated, reservation)
+        })
     }
 
     /// Applies a commit mark, and drops the versions that it supersedes. Returns whether that

@@ -11,6 +11,7 @@ use qblock_disk::Disk;
 use qblock_protocol::BlockKey;
 use tokio::task::JoinSet;
 
+pub use self::block::AcceptKind;
 use crate::engine::{Engine, open_engine};
 use crate::{JournalError, LogSequence, OpenError, Recovery, StoreConfig, StoreFailed};
 

@@ -5,6 +5,7 @@ use qblock_protocol::{
 };
 use smallvec::SmallVec;
 
+use crate::format::PendingPayload;
 use crate::{DIGEST_BUCKET_COUNT, EntryCounts, Scope, Store, StoreCounters};
 
 impl Store {
@@ -34,6 +35,15 @@ impl Store {
     pub fn has_payload(&self, key: BlockKey, version: Version) -> bool {
         let entry = self.engine.state().index.get_entry(key);
         entry.is_some_and(|entry| entry.find_intact_payload(version).is_some())
+    }
+
+    /// Returns the versions whose payload the key's entry holds above its base, intact or not.
+    pub fn list_pending_payloads(&self, key: BlockKey) -> Vec<Version> {
+        let entry = self.engine.state().index.get_entry(key);
+        (entry.iter().flat_map(|entry| &entry.pending))
+            .filter(|pending| pending.payload != PendingPayload::None)
+            .map(|pending| pending.record.version)
+            .collect()
     }
 
     /// Returns whether the key's entry occupies a slot, which makes a whole block an overwrite.

@@ -58,19 +58,20 @@ impl Store {
         self.engine.state().stage(content, reservation)
     }
 
-    /// Returns the size of the write-back share of a store with `quota_bytes`.
-    pub fn compute_share_slots(&self, quota_bytes: u64) -> u32 {
-        self.engine.state().compute_share_slots(quota_bytes)
-    }
-
-    pub fn is_write_back_share_free(&self) -> bool {
-        self.engine.state().is_write_back_share_free()
-    }
-
-    /// Keeps `slot_count` slots beyond the write-back share from new blocks, cached copies,
-    /// relocation and repair.
+    /// Keeps `slot_count` slots free for write-back, also if the quota is lowered.
     pub fn set_retained_slots(&self, slot_count: u32) {
-        self.engine.state().space.retained_slots.set(slot_count);
+        self.engine.update_state(|state| state.space.retained_slots = slot_count);
+    }
+
+    /// Returns the slots that are reserved for credits, new blocks and overwrites.
+    pub fn count_write_reservations(&self) -> u32 {
+        let totals = &self.engine.state().space.totals;
+        totals.new_block_slots.get() + totals.overwrite_slots.get()
+    }
+
+    /// Returns whether the record table admits the new key of a write without a reservation.
+    pub fn has_free_rows(&self) -> bool {
+        self.engine.state().has_free_rows()
     }
 
     /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.

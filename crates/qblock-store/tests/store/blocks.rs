@@ -155,7 +155,14 @@ fn keeps_promise_and_floor_state_across_install_and_restart() {
         let (store, _) = restart_store(store, &disk).await;
         assert_eq!(store.get_state(create_key(0)), Some(BlockState { prepared, ..floor_state }));
         let payload_status = PayloadStatus::Missing;
-        let expected = BlockState { prepared, ballot, record, is_committed: true, payload_status };
+        let expected = BlockState {
+            prepared,
+            ballot,
+            record,
+            is_committed: true,
+            is_replicated: false,
+            payload_status,
+        };
         assert_eq!(store.get_state(create_key(1)), Some(expected));
     });
 }

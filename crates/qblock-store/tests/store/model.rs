@@ -10,6 +10,7 @@ pub struct ModelVersion {
     pub ballot: Ballot,
     pub record: Record,
     pub has_payload: bool,
+    pub is_replicated: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -23,9 +24,12 @@ pub struct ModelEntry {
 impl ModelEntry {
     pub fn get_state(&self) -> BlockState {
         let mut state = BlockState::UNWRITTEN;
-        if let Some(&ModelVersion { ballot, record, has_payload }) = self.versions.last() {
+        if let Some(&ModelVersion { ballot, record, has_payload, is_replicated }) =
+            self.versions.last()
+        {
             state = BlockState { ballot, record, ..state };
             state.is_committed = self.committed_ballot == Some(ballot);
+            state.is_replicated = is_replicated && !state.is_committed;
             if record.kind == RecordKind::Payload && !has_payload {
                 state.payload_status = PayloadStatus::Missing;
             }

@@ -177,7 +177,8 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
         while write_content(&store, create_key(key_count), 1, None).await.is_ok() {
             key_count += 1;
         }
-        assert_eq!(key_count, 2392);
+        // The other rows are for write-back and for resolution.
+        assert_eq!(key_count, 2400 - 150 - 8);
         let result = write_block(&store, create_key(key_count), 1).await;
         assert!(matches!(result, Err(WriteError::OutOfSpace { .. })), "result={result:?}");
 
@@ -189,7 +190,10 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
         }
 
         write_block(&store, create_key(key_count), 1).await.unwrap();
-        assert_eq!(list_all_entries(&restart_store(store, &disk).await.0).len(), 393);
+        assert_eq!(
+            list_all_entries(&restart_store(store, &disk).await.0).len(),
+            key_count as usize - 2000 + 1
+        );
     });
 }
 

@@ -10,7 +10,8 @@ use qblock_protocol::{
     RecordKind, Version, VolumeId,
 };
 use qblock_store::{
-    DropEvidence, JournalError, ReadError, Reservation, SpaceClass, Store, StoreConfig, WriteError,
+    AcceptKind, DropEvidence, JournalError, ReadError, Reservation, SpaceClass, Store, StoreConfig,
+    WriteError,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -172,9 +173,11 @@ impl Workload {
             }
         };
         let (ballot, record) = (version.to_ballot(), Record { version, kind });
-        store.accept(key, ballot, record, &content, reservation)?;
+        let is_replicated = self.rng.random();
+        let accept_kind = if is_replicated { AcceptKind::Replicated } else { AcceptKind::Ordinary };
+        store.accept_as(accept_kind, key, ballot, record, &content, reservation)?;
         let has_payload = kind == RecordKind::Payload;
-        entry.versions.push(ModelVersion { ballot, record, has_payload });
+        entry.versions.push(ModelVersion { ballot, record, has_payload, is_replicated });
         Ok(true)
     }
 
@@ -210,7 +213,11 @@ impl Workload {
                 store.accept_without_payload(key, ballot, chosen.record)
             };
             assert!(matches!(result, Ok(_) | Err(WriteError::Busy { .. })), "result={result:?}");
-            entry.versions.extend(result.map(|_| ModelVersion { ballot, ..chosen }));
+            entry.versions.extend(result.map(|_| ModelVersion {
+                ballot,
+                is_replicated: !chosen.has_payload,
+                ..chosen
+            }));
         }
         Ok(true)
     }
@@ -229,14 +236,20 @@ impl Workload {
         let mut installed = known.copied().filter(|_| self.rng.random()).unwrap_or_else(|| {
             let version = self.create_version(None, PageMask::ALL);
             let record = Record { version, kind: RecordKind::Payload };
-            ModelVersion { ballot: version.to_ballot(), record, has_payload: false }
+            ModelVersion {
+                ballot: version.to_ballot(),
+                record,
+                has_payload: false,
+                is_replicated: false,
+            }
         });
-        let ModelVersion { ballot, record, .. } = installed;
+        let ModelVersion { ballot, record, is_replicated, .. } = installed;
         let block = (record.kind == RecordKind::Payload && self.rng.random_bool(0.7))
             .then(|| self.create_block(key, record.version));
         let is_committed = !is_join || self.rng.random();
         if is_join {
-            let state = BlockState { ballot, record, is_committed, ..BlockState::UNWRITTEN };
+            let state =
+                BlockState { ballot, record, is_committed, is_replicated, ..BlockState::UNWRITTEN };
             store.replace_state(key, state, block.as_ref(), reservation)?;
             entry.prepared = state.prepared;
         } else {
