@@ -47,9 +47,19 @@ pub trait File {
     /// Reads exactly `length_bytes`. Holes and bytes past the end of the file read as zeros.
     fn read(&self, offset_bytes: u64, length_bytes: usize) -> IoFuture<AlignedBuffer>;
 
-    /// Writes all of `data`, extending the file if needed. `data` is copied only if its address is
-    /// unaligned; the result of [`AlignedBuffer::into_bytes`] is aligned.
-    fn write(&self, offset_bytes: u64, data: Bytes, durability: Durability) -> IoFuture<()>;
+    /// Writes the concatenation of `parts`, extending the file if needed. The call copies them, so
+    /// only their total length must be aligned.
+    fn write_vectored(
+        &self,
+        offset_bytes: u64,
+        parts: &[&[u8]],
+        durability: Durability,
+    ) -> IoFuture<()>;
+
+    /// Like [`Self::write_vectored`], with one part.
+    fn write(&self, offset_bytes: u64, data: Bytes, durability: Durability) -> IoFuture<()> {
+        self.write_vectored(offset_bytes, &[&data], durability)
+    }
 
     /// Makes every operation on this file that completed before this call durable (`fdatasync`).
     /// After an error those operations may be lost even if a later sync succeeds.

@@ -3,9 +3,13 @@
 use std::future::{self, Future};
 use std::io;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 
+use crate::write_arena::copy_to_arena;
 use crate::{ALIGNMENT_BYTES, AlignedBuffer, Durability, File, IoFuture};
+
+/// Smaller writes need few descriptors, so a node that makes only those maps no huge page.
+const MIN_ARENA_WRITE_BYTES: usize = 16 << 10;
 
 /// A file operation that owns its buffer until it completes.
 pub(crate) enum Operation {
@@ -55,6 +59,9 @@ impl Operation {
 
 /// A backend's open file. It receives only aligned operations with a non-empty range.
 pub(crate) trait RawFile {
+    /// Whether a device reads the data of a write, and releases it on completion.
+    const USES_DMA: bool = true;
+
     /// Starts `operation`. The future returns it, with the buffer of a read filled.
     fn submit_operation(
         &self,
@@ -97,10 +104,25 @@ impl<F: RawFile> File for F {
         })
     }
 
-    fn write(&self, offset_bytes: u64, mut data: Bytes, durability: Durability) -> IoFuture<()> {
-        if !data.as_ptr().addr().is_multiple_of(ALIGNMENT_BYTES) {
-            data = AlignedBuffer::from_slice(&data).into_bytes();
-        }
+    fn write_vectored(
+        &self,
+        offset_bytes: u64,
+        parts: &[&[u8]],
+        durability: Durability,
+    ) -> IoFuture<()> {
+        let length_bytes = parts.iter().map(|part| part.len()).sum();
+        let is_large = length_bytes >= MIN_ARENA_WRITE_BYTES;
+        let data = if F::USES_DMA && is_large && length_bytes % ALIGNMENT_BYTES == 0 {
+            match copy_to_arena(parts, length_bytes) {
+                Ok(data) => data,
+                Err(error) => return Box::pin(future::ready(Err(error))),
+            }
+        } else {
+            let mut buffer = AlignedBuffer::for_overwrite(length_bytes);
+            let mut destination = &mut buffer[..];
+            parts.iter().for_each(|part| destination.put_slice(part));
+            buffer.into_bytes()
+        };
         validate_and_submit(self, Operation::Write { offset_bytes, data, durability }, drop)
     }
 

@@ -42,11 +42,6 @@ pub struct Frame<Body = Bytes> {
 }
 
 impl Frame {
-    /// Returns the size of the header and the body.
-    pub fn get_wire_bytes(&self) -> usize {
-        HEADER_BYTES + self.body.len()
-    }
-
     pub fn encode_header(&self) -> [u8; HEADER_BYTES] {
         self.encode_fields(self.body.len())
     }

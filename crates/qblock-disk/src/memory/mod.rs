@@ -167,6 +167,8 @@ impl MemoryFile {
 }
 
 impl RawFile for MemoryFile {
+    const USES_DMA: bool = false;
+
     fn submit_operation(
         &self,
         operation: Operation,

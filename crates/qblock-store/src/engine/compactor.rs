@@ -12,7 +12,7 @@ use qblock_protocol::PAGE_BYTES;
 use tokio::task::yield_now;
 
 use super::Engine;
-use super::files::{group_adjacent_extents, merge_extents};
+use super::files::group_adjacent_extents;
 use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowIndex};
 use crate::state::{PatchWrite, State, TablePageWrite};
@@ -70,8 +70,7 @@ impl Engine {
             self.files.collect_extents(*slot_index, pages, &mut extents);
         }
         self.write_in_batches(group_adjacent_extents(&mut extents), async |run| {
-            let (offset_bytes, data) = merge_extents(run);
-            let write = self.files.data.write(offset_bytes, data, Durability::Volatile);
+            let write = self.files.data.write_run(run, Durability::Volatile);
             self.check_io("patch write", write.await)
         })
         .await?;

@@ -120,15 +120,3 @@ pub(super) fn group_adjacent_extents(extents: &mut [Extent]) -> impl Iterator<It
 pub(super) fn count_extent_bytes(extents: &[Extent]) -> usize {
     extents.iter().map(|(_, data)| data.len()).sum()
 }
-
-/// Concatenates an item of [`group_adjacent_extents`].
-pub(super) fn merge_extents(extents: &[Extent]) -> Extent {
-    if let [extent] = extents {
-        return extent.clone();
-    }
-    let mut buffer = AlignedBuffer::for_overwrite(count_extent_bytes(extents));
-    for (offset_bytes, data) in extents {
-        buffer[(offset_bytes - extents[0].0) as usize..][..data.len()].copy_from_slice(data);
-    }
-    (extents[0].0, buffer.into_bytes())
-}

@@ -11,7 +11,7 @@ use qblock_protocol::PAGE_BYTES;
 use tokio::time::{Instant, sleep};
 
 use super::Engine;
-use super::files::{count_extent_bytes, group_adjacent_extents, merge_extents};
+use super::files::count_extent_bytes;
 use crate::StoreFailed;
 use crate::format::FrameHeader;
 use crate::state::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame};
@@ -70,9 +70,8 @@ impl Engine {
             counters.log_written_bytes += buffer.len() as u64;
             counters.block_written_bytes += count_extent_bytes(&extents) as u64;
         }
-        let mut writes = self.files.locate_frame(header.position, buffer);
-        writes.extend(group_adjacent_extents(&mut extents).map(merge_extents));
-        self.files.data.write_durably(writes, MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES).await?;
+        extents.extend(self.files.locate_frame(header.position, buffer));
+        self.files.data.write_durably(extents, MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES).await?;
         Ok((header, attachments))
     }
 }

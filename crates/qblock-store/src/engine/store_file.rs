@@ -6,10 +6,11 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use futures::future::try_join_all;
-use qblock_disk::{Disk, Durability, File};
+use qblock_disk::{Disk, Durability, File, IoFuture};
+use smallvec::SmallVec;
 use tokio::sync::{Mutex, RwLock};
 
-use super::files::Extent;
+use super::files::{Extent, group_adjacent_extents};
 
 /// A device can report a lost write to only one sync or durable write. An overlapping sync could
 /// therefore succeed, and be acted on, before the task that receives the error runs.
@@ -53,20 +54,25 @@ impl StoreFile {
         Ok(())
     }
 
-    /// Writes `extents` concurrently, and returns when all are durable.
+    /// Writes an item of `group_adjacent_extents`.
+    pub fn write_run(&self, run: &[Extent], durability: Durability) -> IoFuture<()> {
+        let parts: SmallVec<[&[u8]; 16]> = run.iter().map(|(_, data)| &data[..]).collect();
+        self.file.write_vectored(run[0].0, &parts, durability)
+    }
+
+    /// Writes the runs of adjacent `extents` concurrently, and returns when all are durable.
     ///
     /// Up to `max_durable_writes` are sent as durable writes, which the kernel completes without
     /// waking this thread in between. More than that share one sync.
     pub async fn write_durably(
         &self,
-        extents: Vec<Extent>,
+        mut extents: Vec<Extent>,
         max_durable_writes: usize,
     ) -> io::Result<()> {
-        let needs_sync = extents.len() > max_durable_writes;
-        let write_all = |durability| {
-            let write = |(offset_bytes, data)| self.file.write(offset_bytes, data, durability);
-            try_join_all(extents.into_iter().map(write))
-        };
+        let runs: Vec<_> = group_adjacent_extents(&mut extents).collect();
+        let needs_sync = runs.len() > max_durable_writes;
+        let write_all =
+            |durability| try_join_all(runs.iter().map(|run| self.write_run(run, durability)));
         if needs_sync {
             write_all(Durability::Volatile).await?;
             return self.sync().await;

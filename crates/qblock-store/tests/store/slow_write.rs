@@ -36,7 +36,13 @@ impl Disk for Delayed<MemoryDisk> {
 }
 
 impl File for Delayed<Rc<dyn File>> {
-    fn write(&self, offset_bytes: u64, data: Bytes, durability: Durability) -> IoFuture<()> {
+    fn write_vectored(
+        &self,
+        offset_bytes: u64,
+        parts: &[&[u8]],
+        durability: Durability,
+    ) -> IoFuture<()> {
+        let data = Bytes::from(parts.concat());
         let (file, delay) = (Rc::clone(&self.0), Rc::clone(&self.1));
         if data != delay.data {
             return file.write(offset_bytes, data, durability);
