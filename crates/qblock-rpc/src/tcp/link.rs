@@ -1,96 +1,93 @@
 //! Moves frames over an established TLS connection.
-//!
-//! This drives rustls directly, because its stream adapters read at most 4 KiB per system call.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, BufRead, ErrorKind};
+use std::io::{self, BufRead};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use socket2::SockRef;
-use tokio::io::{AsyncRead, Interest, ReadBuf};
+use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::task::spawn_local;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::{spawn_blocking, spawn_local, yield_now};
 use tokio_rustls::TlsStream;
 
 use super::handshake::describe_error;
 use super::send_queue::SendQueue;
+use super::transport::{BATCH_BYTES, Transport};
 use crate::{Frame, FrameDecoder, Link, PeerIdentity, RpcError, Segments};
 
-/// Most bytes per system call. The data stays in the L2 cache between the cipher and the kernel.
-const BATCH_BYTES: usize = 256 << 10;
+/// Another thread encrypts and sends a queue of this size. It takes several times as long as the
+/// two wake-ups, and the three copies of a large write then leave in parallel.
+const MIN_OFFLOADED_BYTES: usize = 512 << 10;
+const MAX_OFFLOADED_SENDS: usize = 6;
 
-/// Receives ciphertext. All links of a thread share it, since each read is decrypted at once.
-#[derive(Clone)]
-pub(super) struct ReadBuffer(Rc<RefCell<Box<[MaybeUninit<u8>]>>>);
+/// What the links of one thread share.
+pub(super) struct LinkResources {
+    /// Receives ciphertext, each read of which is decrypted at once.
+    read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
+    offload_permits: Arc<Semaphore>,
+}
 
-impl Default for ReadBuffer {
+impl Default for LinkResources {
     fn default() -> Self {
-        Self(Rc::new(RefCell::new(Box::new_uninit_slice(BATCH_BYTES))))
+        Self {
+            read_buffer: RefCell::new(Box::new_uninit_slice(BATCH_BYTES)),
+            offload_permits: Arc::new(Semaphore::new(MAX_OFFLOADED_SENDS)),
+        }
     }
 }
 
 pub(super) struct TcpLink {
     peer: PeerIdentity,
-    read_buffer: ReadBuffer,
+    resources: Rc<LinkResources>,
     state: Rc<RefCell<LinkState>>,
 }
 
+#[derive(Default)]
 struct LinkState {
-    socket: TcpStream,
-    tls: rustls::Connection,
-    decoder: FrameDecoder,
-    received_frames: VecDeque<Frame>,
+    /// `None` while another thread sends. Nothing is received during that time.
+    transport: Option<Box<Transport>>,
+    /// Size of the queue that the other thread has taken.
+    offloaded_bytes: usize,
+    /// The frames that follow that queue.
+    deferred_frames: SendQueue,
+    receive_queue: ReceiveQueue,
     /// Set after a read that filled the buffer, so that one busy link cannot starve other tasks.
     must_yield: bool,
-    send_queue: SendQueue,
     send_waker: Option<Waker>,
+    receive_waker: Option<Waker>,
     drain_waker: Option<Waker>,
     is_closed: bool,
     error: Option<RpcError>,
+}
+
+#[derive(Default)]
+struct ReceiveQueue {
+    decoder: FrameDecoder,
+    frames: VecDeque<Frame>,
 }
 
 impl TcpLink {
     pub(super) fn start(
         stream: TlsStream<TcpStream>,
         peer: PeerIdentity,
-        read_buffer: ReadBuffer,
+        resources: Rc<LinkResources>,
     ) -> io::Result<Self> {
-        let (socket, mut tls): (_, rustls::Connection) = match stream {
-            TlsStream::Client(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, tls.into())
-            }
-            TlsStream::Server(stream) => {
-                let (socket, tls) = stream.into_inner();
-                (socket, tls.into())
-            }
-        };
-        tls.set_buffer_limit(Some(BATCH_BYTES));
-        let mut state = LinkState {
-            socket,
-            tls,
-            decoder: FrameDecoder::default(),
-            received_frames: VecDeque::new(),
-            must_yield: false,
-            send_queue: SendQueue::default(),
-            send_waker: None,
-            drain_waker: None,
-            is_closed: false,
-            error: None,
-        };
+        let mut state = LinkState::default();
+        let transport = state.transport.insert(Box::new(Transport::new(stream)));
         // The first frames may have arrived together with the preamble.
-        state.decode_plaintext()?;
+        state.receive_queue.decode_plaintext(&mut transport.tls)?;
         let state = Rc::new(RefCell::new(state));
-        let link = Self { peer, read_buffer, state: state.clone() };
         // This task runs after the tasks that are already scheduled, so their frames share a write.
-        spawn_local(poll_fn(move |context| state.borrow_mut().poll_send_task(context)));
-        Ok(link)
+        spawn_local(send_frames(Rc::clone(&state), Arc::clone(&resources.offload_permits)));
+        Ok(Self { peer, resources, state })
     }
 }
 
@@ -104,17 +101,19 @@ impl Link for TcpLink {
     }
 
     fn send_segments(&self, frame: Frame<Segments>) {
-        let mut state = self.state.borrow_mut();
-        if !state.is_closed {
-            state.send_queue.push_frame(frame);
-            wake_task(&mut state.send_waker);
+        let state = &mut *self.state.borrow_mut();
+        match &mut state.transport {
+            _ if state.is_closed => return,
+            Some(transport) => transport.send_queue.push_frame(frame),
+            None => state.deferred_frames.push_frame(frame),
         }
+        wake_task(&mut state.send_waker);
     }
 
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
         let mut state = self.state.borrow_mut();
         loop {
-            if let Some(frame) = state.received_frames.pop_front() {
+            if let Some(frame) = state.receive_queue.frames.pop_front() {
                 return Poll::Ready(Ok(frame));
             }
             if let Some(error) = &state.error {
@@ -124,7 +123,7 @@ impl Link for TcpLink {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            let buffer = &mut self.read_buffer.0.borrow_mut();
+            let buffer = &mut self.resources.read_buffer.borrow_mut();
             if let Err(error) = ready!(state.poll_read_frames(context, buffer)) {
                 state.record_error(&error);
             }
@@ -138,7 +137,11 @@ impl Link for TcpLink {
     }
 
     fn queued_bytes(&self) -> usize {
-        self.state.borrow().send_queue.queued_bytes()
+        let state = self.state.borrow();
+        match &state.transport {
+            Some(transport) => transport.send_queue.queued_bytes(),
+            None => state.offloaded_bytes + state.deferred_frames.queued_bytes(),
+        }
     }
 
     fn poll_queue_drained(&self, context: &mut Context<'_>, limit_bytes: usize) -> Poll<()> {
@@ -156,81 +159,111 @@ impl Drop for TcpLink {
     }
 }
 
+/// Sends queued frames. After a close, sends what the socket takes at once and ends.
+async fn send_frames(state: Rc<RefCell<LinkState>>, offload_permits: Arc<Semaphore>) {
+    while let Some((mut transport, _permit)) =
+        poll_fn(|context| state.borrow_mut().poll_send(context, &offload_permits)).await
+    {
+        // The task fails only if the runtime shuts down.
+        let Ok((result, transport)) = spawn_blocking(|| (transport.try_flush(), transport)).await
+        else {
+            return;
+        };
+        state.borrow_mut().finish_offloaded_send(transport, result);
+        // The receiving task runs before the next offloaded send.
+        yield_now().await;
+    }
+}
+
 impl LinkState {
-    /// Reads once from the socket and appends the complete frames to `received_frames`.
+    /// Reads once from the socket and appends the complete frames to `receive_queue`.
     fn poll_read_frames(
         &mut self,
         context: &mut Context<'_>,
         buffer: &mut [MaybeUninit<u8>],
     ) -> Poll<io::Result<()>> {
+        let Some(transport) = &mut self.transport else {
+            self.receive_waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
         let mut buffer = ReadBuf::uninit(buffer);
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        ready!(Pin::new(&mut transport.socket).poll_read(context, &mut buffer))?;
         self.must_yield = buffer.remaining() == 0;
         let mut ciphertext = buffer.filled();
         loop {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
+            if transport.tls.read_tls(&mut ciphertext)? == 0 {
                 return Poll::Ready(Err(io::Error::other("closed by the peer")));
             }
-            self.decode_plaintext()?;
+            self.receive_queue.decode_plaintext(&mut transport.tls)?;
             if ciphertext.is_empty() {
                 return Poll::Ready(Ok(()));
             }
         }
     }
 
-    fn decode_plaintext(&mut self) -> io::Result<()> {
-        self.tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = self.tls.reader();
-        while let Ok(mut plaintext @ [_, ..]) = reader.fill_buf() {
-            let plaintext_bytes = plaintext.len();
-            while let Some(frame) =
-                self.decoder.decode_frame(&mut plaintext).map_err(io::Error::other)?
-            {
-                self.received_frames.push_back(frame);
-            }
-            reader.consume(plaintext_bytes);
+    /// Sends on this thread until the queue is large, and then returns the transport. Returns
+    /// `None` once the link is closed.
+    fn poll_send(
+        &mut self,
+        context: &mut Context<'_>,
+        offload_permits: &Arc<Semaphore>,
+    ) -> Poll<Option<(Box<Transport>, OwnedSemaphorePermit)>> {
+        let transport = self.transport.as_mut().expect("only the sending task takes the transport");
+        let queued_bytes = transport.send_queue.queued_bytes();
+        if queued_bytes >= MIN_OFFLOADED_BYTES
+            && !self.is_closed
+            && !transport.tls.wants_write()
+            && let Ok(permit) = Arc::clone(offload_permits).try_acquire_owned()
+        {
+            self.offloaded_bytes = queued_bytes;
+            return Poll::Ready(self.transport.take().zip(Some(permit)));
         }
-        Ok(())
-    }
-
-    /// Sends queued frames. After a close, sends what the socket takes at once and ends.
-    fn poll_send_task(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        if let Poll::Ready(Err(error)) = self.poll_flush(context) {
-            self.record_error(&error);
-            self.is_closed = true;
-        }
+        let flush = transport.poll_flush(context);
+        self.is_closed |= matches!(flush, Poll::Ready(Err(_)));
         wake_task(&mut self.drain_waker);
         if !self.is_closed {
             self.send_waker = Some(context.waker().clone());
             return Poll::Pending;
         }
-        self.send_queue = SendQueue::default();
+        transport.send_queue = SendQueue::default();
         // This also wakes the receiving task. It fails only if the connection is already gone.
-        let _ = SockRef::from(&self.socket).shutdown(Shutdown::Both);
-        Poll::Ready(())
+        let _ = SockRef::from(&transport.socket).shutdown(Shutdown::Both);
+        if let Poll::Ready(Err(error)) = flush {
+            self.record_error(&error);
+        }
+        Poll::Ready(None)
     }
 
-    fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        loop {
-            while self.tls.wants_write() {
-                ready!(self.socket.poll_write_ready(context))?;
-                let socket = SockRef::from(&self.socket);
-                match self.socket.try_io(Interest::WRITABLE, || self.tls.write_tls(&mut &*socket)) {
-                    Err(error) if error.kind() != ErrorKind::WouldBlock => {
-                        return Poll::Ready(Err(error));
-                    }
-                    _ => {}
-                }
-            }
-            if self.send_queue.queued_bytes() == 0 {
-                return Poll::Ready(Ok(()));
-            }
-            self.send_queue.write_to(&mut self.tls.writer())?;
+    fn finish_offloaded_send(&mut self, mut transport: Box<Transport>, result: io::Result<bool>) {
+        transport.send_queue.append_frames(&mut self.deferred_frames);
+        self.transport = Some(transport);
+        wake_task(&mut self.receive_waker);
+        wake_task(&mut self.drain_waker);
+        if let Err(error) = result {
+            self.record_error(&error);
+            self.is_closed = true;
         }
     }
 
     fn record_error(&mut self, error: &io::Error) {
         self.error.get_or_insert_with(|| RpcError::from_close_reason(describe_error(error)));
+    }
+}
+
+impl ReceiveQueue {
+    fn decode_plaintext(&mut self, tls: &mut rustls::Connection) -> io::Result<()> {
+        tls.process_new_packets().map_err(io::Error::other)?;
+        let mut reader = tls.reader();
+        while let Ok(mut plaintext @ [_, ..]) = reader.fill_buf() {
+            let plaintext_bytes = plaintext.len();
+            while let Some(frame) =
+                self.decoder.decode_frame(&mut plaintext).map_err(io::Error::other)?
+            {
+                self.frames.push_back(frame);
+            }
+            reader.consume(plaintext_bytes);
+        }
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ mod link;
 mod send_queue;
 mod socket;
 mod tls;
+mod transport;
 
 use std::cell::RefCell;
 use std::io;
@@ -24,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsStream;
 
 use self::handshake::{describe_error, exchange_preambles};
-use self::link::{ReadBuffer, TcpLink};
+use self::link::{LinkResources, TcpLink};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::TlsConfigurations;
@@ -44,7 +45,7 @@ const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Clone)]
 pub struct TcpNetwork {
     tls: Rc<RefCell<TlsConfigurations>>,
-    read_buffer: ReadBuffer,
+    resources: Rc<LinkResources>,
 }
 
 impl TcpNetwork {
@@ -53,7 +54,7 @@ impl TcpNetwork {
     /// They are read again for each new connection, so renewing them needs no restart.
     pub fn open(credentials_directory: &Path) -> Result<Rc<dyn Network>, CredentialsError> {
         let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
-        Ok(Rc::new(Self { tls, read_buffer: ReadBuffer::default() }))
+        Ok(Rc::new(Self { tls, resources: Rc::default() }))
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
@@ -69,7 +70,7 @@ impl TcpNetwork {
 
     async fn start_link(&self, mut stream: TlsStream<TcpStream>) -> io::Result<Rc<dyn Link>> {
         let peer = exchange_preambles(&mut stream).await?;
-        Ok(Rc::new(TcpLink::start(stream, peer, self.read_buffer.clone())?))
+        Ok(Rc::new(TcpLink::start(stream, peer, self.resources.clone())?))
     }
 
     async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {

@@ -35,6 +35,12 @@ impl SendQueue {
         self.frames.push_back(QueuedFrame { header, body: frame.body, wire_bytes });
     }
 
+    /// Moves all frames of `other`, none of which has been written, to the end of this queue.
+    pub(super) fn append_frames(&mut self, other: &mut Self) {
+        self.queued_bytes += std::mem::take(&mut other.queued_bytes);
+        self.frames.append(&mut other.frames);
+    }
+
     /// Makes one vectored write, so that small frames share a TLS record without being copied.
     pub(super) fn write_to(&mut self, writer: &mut impl Write) -> io::Result<()> {
         let mut slices: Vec<_> = (self.frames.iter().take(MAX_FRAMES_PER_WRITE))
