@@ -114,7 +114,7 @@ fn find_recovered_model(store: &Store, recovery: &Recovery, history: History) ->
             && model.entries.iter().all(|(&key, entry)| {
                 store.get_committed_record(key).map(|pair| pair.1)
                     == model.get_committed_record(key)
-                    && (entry.versions.iter())
+                    && (entry.iter_stored_versions())
                         .all(|old| old.has_payload == store.has_payload(key, old.record.version))
             })
     };
@@ -124,7 +124,7 @@ fn find_recovered_model(store: &Store, recovery: &Recovery, history: History) ->
 
 async fn verify_payloads(store: &Store, workload: &Workload) {
     for (&key, entry) in &workload.model.entries {
-        let stored = entry.versions.iter().filter(|stored| stored.has_payload);
+        let stored = entry.iter_stored_versions().filter(|stored| stored.has_payload);
         let cached = store.select_cached_copy(key).map(|candidate| candidate.version);
         for version in stored.map(|stored| stored.record.version).chain(cached) {
             let block = store.read_block_uncached(key, version).await.unwrap();

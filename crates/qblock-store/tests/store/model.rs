@@ -19,6 +19,8 @@ pub struct ModelEntry {
     pub committed_ballot: Option<Ballot>,
     /// The versions that no commit has superseded, in ballot order (R11).
     pub versions: Vec<ModelVersion>,
+    /// Like `versions`, for those that are persisted and not accepted.
+    pub persisted_versions: Vec<ModelVersion>,
 }
 
 impl ModelEntry {
@@ -34,14 +36,21 @@ impl ModelEntry {
                 state.payload_status = PayloadStatus::Missing;
             }
         }
-        if self.prepared > state.ballot {
-            state.prepared = self.prepared;
+        let prepared = (self.persisted_versions.last())
+            .map_or(self.prepared, |persisted| persisted.ballot.max(self.prepared));
+        if prepared > state.ballot {
+            state.prepared = prepared;
         }
         state
     }
 
+    pub fn iter_stored_versions(&self) -> impl Iterator<Item = &ModelVersion> {
+        self.versions.iter().chain(&self.persisted_versions)
+    }
+
     pub fn apply_commit(&mut self, ballot: Ballot) {
         self.versions.retain(|version| version.ballot >= ballot);
+        self.persisted_versions.retain(|version| version.ballot > ballot);
         self.committed_ballot = Some(ballot);
     }
 }

@@ -6,15 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use qblock_disk::MemoryDisk;
 use qblock_protocol::{
-    BLOCK_BYTES, BlockKey, BlockState, Content, LayerId, PAGES_PER_BLOCK, PageMask, Pages, Record,
-    RecordKind, Version, VolumeId,
+    AttachEpoch, BLOCK_BYTES, BlockKey, BlockState, Content, LayerId, PAGES_PER_BLOCK, PageMask,
+    Pages, Record, RecordKind, Version, VolumeId,
 };
 use qblock_store::{
     AcceptKind, DropEvidence, JournalError, ReadError, Reservation, SpaceClass, Store, StoreConfig,
     WriteError,
 };
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -76,7 +76,7 @@ impl Workload {
         self.start_read(store, key);
 
         let mut entry = self.model.entries.get(&key).cloned().unwrap_or_default();
-        let result = match self.rng.random_range(0..100) {
+        let result = match self.rng.random_range(0..125) {
             0..50 => self.accept_write(store, key, &mut entry, &mut reservation),
             50..75 => self.commit_last_version(store, key, &mut entry),
             75..82 => self.resolve_block(store, key, &mut entry, &mut reservation),
@@ -86,6 +86,8 @@ impl Workload {
                 self.update_journal(store);
                 Ok(false)
             }
+            99..114 => self.persist_write(store, key, &mut entry, &mut reservation),
+            114..124 => self.complete_persisted_write(store, key, &mut entry),
             _ => {
                 self.delete_copies(store, key.volume_id);
                 Ok(false)
@@ -122,10 +124,26 @@ impl Workload {
         version
     }
 
+    /// Returns a new version as a patch of `base_version`, or else as a whole block.
+    fn create_content(
+        &mut self,
+        key: BlockKey,
+        base_version: Option<Version>,
+    ) -> (Version, Content) {
+        let Some(base_version) = base_version else {
+            let version = self.create_version(None, PageMask::ALL);
+            return (version, Content::Block(self.create_block(key, version)));
+        };
+        let changed = PageMask::from_bits(self.rng.random::<u16>() & self.rng.random::<u16>());
+        let version = self.create_version(Some(base_version), changed);
+        let pages = self.create_block(key, version).select_pages(changed);
+        (version, Content::Patch { base_version, changed, pages })
+    }
+
     /// Reads a version concurrently with later steps, which may supersede it.
     fn start_read(&mut self, store: &Store, key: BlockKey) {
         let entry = self.model.entries.get(&key);
-        let stored = entry.and_then(|entry| entry.versions.choose(&mut self.rng));
+        let stored = entry.and_then(|entry| entry.iter_stored_versions().choose(&mut self.rng));
         let Some(stored) = stored.filter(|stored| stored.has_payload) else { return };
         let (version, selection) = (stored.record.version, PageMask::from_bits(self.rng.random()));
         assert!(store.has_payload(key, version), "{key} version={version}");
@@ -159,18 +177,11 @@ impl Workload {
                 (self.create_version(None, PageMask::EMPTY), Content::Omitted)
             }
             (1..7, Some(base)) if base.has_payload => {
-                let bits = self.rng.random::<u16>() & self.rng.random::<u16>();
-                let (base_version, changed) = (base.record.version, PageMask::from_bits(bits));
-                let version = self.create_version(Some(base_version), changed);
-                let pages = self.create_block(key, version).select_pages(changed);
                 let mut latest = entry.versions.iter().filter(|other| other.record == base.record);
                 entry.apply_commit(latest.next_back().unwrap().ballot);
-                (version, Content::Patch { base_version, changed, pages })
+                self.create_content(key, Some(base.record.version))
             }
-            _ => {
-                let version = self.create_version(None, PageMask::ALL);
-                (version, Content::Block(self.create_block(key, version)))
-            }
+            _ => self.create_content(key, None),
         };
         let (ballot, record) = (version.to_ballot(), Record { version, kind });
         let is_replicated = self.rng.random();
@@ -178,6 +189,45 @@ impl Workload {
         store.accept_as(accept_kind, key, ballot, record, &content, reservation)?;
         let has_payload = kind == RecordKind::Payload;
         entry.versions.push(ModelVersion { ballot, record, has_payload, is_replicated });
+        Ok(true)
+    }
+
+    /// Runs the first phase of a two-phase write.
+    fn persist_write(
+        &mut self,
+        store: &Store,
+        key: BlockKey,
+        entry: &mut ModelEntry,
+        reservation: &mut Reservation,
+    ) -> Result<bool, WriteError> {
+        let base = entry.versions.last().filter(|base| base.has_payload && self.rng.random());
+        let (version, content) = self.create_content(key, base.map(|base| base.record.version));
+        let (ballot, record) = (version.to_ballot(), Record { version, kind: RecordKind::Payload });
+        let accept_kind = AcceptKind::PersistOnly { floor: AttachEpoch::ZERO };
+        store.accept_as(accept_kind, key, ballot, record, &content, reservation)?;
+        let persisted = ModelVersion { ballot, record, has_payload: true, is_replicated: true };
+        entry.persisted_versions.push(persisted);
+        Ok(true)
+    }
+
+    /// Delivers the second phase of the latest persisted write, or only its commit mark.
+    fn complete_persisted_write(
+        &mut self,
+        store: &Store,
+        key: BlockKey,
+        entry: &mut ModelEntry,
+    ) -> Result<bool, WriteError> {
+        let promise = entry.get_state().prepared;
+        let Some(persisted) = entry.persisted_versions.pop_if(|last| last.ballot == promise) else {
+            return Ok(false);
+        };
+        let ModelVersion { ballot, record, .. } = persisted;
+        entry.versions.push(persisted);
+        if self.rng.random_bool(0.3) {
+            return self.commit_last_version(store, key, entry);
+        }
+        let (content, reservation) = (&Content::Omitted, &mut Reservation::default());
+        store.accept_as(AcceptKind::Replicated, key, ballot, record, content, reservation).unwrap();
         Ok(true)
     }
 
@@ -201,7 +251,8 @@ impl Workload {
         entry: &mut ModelEntry,
         reservation: &mut Reservation,
     ) -> Result<bool, WriteError> {
-        let ballot = entry.prepared.max(entry.get_state().ballot).to_next_round(self.rng.random());
+        let state = entry.get_state();
+        let ballot = state.prepared.max(state.ballot).to_next_round(self.rng.random());
         store.prepare(key, ballot, BlockState::UNWRITTEN)?;
         entry.prepared = ballot;
         if let Some(&chosen) = entry.versions.choose(&mut self.rng)
@@ -257,6 +308,7 @@ impl Workload {
         }
         installed.has_payload |= block.is_some();
         entry.versions = vec![installed];
+        entry.persisted_versions.retain(|persisted| !is_join && persisted.ballot > ballot);
         entry.committed_ballot = is_committed.then_some(ballot);
         Ok(true)
     }
