@@ -157,14 +157,17 @@ impl Cluster {
         }
     }
 
+    pub fn is_in_own_rack(&self, node_id: NodeId) -> bool {
+        let Some(rack) = &self.config.rack else { return false };
+        self.state().get_node(node_id).is_some_and(|node| node.is_in_rack(rack))
+    }
+
     /// Returns the voters from most to least suitable for a read.
     fn rank_voters(&self, context: &VoteContext) -> SmallVec<[Member; REPLICA_COUNT]> {
-        let state = self.state();
         let mut voters: SmallVec<[_; REPLICA_COUNT]> = (context.group.iter_voters())
             .map(|voter| {
-                let rack = state.get_node(voter.node_id).map(|node| &node.rack);
                 let distance =
-                    if rack == self.config.rack.as_ref() { 0 } else { REMOTE_RACK_CALL_COUNT };
+                    if self.is_in_own_rack(voter.node_id) { 0 } else { REMOTE_RACK_CALL_COUNT };
                 let load = self.count_pending_calls(voter.node_id) + distance;
                 ((self.is_node_suspected(voter.node_id), load, self.generate_random()), voter)
             })

@@ -17,12 +17,6 @@ const MAX_PENDING_OFFERS: usize = 256;
 const MAX_EXTRA_PENDING_CALLS: usize = 16;
 
 impl Reader<'_> {
-    pub(super) fn is_in_own_rack(self, node_id: NodeId) -> bool {
-        let cluster = &self.context.cluster;
-        let rack = cluster.config().rack.as_ref();
-        cluster.state().get_node(node_id).is_some_and(|node| Some(&node.rack) == rack)
-    }
-
     /// Selects the node for a block's copy by rendezvous hashing. The clients of a rack thus share
     /// one copy of each block, and a popular stripe is spread over the whole rack.
     pub(super) fn select_copy_node(self, key: BlockKey) -> Option<NodeId> {
@@ -32,7 +26,7 @@ impl Reader<'_> {
         let group = state.get_group(key.compute_group_id(state.group_count()))?;
         // A head has few readers, so a member in the rack serves them as well as a copy would.
         if self.target == ReadTarget::Head
-            && group.iter_voters().any(|voter| self.is_in_own_rack(voter.node_id))
+            && group.iter_voters().any(|voter| cluster.is_in_own_rack(voter.node_id))
         {
             return None;
         }
@@ -41,7 +35,7 @@ impl Reader<'_> {
             xxh3_64(fields.map(u32::to_le_bytes).as_flattened())
         };
         let nodes = state.iter_nodes().filter(|node| {
-            node.rack == *rack && node.mode == NodeMode::Active && node.liveness == Liveness::Up
+            node.is_in_rack(rack) && node.mode == NodeMode::Active && node.liveness == Liveness::Up
         });
         nodes.max_by_key(compute_score).map(|node| node.node_id)
     }

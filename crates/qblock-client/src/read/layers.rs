@@ -160,7 +160,7 @@ impl Reader<'_> {
             PayloadSource::RackCopy => counters.copy_read_bytes += payload_bytes,
             PayloadSource::Member(node_id) => {
                 counters.member_read_bytes += payload_bytes;
-                if !node_id.is_some_and(|node_id| self.is_in_own_rack(node_id)) {
+                if !node_id.is_some_and(|node_id| self.context.cluster.is_in_own_rack(node_id)) {
                     counters.cross_rack_read_bytes += payload_bytes;
                 }
             }
