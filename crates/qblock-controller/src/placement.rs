@@ -9,8 +9,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The cluster map of this many groups takes about 16 MiB on the wire.
 pub const MAX_GROUP_COUNT: u32 = 1 << 20;
 
-/// Each round gives a node two to four partners.
 const ROUND_COUNT: usize = 9;
+/// Each round gives a node up to four partners.
+const MAX_PARTNER_COUNT: usize = 4 * ROUND_COUNT;
 
 /// Returns a group count that gives each of `node_count` nodes about 200 to 400 groups.
 pub fn choose_group_count(node_count: usize) -> u32 {
@@ -30,6 +31,7 @@ pub(crate) enum PlacementError {
 /// The active nodes, divided into the racks or hosts that may hold one member of a group each.
 pub(crate) struct Topology<'a> {
     domains: Vec<Vec<&'a NodeEntry>>,
+    rules: FailureDomains<'a>,
 }
 
 impl<'a> Topology<'a> {
@@ -45,20 +47,20 @@ impl<'a> Topology<'a> {
                 expected_node_count,
             });
         }
-        let are_racks_distinct = FailureDomains::new(state).are_racks_distinct();
+        let rules = FailureDomains::new(state);
         let mut racks_by_host = BTreeMap::new();
         let mut domains = BTreeMap::<_, Vec<_>>::new();
         for node in nodes {
             if *racks_by_host.entry(&node.host).or_insert(&node.rack) != &node.rack {
                 return Err(PlacementError::HostInSeveralRacks { host: node.host.clone() });
             }
-            let domain = if are_racks_distinct { &node.rack } else { &node.host };
+            let domain = if rules.are_racks_distinct() { &node.rack } else { &node.host };
             domains.entry(domain).or_default().push(node);
         }
         if domains.len() < REPLICA_COUNT {
             return Err(PlacementError::TooFewHosts { host_count: domains.len() });
         }
-        Ok(Self { domains: domains.into_values().collect() })
+        Ok(Self { domains: domains.into_values().collect(), rules })
     }
 
     /// Returns a replica set for each group.
@@ -78,14 +80,33 @@ impl<'a> Topology<'a> {
                 [&node.rack, &node.host, &node.name]
                     .map(|label| xxh3_64_with_seed(label.as_bytes(), seed))
             });
-            let column_count = memberships.len() / REPLICA_COUNT;
-            replica_sets.extend((0..column_count).map(|column_index| {
-                std::array::from_fn(|row_index| {
-                    memberships[row_index * column_count + column_index].node_id
-                })
-            }));
+            let columns = iter_columns(&memberships, self.compute_row_offsets(&memberships));
+            replica_sets.extend(columns.map(|nodes| nodes.map(|node| node.node_id)));
         }
         replica_sets
+    }
+
+    /// Returns rotations that stagger the rows by a third of a node's entries each. A node's groups
+    /// then spread evenly over its partners, the busiest of which determines its repair time.
+    fn compute_row_offsets(&self, memberships: &[&NodeEntry]) -> [usize; REPLICA_COUNT] {
+        let node_count: usize = self.domains.iter().map(Vec::len).sum();
+        let run_length = memberships.len() / node_count;
+        if node_count <= MAX_PARTNER_COUNT || run_length < REPLICA_COUNT {
+            return [0; REPLICA_COUNT];
+        }
+        let offsets = std::array::from_fn(|row_index| {
+            let row = &memberships[row_index * memberships.len() / REPLICA_COUNT..];
+            let first_run = row.iter().take_while(|node| node.node_id == row[0].node_id);
+            // Descending offsets keep a domain that continues in the next row from meeting itself.
+            let step_count = REPLICA_COUNT - 1 - row_index;
+            first_run.count() + step_count * (run_length + run_length / REPLICA_COUNT)
+        });
+        // A rotation can put a domain that is almost as long as a row into one column twice.
+        let is_permitted = iter_columns(memberships, offsets).all(|[first, second, third]| {
+            let pairs = [(first, second), (first, third), (second, third)];
+            pairs.into_iter().all(|(node, other)| self.rules.permits_pair(node, other))
+        });
+        if is_permitted { offsets } else { [0; REPLICA_COUNT] }
     }
 
     /// Lists each node once per group that it gets, domain by domain.
@@ -110,6 +131,20 @@ impl<'a> Topology<'a> {
         memberships.extend(apportion_memberships(&nodes, total_bytes, row_count * group_count));
         memberships
     }
+}
+
+/// Cuts `memberships` into rows, rotates each row left by its offset, and iterates over the columns.
+fn iter_columns<'a>(
+    memberships: &[&'a NodeEntry],
+    row_offsets: [usize; REPLICA_COUNT],
+) -> impl Iterator<Item = [&'a NodeEntry; REPLICA_COUNT]> {
+    let column_count = memberships.len() / REPLICA_COUNT;
+    (0..column_count).map(move |column_index| {
+        std::array::from_fn(|row_index| {
+            let index = (column_index + row_offsets[row_index]) % column_count;
+            memberships[row_index * column_count + index]
+        })
+    })
 }
 
 /// Divides `membership_count` in proportion to quota. Rounding the running sum keeps every run of

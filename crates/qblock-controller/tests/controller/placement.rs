@@ -32,6 +32,14 @@ fn place_groups(descriptions: Vec<NodeDescription>, group_count: u32) -> Cluster
     state
 }
 
+fn place_groups_in_racks(node_count: usize, rack_count: usize, group_count: u32) -> ClusterState {
+    let describe = |index| NodeDescription {
+        rack: format!("rack-{}", index % rack_count),
+        ..describe_node(index)
+    };
+    place_groups((0..node_count).map(describe).collect(), group_count)
+}
+
 /// Returns each node's number of groups and of partners, in the order of the identifiers.
 fn count_groups_and_partners(state: &ClusterState) -> (Vec<usize>, Vec<usize>) {
     let mut nodes = BTreeMap::<NodeId, (usize, BTreeSet<_>)>::new();
@@ -48,11 +56,7 @@ fn count_groups_and_partners(state: &ClusterState) -> (Vec<usize>, Vec<usize>) {
 #[test]
 fn balances_within_one_group_and_limits_partners_on_large_clusters() {
     for node_count in [600, 1000] {
-        let describe = |index| NodeDescription {
-            rack: format!("rack-{}", index % 25),
-            ..describe_node(index)
-        };
-        let state = place_groups((0..node_count).map(describe).collect(), 65_536);
+        let state = place_groups_in_racks(node_count, 25, 65_536);
 
         let (group_counts, partner_counts) = count_groups_and_partners(&state);
 
@@ -62,6 +66,24 @@ fn balances_within_one_group_and_limits_partners_on_large_clusters() {
             "{group_counts:?}"
         );
         assert!(partner_counts.iter().all(|count| (16..=40).contains(count)), "{partner_counts:?}");
+    }
+}
+
+#[test]
+fn limits_replica_set_to_one_sixteenth_of_node_when_three_divides_node_count() {
+    let state = place_groups_in_racks(600, 25, 65_536);
+
+    let mut set_sizes = BTreeMap::<_, usize>::new();
+    state.iter_groups().for_each(|(_, group)| *set_sizes.entry(group.members).or_default() += 1);
+
+    let max_size = set_sizes.into_values().max().unwrap();
+    assert!(max_size <= 328 / 16, "max_size={max_size}");
+}
+
+#[test]
+fn separates_members_when_racks_of_large_cluster_fill_whole_rows() {
+    for (node_count, rack_count) in [(39, 3), (40, 3), (41, 3), (41, 4)] {
+        assert_eq!(place_groups_in_racks(node_count, rack_count, 4096).group_count(), 4096);
     }
 }
 
