@@ -29,6 +29,9 @@ use crate::repair::{EntryPager, find_different_buckets};
 /// Approximate number of keys that are listed and held in memory at once.
 const KEYS_PER_CHUNK: usize = 4096;
 const CONCURRENT_BLOCK_COUNT: usize = 8;
+/// A replacement runs at this multiple of the paced rate. About 100 receivers at a time must
+/// replace 4 TB within 25 minutes, also while clients keep them at their minimum rate.
+const REPLACEMENT_RATE_FACTOR: usize = 4;
 /// A fetch is repeated only if the member's state changed to one without an intact payload.
 pub(super) const MAX_FETCH_COUNT: usize = 8;
 
@@ -205,9 +208,15 @@ impl<'a> CatchUp<'a> {
             let is_last_copy =
                 reason == ChangeReason::Replacement && !(is_holder(&0) && is_holder(&1));
             let is_urgent = self.is_last_pass || is_last_copy || reason == ChangeReason::Full;
-            self.node.pace_transfer(BLOCK_BYTES, is_urgent).await;
+            let rate_factor =
+                if reason == ChangeReason::Replacement { REPLACEMENT_RATE_FACTOR } else { 1 };
+            self.node.pace_transfer(BLOCK_BYTES / rate_factor, is_urgent).await;
+            // The member that is slower, or that also supplies other joins, sends fewer blocks.
             let first_index = key.block_index.get() as usize % 2;
-            let holder_index = [first_index, 1 - first_index].into_iter().find(is_holder);
+            let holder_index = ([first_index, 1 - first_index].into_iter().filter(is_holder))
+                .min_by_key(|&index| {
+                    self.node.cluster.count_pending_calls(self.sources[index].node_id)
+                });
             let Some(holder_index) = holder_index else {
                 let block = self.fetch_unlisted_payload(key, &merged).await?;
                 return self.install_state(key, merged, block).await.map(|()| true);

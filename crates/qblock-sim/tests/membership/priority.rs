@@ -88,6 +88,8 @@ fn measure_replacement(is_last_copy: bool) -> Duration {
     let options = ClusterOptions {
         configure_node: |config, _| {
             limit_transfer_rate(config, Duration::ZERO);
+            // A replacement runs at four times the configured rate.
+            config.min_transfer_bytes_per_second /= 4;
             config.max_transfer_bytes_per_second = config.min_transfer_bytes_per_second;
         },
         ..ClusterOptions::default()
