@@ -12,6 +12,7 @@ mod settings;
 mod volume;
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -74,7 +75,8 @@ pub struct ClusterState {
     revision: Revision,
     settings: Revised<Settings>,
     nodes: BTreeMap<NodeId, NodeEntry>,
-    groups: Vec<GroupEntry>,
+    /// Adjacent equal entries, as the initial placement creates them, share one allocation.
+    groups: Vec<Arc<GroupEntry>>,
     /// Highest revision in each chunk of `groups`, so that an update skips unchanged chunks.
     chunk_revisions: Vec<Revision>,
     volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
@@ -106,7 +108,7 @@ impl ClusterState {
     }
 
     pub fn get_group(&self, group_id: GroupId) -> Option<&GroupEntry> {
-        self.groups.get(group_id.get() as usize)
+        self.groups.get(group_id.get() as usize).map(Arc::as_ref)
     }
 
     pub fn get_volume(&self, volume_id: VolumeId) -> Option<&Arc<VolumeEntry>> {
@@ -144,7 +146,7 @@ impl ClusterState {
     }
 
     pub fn iter_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
-        (0..).map(GroupId::new).zip(&self.groups)
+        (0..).map(GroupId::new).zip(self.groups.iter().map(Arc::as_ref))
     }
 
     pub fn iter_volumes(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
@@ -159,7 +161,7 @@ impl ClusterState {
             .flat_map(|(chunk_index, chunk)| {
                 ((chunk_index * GROUPS_PER_CHUNK) as u32..)
                     .map(GroupId::new)
-                    .zip(chunk.iter().copied())
+                    .zip(chunk.iter().map(|group| **group))
             })
             .filter(|(_, group)| is_changed(group.revision));
         StateUpdate {
@@ -239,7 +241,8 @@ impl ClusterState {
         if self.groups.is_empty()
             && update.groups.iter().map(|(group_id, _)| group_id.get()).eq(0..update.group_count)
         {
-            self.groups = update.groups.iter().map(|&(_, group)| group).collect();
+            let runs = update.groups.chunk_by(|(_, first), (_, second)| first == second);
+            self.groups = runs.flat_map(|run| repeat_n(Arc::new(run[0].1), run.len())).collect();
             self.chunk_revisions =
                 vec![Revision::ZERO; self.groups.len().div_ceil(GROUPS_PER_CHUNK)];
         } else {
@@ -251,7 +254,7 @@ impl ClusterState {
                     (old.epoch, old.revision) < (group.epoch, group.revision)
                         && old.revision <= group.revision
                 });
-                old.map(|old| *old = *group).is_some()
+                old.map(|old| *old = Arc::new(*group)).is_some()
             });
         }
         for (group_id, group) in &update.groups {
