@@ -60,7 +60,7 @@ impl StoreConfig {
             max_staged_bytes: 256 * MIB,
             table_cache_bytes: (quota_bytes / 256).min(32 * MIB),
             payload_cache_bytes: (quota_bytes / 8).min(256 * MIB),
-            lazy_sync_delay: Duration::from_millis(200),
+            lazy_sync_delay: Duration::from_secs(1),
         }
     }
 

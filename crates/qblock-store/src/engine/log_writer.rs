@@ -21,13 +21,16 @@ impl Engine {
         // A frame counts as durable only after all earlier ones, which this queue's order ensures.
         let mut frames_in_flight = FuturesOrdered::new();
         let mut lazy_sync_timer = pin!(sleep(self.config.lazy_sync_delay));
-        let mut is_timer_armed = false;
+        // The entry for which the timer runs. Later frames usually prove it before the timer expires.
+        let mut timed_sequence = None;
         loop {
             let frame = self.state.borrow_mut().log.seal_frame();
             frames_in_flight.extend(frame.map(|frame| self.write_frame(frame)));
-            if !is_timer_armed && self.state().log.has_unproven_entries() {
+            timed_sequence.take_if(|sequence| !self.state().log.needs_proof(*sequence));
+            let last_sequence = self.state().log.get_last_sequence();
+            if timed_sequence.is_none() && self.state().log.needs_proof(last_sequence) {
                 lazy_sync_timer.as_mut().reset(Instant::now() + self.config.lazy_sync_delay);
-                is_timer_armed = true;
+                timed_sequence = Some(last_sequence);
             }
             tokio::select! {
                 biased;
@@ -38,8 +41,8 @@ impl Engine {
                     state.slots.free_released_slots(header.proven_sequence);
                     self.signals.progress.notify_waiters();
                 }
-                () = &mut lazy_sync_timer, if is_timer_armed => {
-                    is_timer_armed = false;
+                () = &mut lazy_sync_timer, if timed_sequence.is_some() => {
+                    timed_sequence = None;
                     let log = &mut self.state.borrow_mut().log;
                     log.check_failure()?;
                     log.request_proof(log.get_last_sequence());

@@ -97,7 +97,7 @@ impl Engine {
         let mut state = self.state.borrow_mut();
         let result = update(&mut state);
         for (has_work, signal) in [
-            (state.log.has_unproven_entries(), &self.signals.log_writer),
+            (state.log.needs_proof(state.log.get_last_sequence()), &self.signals.log_writer),
             (state.is_compaction_due(), &self.signals.compactor),
             (state.plan_growth().is_some(), &self.signals.grower),
             (state.is_above_quota(), &self.signals.shrinker),

@@ -218,8 +218,8 @@ impl Log {
         self.proof.requested = self.proof.requested.max(sequence);
     }
 
-    pub fn has_unproven_entries(&self) -> bool {
-        self.last_sequence > self.proof.submitted
+    pub fn needs_proof(&self, sequence: LogSequence) -> bool {
+        sequence > self.proof.submitted
     }
 
     /// Closes the open frame if it should be written now.
