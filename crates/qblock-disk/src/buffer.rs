@@ -51,6 +51,19 @@ impl Pool {
     }
 }
 
+/// Frees the calling thread's unused buffers, and returns its free heap memory to the kernel.
+pub fn release_unused_memory() {
+    POOL.take();
+    crate::write_arena::clear_write_arena();
+    // mimalloc otherwise does this only after thousands of further allocations.
+    #[cfg(feature = "mimalloc")]
+    #[allow(unsafe_code)]
+    // SAFETY: `mi_collect` has no preconditions and leaves live allocations unchanged.
+    unsafe {
+        libmimalloc_sys::mi_collect(true);
+    }
+}
+
 /// A mutable byte buffer whose address is a multiple of [`ALIGNMENT_BYTES`].
 pub struct AlignedBuffer {
     pages: Box<[Page]>,

@@ -14,9 +14,8 @@ mod ring;
 mod thread_pool;
 mod write_arena;
 
-pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer};
+pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, release_unused_memory};
 pub use directory::{Backend, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES};
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};
-pub use write_arena::clear_write_arena;

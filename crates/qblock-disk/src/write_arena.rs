@@ -50,7 +50,7 @@ pub(crate) fn copy_to_arena(parts: &[&[u8]], length_bytes: usize) -> io::Result<
 }
 
 /// Unmaps the calling thread's regions, each as soon as its writes have ended.
-pub fn clear_write_arena() {
+pub(crate) fn clear_write_arena() {
     ARENA.take();
 }
 

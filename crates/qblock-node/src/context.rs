@@ -16,7 +16,7 @@ use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::coop::unconstrained;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::journal::{Change, Journal};
 use crate::membership::{Membership, MetadataChange};
@@ -24,7 +24,7 @@ use crate::pacer::Pacer;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
 use crate::report::SpaceRefusal;
-use crate::service::{Retention, SessionRegistry};
+use crate::service::{CopyFetches, Retention, SessionRegistry};
 use crate::{NodeConfig, NodeCounters};
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -40,6 +40,7 @@ pub(crate) struct NodeContext {
     pub sessions: SessionRegistry,
     pub retention: Retention,
     pub reclamation: Reclamation,
+    pub copy_fetches: CopyFetches,
     pub repair: Repair,
     pub resolution_needed: Notify,
     /// Clear only if no volume has an unclean mark, so an idle node need not search the catalog.
@@ -51,6 +52,7 @@ pub(crate) struct NodeContext {
     pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
     /// Held by the first of the client requests that wait for log space.
     log_queue: Mutex<()>,
+    start_time: Instant,
 }
 
 impl NodeContext {
@@ -71,6 +73,7 @@ impl NodeContext {
             retention: Retention::default(),
             sessions: SessionRegistry::default(),
             reclamation: Reclamation::default(),
+            copy_fetches: CopyFetches::default(),
             repair: Repair::default(),
             resolution_needed: Notify::new(),
             may_have_unclean_volume: Cell::new(true),
@@ -79,6 +82,7 @@ impl NodeContext {
             report_changed: Notify::new(),
             volume_activity: RefCell::default(),
             log_queue: Mutex::default(),
+            start_time: Instant::now(),
         });
         let observer = Rc::downgrade(&node);
         node.cluster.add_state_observer(move |update| {
@@ -229,9 +233,22 @@ impl NodeContext {
         interval.mul_f64(0.75 + (self.cluster.generate_random() % 1024) as f64 / 2048.0)
     }
 
+    /// Shortens `delay` so that it ends together with a heartbeat interval. The periodic tasks then
+    /// share one wake-up, which costs an idle node more CPU time than their work.
+    pub fn align_delay(&self, delay: Duration) -> Duration {
+        let period = self.config.membership.heartbeat_interval;
+        let excess_nanos = (self.start_time.elapsed() + delay).as_nanos() % period.as_nanos();
+        if delay < period { delay } else { delay - Duration::from_nanos(excess_nanos as u64) }
+    }
+
+    /// Waits for about `interval`.
+    pub async fn wait_for_interval(&self, interval: Duration) {
+        sleep(self.align_delay(self.add_jitter(interval))).await;
+    }
+
     /// Waits for `event`, or for about `interval`.
     pub async fn wait_for_event(&self, event: &Notify, interval: Duration) {
-        timeout(self.add_jitter(interval), event.notified()).await.ok();
+        timeout(self.align_delay(self.add_jitter(interval)), event.notified()).await.ok();
     }
 }
 

@@ -16,6 +16,9 @@ use crate::{
     NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, service,
 };
 
+/// A node frees its caches after this multiple of `maintenance_interval` without a read or write.
+const IDLE_INTERVAL_COUNT: u32 = 2;
+
 /// A storage node. Clones share it. Its futures need a tokio `LocalSet`.
 #[derive(Clone)]
 pub struct Node(Rc<NodeContext>);
@@ -54,6 +57,7 @@ impl Node {
         tasks.spawn_local(repair::run_digest_comparison(node.clone()));
         tasks.spawn_local(repair::run_payload_repair(node.clone()));
         tasks.spawn_local(repair::run_scrub(node.clone()));
+        tasks.spawn_local(release_idle_memory(node.clone()));
         tokio::select! {
             biased;
             failure = node.store.wait_for_failure() => failure.into(),
@@ -109,5 +113,19 @@ impl Node {
     /// Returns the node's space, repair backlog and counters.
     pub fn get_report(&self) -> NodeReport {
         self.0.create_report()
+    }
+}
+
+async fn release_idle_memory(node: Rc<NodeContext>) {
+    let count_requests = || {
+        let counters = node.counters.borrow();
+        counters.read_count + counters.write_count
+    };
+    loop {
+        let request_count = count_requests();
+        node.wait_for_interval(node.config.maintenance_interval * IDLE_INTERVAL_COUNT).await;
+        if count_requests() == request_count {
+            node.store.release_memory();
+        }
     }
 }

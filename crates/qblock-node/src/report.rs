@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
-use qblock_protocol::{BLOCK_BYTES, VolumeId};
+use qblock_protocol::{BLOCK_BYTES, Pages, VolumeId};
 use qblock_store::SpaceClass;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -33,6 +33,10 @@ pub struct NodeCounters {
     /// The part of `read_count` that was not a vote: mostly reads of cached copies.
     pub copy_read_count: u64,
     pub cached_copy_count: u64,
+    /// Payload that this node fetched from other racks for its cached copies.
+    pub cross_rack_fetched_bytes: u64,
+    /// Payload sent to other nodes, for repair, replica set changes and cached copies.
+    pub transferred_bytes: u64,
     /// Accept requests in which at least one proposal was accepted.
     pub write_count: u64,
     pub written_bytes: u64,
@@ -76,6 +80,10 @@ impl NodeContext {
         let activity = volume_activity.entry(volume_id).or_default();
         activity.read_count += 1;
         activity.read_bytes += read_bytes as u64;
+    }
+
+    pub fn record_transfer(&self, pages: &Pages) {
+        self.counters.borrow_mut().transferred_bytes += pages.data().len() as u64;
     }
 
     pub fn record_write(&self, volume_id: VolumeId, written_bytes: usize) {

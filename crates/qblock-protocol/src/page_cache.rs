@@ -69,6 +69,11 @@ impl<K: Copy + Eq + Hash> PageCache<K> {
         }
     }
 
+    /// Removes all blocks and frees their memory.
+    pub fn clear(&mut self) {
+        *self = Self::new(self.capacity_bytes);
+    }
+
     pub fn remove_block(&mut self, key: K) {
         self.used_bytes -= self.blocks.remove(&key).map_or(0, |old| old.count_bytes());
     }

@@ -21,6 +21,10 @@ use crate::ClientConfig;
 /// multiple of `hot_read_count`. A copy that a node dropped is offered again at the same period.
 const HEAD_READ_FACTOR: u32 = 4;
 
+const MAX_TRACKED_SNAPSHOTS: usize = 1024;
+/// Limits the blocks that a scan copies after the sharing of its snapshot has ended.
+const MAX_REPEAT_COUNT: u32 = 256;
+
 pub(super) type HistoryKey = (VolumeId, ReadTarget, BlockIndex);
 /// A committed record with the key of the layer that holds it.
 pub(super) type LocatedRecord = (BlockKey, Record);
@@ -28,6 +32,8 @@ pub(super) type LocatedRecord = (BlockKey, Record);
 pub(crate) struct ReadCache {
     history: LruCache<HistoryKey, BlockHistory, FxBuildHasher>,
     blocks: PageCache<LocatedRecord>,
+    /// Repeated reads of each snapshot's blocks that no prediction has used up.
+    repeat_counts: LruCache<(VolumeId, ReadTarget), u32, FxBuildHasher>,
     hot_read_count: u32,
     offer_limit: OfferLimit,
     pub(super) pending_offer_count: usize,
@@ -60,6 +66,8 @@ pub(super) struct ReadPlan {
     pub pages: Option<Pages>,
     /// A node in the client's rack to ask for the payload of `expected_record`.
     pub copy_node_id: Option<NodeId>,
+    /// Whether `copy_node_id` fetches and keeps the block if it lacks it.
+    pub is_read_through: bool,
     /// A node in the client's rack that is offered a copy afterwards.
     pub offer_node_id: Option<NodeId>,
     /// Whether the pages in `mask` enter the memory cache afterwards.
@@ -71,6 +79,7 @@ impl ReadCache {
         Self {
             history: LruCache::with_hasher(config.read_history_blocks, FxBuildHasher),
             blocks: PageCache::new(config.block_cache_bytes as u64),
+            repeat_counts: LruCache::with_hasher(MAX_TRACKED_SNAPSHOTS, FxBuildHasher),
             hot_read_count: config.hot_read_count.max(2),
             offer_limit: OfferLimit::new(Instant::now()),
             pending_offer_count: 0,
@@ -87,6 +96,15 @@ impl ReadCache {
         if let Some(history) = self.history.peek_mut(&key) {
             history.read_count = self.hot_read_count - 1;
         }
+    }
+
+    /// Returns whether a block without history should count as hot, because its snapshot's other
+    /// blocks are read repeatedly. Each prediction uses up the repeated reads of one hot block.
+    pub(super) fn predict_hot_block(&mut self, key @ (volume_id, target, _): HistoryKey) -> bool {
+        (self.repeat_counts.get_mut(&(volume_id, target)))
+            .filter(|count| **count >= self.hot_read_count && !self.history.contains_key(&key))
+            .map(|count| *count -= self.hot_read_count)
+            .is_some()
     }
 
     /// Counts a read of `mask`. `select_copy_node` names the node for the block's read copy.
@@ -110,13 +128,19 @@ impl ReadCache {
         };
         plan.pages = get_cached_pages(mask);
         let is_snapshot = key.1 != ReadTarget::Head;
+        if is_snapshot {
+            let count = self.repeat_counts.peek(&(key.0, key.1)).map_or(1, |count| count + 1);
+            self.repeat_counts.insert((key.0, key.1), count.min(MAX_REPEAT_COUNT));
+        }
         if plan.pages.is_some() && (is_snapshot || history.read_count >= self.hot_read_count) {
             return plan;
         }
 
         history.read_count += 1;
+        plan.is_read_through = is_snapshot && history.read_count >= self.hot_read_count;
         plan.copy_node_id = match history.copy_status {
             CopyStatus::Stored(node_id) => Some(node_id),
+            CopyStatus::Missing if plan.is_read_through => select_copy_node(block_key),
             CopyStatus::Unknown if is_snapshot => select_copy_node(block_key),
             CopyStatus::Unknown | CopyStatus::Missing => None,
         };

@@ -41,7 +41,7 @@ impl<'a> Reader<'a> {
         RunningRead { reader: self, keys, ended }
     }
 
-    fn iter_keys(self, requests: &[BlockRequest]) -> impl Iterator<Item = HistoryKey> {
+    pub(super) fn iter_keys(self, requests: &[BlockRequest]) -> impl Iterator<Item = HistoryKey> {
         let payload_requests = requests.iter().filter(|(_, mask)| !mask.is_empty());
         payload_requests.map(move |&(block_index, _)| (self.volume_id, self.target, block_index))
     }

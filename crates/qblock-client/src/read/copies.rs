@@ -2,19 +2,21 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::message::block::{CacheCopy, ReadCopy};
-use qblock_protocol::{BlockKey, Liveness, NodeEntry, NodeId, NodeMode, PageMask, Pages};
+use qblock_protocol::message::block::{CacheCopy, ReadCopy, ReadThrough};
+use qblock_protocol::{BlockKey, Liveness, NodeEntry, NodeId, NodeMode, Pages};
 use qblock_quorum::ReadTarget;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Reader;
-use super::cache::LocatedRecord;
+use super::cache::{LocatedRecord, ReadPlan};
 
 const MAX_PENDING_OFFERS: usize = 256;
 /// A copy is bypassed while its node has this many more pending calls than the least busy member.
 const MAX_EXTRA_PENDING_CALLS: usize = 16;
+/// Multiple of the hedge delay for a node that may have to connect to a member and read its disk.
+const READ_THROUGH_DELAY_FACTOR: u32 = 4;
 
 impl Reader<'_> {
     /// Selects the node for a block's copy by rendezvous hashing. The clients of a rack thus share
@@ -61,13 +63,18 @@ impl Reader<'_> {
         self,
         node_id: NodeId,
         (key, record): LocatedRecord,
-        mask: PageMask,
+        plan: &ReadPlan,
     ) -> Option<Pages> {
         let cluster = &self.context.cluster;
-        let request = ReadCopy { key, version: record.version, pages: mask };
-        let reply =
-            timeout(cluster.get_hedge_delay(), cluster.read_copy(&[node_id], &request)).await;
-        let pages = reply.inspect_err(|_| cluster.mark_node_slow(node_id)).ok()?;
+        let request = ReadCopy { key, version: record.version, pages: plan.mask };
+        let reply = if plan.is_read_through {
+            let delay = cluster.get_hedge_delay() * READ_THROUGH_DELAY_FACTOR;
+            timeout(delay, cluster.call_node(node_id, &ReadThrough(request))).await
+        } else {
+            timeout(cluster.get_hedge_delay(), cluster.call_node(node_id, &request)).await
+        };
+        let reply = reply.inspect_err(|_| cluster.mark_node_slow(node_id)).ok()?;
+        let pages = reply.ok().flatten().filter(|pages| pages.verify(key).is_ok());
         let history_key = (self.volume_id, self.target, key.block_index);
         let holder_id = pages.is_some().then_some(node_id);
         self.context.read_cache.borrow_mut().set_copy_node(history_key, (key, record), holder_id);

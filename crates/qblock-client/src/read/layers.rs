@@ -63,6 +63,10 @@ impl Reader<'_> {
         if is_coalesced {
             self.wait_for_running_reads(requests).await;
         }
+        if self.target != ReadTarget::Head {
+            // Boxed to keep the future of the common case small.
+            Box::pin(self.locate_hot_blocks(requests)).await?;
+        }
         let mut reads: SmallVec<[BlockRead; 1]> =
             requests.iter().map(|&(block_index, mask)| self.plan_read(block_index, mask)).collect();
         let _running_read = (is_coalesced && !reads.iter().all(|read| read.plan.pages.is_some()))
@@ -84,6 +88,33 @@ impl Reader<'_> {
             }
         }
         Ok(reads.into_iter().map(|read| self.finish_read(read)).collect())
+    }
+
+    /// Reads the records of the snapshot blocks that are predicted to be hot. Their payload then
+    /// comes through the rack's copy nodes, so the members send it once per rack and not per client.
+    async fn locate_hot_blocks(self, requests: &[BlockRequest]) -> Result<(), QuorumError> {
+        let (cluster, cache) = (&self.context.cluster, &self.context.read_cache);
+        if cluster.config().rack.is_none() || !cluster.state().settings().read_copies {
+            return Ok(());
+        }
+        let keys: Vec<_> = self
+            .iter_keys(requests)
+            .filter(|&key| cache.borrow_mut().predict_hot_block(key))
+            .collect();
+        let queries: Vec<_> = (keys.iter())
+            .map(|&(_, _, block_index)| BlockQuery {
+                block_index,
+                pages: PageMask::EMPTY,
+                cached_version: None,
+            })
+            .collect();
+        let _running_read = (!keys.is_empty()).then(|| self.register_running_read(requests));
+        for (key, value) in keys.into_iter().zip(self.read_members(&queries).await?) {
+            let mut cache = cache.borrow_mut();
+            cache.replace_record(key, (value.key, value.record));
+            cache.mark_hot(key);
+        }
+        Ok(())
     }
 
     fn plan_read(self, block_index: BlockIndex, mask: PageMask) -> BlockRead {
@@ -115,7 +146,7 @@ impl Reader<'_> {
         let reads = reads.iter_mut().filter(|read| read.source == PayloadSource::RackCopy);
         join_all(reads.map(async |BlockRead { plan, source, .. }| {
             if let Some((node_id, record)) = plan.copy_node_id.zip(plan.expected_record) {
-                plan.pages = self.read_rack_copy(node_id, record, plan.mask).await;
+                plan.pages = self.read_rack_copy(node_id, record, plan).await;
             }
             if plan.pages.is_none() {
                 *source = PayloadSource::Member(None);

@@ -115,7 +115,8 @@ async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallibl
             tracing::warn!(%error, "heartbeat failed; serving from the stored cluster map");
         }
         last_failure = failure;
-        timeout(membership.config.heartbeat_interval, node.report_changed.notified()).await.ok();
+        let delay = node.align_delay(membership.config.heartbeat_interval);
+        timeout(delay, node.report_changed.notified()).await.ok();
     }
 }
 

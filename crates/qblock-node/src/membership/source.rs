@@ -29,6 +29,7 @@ pub(super) async fn handle_fetch_current_block(
             None => None,
         };
         node.wait_until_durable(sequence).await;
+        pages.iter().for_each(|pages| node.record_transfer(pages));
         return Some(CurrentBlock { state, pages });
     }
     None

@@ -117,7 +117,7 @@ pub(crate) fn save_witnesses(node: &NodeContext) {
 
 pub(super) async fn save_witnesses_periodically(node: Rc<NodeContext>) {
     loop {
-        sleep(node.membership.config.heartbeat_interval).await;
+        sleep(node.align_delay(node.membership.config.heartbeat_interval)).await;
         save_witnesses(&node);
     }
 }

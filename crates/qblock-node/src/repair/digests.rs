@@ -107,7 +107,7 @@ pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
             }
         }
         node.repair.may_have_missed_discards.set(false);
-        sleep(node.add_jitter(node.config.maintenance_interval * interval_count as u32)).await;
+        node.wait_for_interval(node.config.maintenance_interval * interval_count as u32).await;
     }
 }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use qblock_protocol::{BLOCK_BYTES, BlockKey, GroupId, PayloadStatus, RecordKind};
 use qblock_store::Scope;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::context::NodeContext;
 
@@ -23,7 +23,7 @@ pub(crate) async fn run_scrub(node: Rc<NodeContext>) {
     let mut due_count = 0.0;
     let mut previous_time = Instant::now();
     loop {
-        sleep(node.add_jitter(node.config.maintenance_interval)).await;
+        node.wait_for_interval(node.config.maintenance_interval).await;
         let entry_count = f64::from(node.store.get_required_counts().entry_count);
         let scrub_interval = node.cluster.state().settings().scrub_interval;
         let pass_fraction = previous_time.elapsed().div_duration_f64(scrub_interval).min(1.0);

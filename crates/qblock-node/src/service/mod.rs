@@ -21,6 +21,7 @@ use std::rc::Rc;
 
 use qblock_rpc::Router;
 
+pub(crate) use self::copies::CopyFetches;
 pub(crate) use self::retention::{Retention, run_retention};
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;
@@ -47,6 +48,7 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)
         .route(copies::handle_cache_copy)
+        .route(copies::handle_read_through)
         .route(inspect::handle_list_copies)
         .route(inspect::handle_locate_block)
         .route(inspect::handle_get_node_report)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qblock_protocol::{BlockKey, ReservationEpoch, Version};
 use qblock_rpc::ServerConnection;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::credits::Credits;
 use super::space_queue::SpaceQueue;
@@ -119,7 +119,7 @@ impl NodeContext {
 
 pub(crate) async fn run_session_expiry(node: Rc<NodeContext>) {
     loop {
-        sleep(node.add_jitter(node.config.maintenance_interval)).await;
+        node.wait_for_interval(node.config.maintenance_interval).await;
         let (now, idle_timeout) =
             (Instant::now(), node.config.credit_timeout * IDLE_TIMEOUT_FACTOR);
         node.expire_staged_space(now);

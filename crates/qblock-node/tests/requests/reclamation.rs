@@ -152,3 +152,20 @@ fn locates_cached_copy_without_visiting_every_layer_id() {
         assert_eq!(Vec::from_iter(copies.iter().map(|copy| copy.key)), [create_key(0, 0)]);
     });
 }
+
+#[test]
+fn frees_payload_cache_only_after_node_becomes_idle() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        let count_misses_after = async |delay| {
+            sleep(delay).await;
+            assert!(is_readable(cluster, 0).await);
+            cluster.node(0).store().get_counters().payload_cache_miss_count
+        };
+        for _ in 0..30 {
+            assert_eq!(count_misses_after(Duration::from_secs(1)).await, 1);
+        }
+
+        assert_eq!(count_misses_after(Duration::from_secs(30)).await, 2);
+    });
+}

@@ -27,6 +27,7 @@ define_methods! {
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
     20: CacheCopy => bool, [Admin, Gateway];
     21: FenceReservations => bool, [Node];
+    22: ReadThrough => Option<Pages>, [Admin, Gateway];
 }
 
 impl Stage {
@@ -359,6 +360,11 @@ pub struct ReadCopy {
     pub version: Version,
     pub pages: PageMask,
 }
+
+/// Like [`ReadCopy`], for a committed version. A node that lacks it fetches the block from a member
+/// and keeps it as a cached copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadThrough(pub ReadCopy);
 
 /// Offers a whole committed block as a cached copy. The reply says whether the node holds it now.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -79,7 +79,7 @@ impl fmt::Display for Message {
         write_body! {
             session: Hello, FetchState, FetchEntries, PushState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
-                ListStripes, FenceReservations, ReadCopy, CacheCopy;
+                ListStripes, FenceReservations, ReadCopy, CacheCopy, ReadThrough;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder;

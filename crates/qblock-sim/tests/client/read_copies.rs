@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_client::{Client, ClientConfig, Volume};
@@ -10,6 +11,7 @@ use qblock_protocol::message::block::{Read, ReadCopy};
 use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_sim::{Cluster, ClusterOptions};
+use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, create_config, create_options, create_snapshot,
@@ -163,5 +165,57 @@ fn keeps_node_load_within_twice_mean_in_boot_storm() {
         let counts = request_counts.take();
         let mean_count = counts.values().sum::<usize>() / 16;
         assert!(counts.values().all(|&count| count <= 2 * mean_count), "counts={counts:?}");
+    });
+}
+
+#[test]
+fn sends_shared_snapshot_once_per_rack_when_clients_read_it_in_step() {
+    let options = ClusterOptions { rack_count: 4, group_count: 128, ..create_options(&[100; 16]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let image = write_data(&volume, 0, STRIPE, 1).await;
+        create_snapshot(cluster, "disk", "image").await;
+        let clients = [0, 1, 2, 3, 4, 5]
+            .map(|index| cluster.connect_client("rack-0", create_config(&format!("host-{index}"))));
+        let handles =
+            clients.iter().cycle().take(48).map(|client| client.open_volume("disk@image"));
+        let snapshots: Vec<_> = join_all(handles).await.into_iter().map(Result::unwrap).collect();
+        // A client uses only the copy nodes to which it is connected.
+        for client in &clients {
+            for node in cluster.borrow_state().iter_nodes() {
+                client.cluster().connect_node(node.node_id).unwrap();
+            }
+        }
+        sleep(Duration::from_secs(2)).await;
+
+        for (offset, expected) in (0..).step_by(BLOCK as usize).zip(image.chunks(BLOCK as usize)) {
+            join_all(snapshots.iter().map(|snapshot| assert_content(snapshot, offset, expected)))
+                .await;
+        }
+
+        let late = cluster.connect_client("rack-0", create_config_without_memory("late"));
+        read_repeatedly(&late.open_volume("disk@image").await.unwrap(), 0, &image).await;
+
+        // Only the first block is read before a client knows that the snapshot is shared.
+        assert_eq!(clients.map(|client| client.get_counters().member_read_bytes), [BLOCK; 6]);
+        let nodes = cluster.list_running_nodes();
+        let transferred_bytes: u64 =
+            nodes.iter().map(|node| node.get_counters().transferred_bytes).sum();
+        assert!(transferred_bytes <= STRIPE, "transferred_bytes={transferred_bytes}");
+    });
+}
+
+#[test]
+fn creates_no_copy_when_snapshot_is_read_once() {
+    run_with_remote_block(async |cluster, client, volume, offset| {
+        let data = write_data(volume, offset, STRIPE, 1).await;
+        create_snapshot(cluster, "disk", "image").await;
+        let snapshot = client.open_volume("disk@image").await.unwrap();
+
+        for (index, expected) in (0..).zip(data.chunks(BLOCK as usize)) {
+            assert_content(&snapshot, offset + index * BLOCK, expected).await;
+        }
+
+        assert_eq!(client.get_counters().member_read_bytes, STRIPE);
+        assert_eq!(cluster.get_node("node-0").unwrap().get_counters().cached_copy_count, 0);
     });
 }

@@ -10,7 +10,7 @@ use crate::format::SlotIndex;
 /// Table pages as they are on disk, by page index.
 pub(crate) type TableCache = LruCache<u32, Bytes, FxBuildHasher>;
 /// The content of recently read slots, with their committed patches applied.
-pub(super) type PayloadCache = PageCache<SlotIndex>;
+pub(crate) type PayloadCache = PageCache<SlotIndex>;
 
 pub(super) fn create_table_cache(capacity_bytes: u64) -> TableCache {
     // A read finds the page that it has just loaded here, so one page is the minimum.

@@ -45,7 +45,7 @@ pub(crate) struct State {
     dirty_segments: BTreeMap<u32, u64>,
     pub space: Space,
     pub table_cache: TableCache,
-    payload_cache: PayloadCache,
+    pub payload_cache: PayloadCache,
     pub counters: StoreCounters,
 }
 

@@ -7,7 +7,7 @@ mod space;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_disk::Disk;
+use qblock_disk::{Disk, release_unused_memory};
 use qblock_protocol::BlockKey;
 use tokio::task::JoinSet;
 
@@ -91,6 +91,12 @@ impl Store {
     /// Makes everything durable, commit marks included, with a proof of the sync. For shutdown.
     pub async fn flush(&self) -> Result<(), StoreFailed> {
         self.engine.flush().await
+    }
+
+    /// Frees the payload cache and the thread's unused I/O buffers.
+    pub fn release_memory(&self) {
+        self.engine.update_state(|state| state.payload_cache.clear());
+        release_unused_memory();
     }
 
     /// Appends an opaque record to the metadata journal. It needs no free space. Records may total

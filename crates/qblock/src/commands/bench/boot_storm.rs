@@ -82,7 +82,7 @@ struct Report {
     /// The busiest node's share of the read requests, and of the read bytes, relative to the mean.
     request_imbalance: f64,
     byte_imbalance: f64,
-    /// Payload that nodes sent to gateways.
+    /// Payload that nodes sent to gateways and to each other.
     node_read_bytes: u64,
     /// Payload that came from the gateway's memory, from a cached copy in its rack, and
     /// from another rack.
@@ -165,7 +165,7 @@ impl Arguments {
                 gateways_after[index].saturating_sub(gateways_before[index])
             });
 
-        let sum_increases = |name| iter_increases(&before, &after, &[name]).sum();
+        let sum_increases = |name| iter_increases(&before, &after, &[name]).sum::<u64>();
         Ok(Report {
             variant,
             clone_count: self.clones,
@@ -175,11 +175,16 @@ impl Arguments {
                 &after,
                 &["read_vote_count", "copy_read_count"],
             ),
-            byte_imbalance: compute_imbalance(&before, &after, &["read_bytes"]),
-            node_read_bytes: sum_increases("read_bytes"),
+            byte_imbalance: compute_imbalance(
+                &before,
+                &after,
+                &["read_bytes", "transferred_bytes"],
+            ),
+            node_read_bytes: sum_increases("read_bytes") + sum_increases("transferred_bytes"),
             memory_read_bytes,
             copy_read_bytes,
-            cross_rack_read_bytes,
+            cross_rack_read_bytes: cross_rack_read_bytes
+                + sum_increases("cross_rack_fetched_bytes"),
             created_copy_count: sum_increases("cached_copy_count"),
             demoted_copy_count: sum_increases("drops_cached"),
             requests,

@@ -23,7 +23,7 @@ const ROLES: [Role; 3] = [Role::Node, Role::Gateway, Role::Controller];
 const RACK_COUNT: u32 = 25;
 /// An empty volume with this many bytes per node has stripes on practically every node.
 const PROBE_BYTES_PER_NODE: u64 = 8 << 20;
-/// Time after the last write in which credits are returned and digests are compared.
+/// Time after the last request in which nodes compare digests and free their caches.
 const SETTLE_DURATION: Duration = Duration::from_secs(25);
 
 #[derive(Args, Clone)]
@@ -51,6 +51,9 @@ pub struct Arguments {
     /// Duration of the measurement under load, and of the idle one
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
+    /// Duration of the load before the measurement, in which nodes connect and rebalance
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
+    warm_up: Duration,
     /// Number of load threads
     #[arg(long, value_name = "COUNT", default_value_t = 8)]
     threads: usize,
@@ -168,13 +171,13 @@ impl Arguments {
         self.connect_all_nodes(testbed, &gateways, node_count)?;
         let pacing = Pacing::OpenLoop { requests_per_second: self.rate.into() };
         let phase = Phase { workload: Workload::Workstation, pacing, duration: self.duration };
-        ensure_no_errors([&generator.run_phase(Phase { duration: self.duration / 2, ..phase })?])?;
+        ensure_no_errors([&generator.run_phase(Phase { duration: self.warm_up, ..phase })?])?;
         stage_start.finish_stage(cluster)?;
         let requests = generator.run_phase(phase)?;
         let load = stage_start.finish_stage(cluster)?;
 
         generator.verify_volumes()?;
-        thread::sleep(SETTLE_DURATION.saturating_sub(stage_start.time.elapsed()));
+        thread::sleep(SETTLE_DURATION);
         stage_start.finish_stage(cluster)?;
         thread::sleep(self.duration);
         let idle = stage_start.finish_stage(cluster)?;
