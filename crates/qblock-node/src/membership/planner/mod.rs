@@ -202,14 +202,26 @@ impl Planner {
 
     /// Starts an offer for the first demand that has a receiver, and returns whether there was one.
     fn start_next_offer(&mut self, demands: &[Demand], obstacles: &mut Obstacles) -> bool {
-        demands.iter().any(|&demand| match self.start_offer(demand) {
-            Ok(is_started) => is_started,
-            Err(obstacle) => {
-                let best = obstacles.entry(demand.goal.reason).or_insert(obstacle);
-                *best = obstacle.max(*best);
-                false
+        let is_last_offer = self.offers.in_progress().len() + 1
+            >= self.node.membership.config.max_concurrent_batches;
+        let mut is_last_copy_waiting = false;
+        for demand in demands {
+            // An offer can take minutes, so the last one is kept for last copies that wait briefly.
+            let has_last_copy = self.estimate_risk(demand).is_some_and(|(count, _)| count > 0);
+            if is_last_offer && is_last_copy_waiting && !has_last_copy {
+                break;
             }
-        })
+            match self.start_offer(*demand) {
+                Ok(true) => return true,
+                Ok(false) => {}
+                Err(obstacle) => {
+                    let best = obstacles.entry(demand.goal.reason).or_insert(obstacle);
+                    *best = obstacle.max(*best);
+                    is_last_copy_waiting |= has_last_copy && obstacle == Obstacle::Busy;
+                }
+            }
+        }
+        false
     }
 
     fn start_offer(&mut self, demand: Demand) -> Result<bool, Obstacle> {
