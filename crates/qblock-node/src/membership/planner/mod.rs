@@ -205,13 +205,13 @@ impl Planner {
         let is_last_offer = self.offers.in_progress().len() + 1
             >= self.node.membership.config.max_concurrent_batches;
         let mut is_last_copy_waiting = false;
-        for demand in demands {
+        for &demand in demands {
             // An offer can take minutes, so the last one is kept for last copies that wait briefly.
-            let has_last_copy = self.estimate_risk(demand).is_some_and(|(count, _)| count > 0);
+            let has_last_copy = self.estimate_risk(&demand).is_some_and(|(count, _)| count > 0);
             if is_last_offer && is_last_copy_waiting && !has_last_copy {
                 break;
             }
-            match self.start_offer(*demand) {
+            match self.start_offer(demand) {
                 Ok(true) => return true,
                 Ok(false) => {}
                 Err(obstacle) => {

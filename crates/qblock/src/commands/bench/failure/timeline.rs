@@ -35,6 +35,8 @@ pub struct Sample {
     pub relocated_bytes: u64,
     /// Fetched by members that had missed a write.
     pub repaired_bytes: u64,
+    /// Sent by the node that has sent the most.
+    pub max_transferred_bytes: u64,
 }
 
 pub struct Timeline<'a> {
@@ -118,6 +120,13 @@ impl<'a> Timeline<'a> {
             replaced_bytes: sum_increases(&REPLACEMENT_COUNTERS),
             relocated_bytes: sum_increases(&RELOCATION_COUNTERS),
             repaired_bytes: sum_increases(&["repaired_bytes"]),
+            max_transferred_bytes: iter_increases(
+                &self.initial_status,
+                &status,
+                &["transferred_bytes"],
+            )
+            .max()
+            .unwrap_or(0),
         });
         self.latest_status = status;
     }
