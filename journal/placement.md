@@ -31,6 +31,23 @@ Measured with 65,536 groups, 25 racks and equal quotas:
 
 The running time was not measured by itself; the work is nine sorts of 22,000 entries.
 
+## Partners that held nothing
+
+The partner counts above misled us. With 600 nodes a row has exactly 200 nodes, so the three rows line up.
+Counting the replica sets gave 1,800 of 31 to 37 groups and 2,463 of 1 to 5, which came from rounding. A
+node had the exposure of 31 partners, but 18 of them would have sent nearly all its copies after its loss.
+
+| Option | Busiest partner's share of a lost node | Cost |
+| --- | --- | --- |
+| Rows as cut | 1/18 | |
+| Twice the rounds (reasoning) | 1/36 | About 60 partners: twice the chance that two failures share a group |
+| Rotate each row by a third of a node (chosen, `24c4088`) | About 1/27, and down to 1/36 as receivers prefer the less busy survivor | About 35 partners instead of 31 |
+
+There are now 5,411 sets, of 12 groups on average and 20 at most. A rotation can break the rule for domains
+when one is nearly a row long, so a round checks its columns and otherwise stays as cut. The first version
+rotated later rows further. A rack that continues in the next row then met itself at the seam, every round
+fell back silently, and only the test of the set sizes noticed.
+
 ## Wrong drafts (found by reasoning)
 
 - Dealing list position `p` to round `p mod 9` works only if nine divides the group count. Otherwise a
