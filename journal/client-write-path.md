@@ -80,8 +80,8 @@ blocks, and only when a reply in the same round showed no free space. The fault 
 member that goes down while full sends no such reply, and an overwrite is a new block to a member
 that never stored it. The client now remembers fullness across disconnects and counts every payload.
 
-That limit was per client, so several clients together could exceed the share. The holders now issue
-the permits; see `fault-testing.md`.
+That limit was per client, so several clients together could exceed the share. The holders then issued
+permits, which [two-phase writes](write-back-space.md) have since replaced.
 
 ## Attachments
 
@@ -107,7 +107,7 @@ needs all three replies, or two from members that have raised their floors.
 function began with the accepts. The wait for a missed-block permit was later added in front of them. A
 timeout or a fence in that wait then gave `EIO` although nothing had been sent. This was found by reading;
 the history checker cannot find it, because an indeterminate write may always have no effect. The error
-is now indeterminate only if some stripe has sent an accept (tests in `permits::`).
+is now indeterminate only if some stripe has sent an accept. That distinction went away with the permits.
 
 Taking all stripes' permits before the first accept would also make a request of several stripes
 refusable. It was not built: by reasoning, requests that hold one permit while they wait for another

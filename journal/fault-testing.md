@@ -80,7 +80,7 @@ block. Its effect on throughput was not measured here.
 
 No finite share is exact with one-round-trip writes. C's credits end with their connection, so writes that C
 had reserved can also need a write-back, after other clients have filled that space in the seconds before
-resolution. [write-back-space.md](write-back-space.md) narrows that case. The share of a 4 TB node is 20 GB.
+resolution. [write-back-space.md](write-back-space.md) closes that case, and replaces the permits.
 
 Seed 5311 of the next 6,000 simulated schedules (692caa2) showed that the permits were not enough. A member
 that was asked again after refusing counted as covered by its zero credits, so the write took no permit. And

@@ -74,7 +74,7 @@ The documents now also say that an open fences nothing without a prompt leader, 
 running writer, and that a running gateway's unanswered write can follow a forced revert.
 
 One fault remains unfixed: a write that gets no missed-block permit for 60 s can report `ENOSPC` although
-the cluster has free space. It has changed nothing, so promise 4 holds.
+the cluster has free space. It has changed nothing, so promise 4 holds. The permits [were removed later](write-back-space.md).
 
 ## Promises and their evidence
 

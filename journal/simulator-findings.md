@@ -64,7 +64,7 @@ not show that such a case is closed.
 
 `reads_blocks_missed_by_member_that_lost_their_credits_in_restart` fails without it. The fix is partial:
 new blocks and relocation can still take the slots, and several connections can hold more than 512
-credits. The limit therefore stays in `docs/guarantees.md`.
+credits. The first option [replaced it later](write-back-space.md).
 
 The first version also applied to a node's first start, and failed
 `leaves_share_of_full_member_free_while_other_two_can_commit`. That test expects a resolution to choose an

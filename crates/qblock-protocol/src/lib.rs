@@ -1,6 +1,6 @@
 //! Identifiers, records, cluster state, wire messages and acceptor rules.
 //!
-//! This crate performs no I/O. `R1` to `R14` name the rules in `docs/protocol.md`.
+//! This crate performs no I/O. `R1` to `R15` name the rules in `docs/protocol.md`.
 
 mod acceptor;
 mod geometry;

@@ -85,10 +85,6 @@ impl Cluster {
         let mut is_out_of_space = false;
         loop {
             let mut context = self.create_vote_context(volume_id, stripe_index)?;
-            // A snapshot must never change, so its readers always follow R5.
-            if is_out_of_space && target == ReadTarget::Head && may_skip_r5() {
-                Arc::make_mut(&mut context.volume).unclean_epoch = None;
-            }
             let top_layer_id = match target {
                 ReadTarget::Head => context.volume.head_layer_id,
                 ReadTarget::Snapshot(layer_id)
@@ -102,6 +98,13 @@ impl Cluster {
                 }
                 ReadTarget::Snapshot(_) => return Err(QuorumError::NotFound(volume_id)),
             };
+            // A snapshot must never change, so its readers never skip R5.
+            if context.volume.unclean_epoch.is_some()
+                && (!context.volume.is_chain_unclean(top_layer_id)
+                    || (is_out_of_space && target == ReadTarget::Head && may_skip_r5()))
+            {
+                Arc::make_mut(&mut context.volume).unclean_epoch = None;
+            }
             match self.read_in_context(&context, top_layer_id, queries).await {
                 Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
                 Err(QuorumError::StateChanged) => {}

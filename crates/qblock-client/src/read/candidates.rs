@@ -16,7 +16,7 @@ use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, Member, QUORUM_SIZE, REPLICA_COUNT, StripeIndex,
     compute_group_id,
 };
-use qblock_quorum::{CallError, QuorumError};
+use qblock_quorum::{CallError, QuorumError, ReadTarget};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
@@ -112,7 +112,12 @@ impl Listing<'_> {
     async fn list_remaining_groups(&mut self, is_retry: bool) -> Result<(), QuorumError> {
         let reader = self.reader;
         let cluster = &reader.context.cluster;
-        let is_unclean = reader.context.get_volume(reader.volume_id)?.unclean_epoch.is_some()
+        let volume = reader.context.get_volume(reader.volume_id)?;
+        let top_layer_id = match reader.target {
+            ReadTarget::Head => volume.head_layer_id,
+            ReadTarget::Snapshot(layer_id) => layer_id,
+        };
+        let is_unclean = volume.is_chain_unclean(top_layer_id)
             && !(self.is_out_of_space && reader.may_skip_r5());
         let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
         let requests = self.create_requests()?;

@@ -71,6 +71,12 @@ impl StateMachine {
     /// drained its writes, so its epoch ends uncleanly.
     pub(super) fn raise_attach_epoch(&mut self, volume: &mut VolumeEntry) {
         if volume.holder.take().is_some() {
+            // A seal or revert has already replaced the holder's layer in `volume`.
+            if volume.unclean_epoch.is_none()
+                && let Some(published) = self.state.cluster().get_volume(volume.volume_id)
+            {
+                volume.first_unclean_layer_id = published.head_layer_id;
+            }
             volume.unclean_epoch = Some(volume.attach_epoch);
             self.unclean_revisions.insert(volume.volume_id, self.state.get_next_revision());
         }

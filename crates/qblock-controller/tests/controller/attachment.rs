@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{
     Attach, ControlError, DeclineRelease, Detach, HolderAction, RaiseEpochs, RenewAttachment,
     ReportResolved, VolumeCommand,
 };
-use qblock_protocol::{AttachEpoch, GroupId, Revision, VolumeId};
+use qblock_protocol::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::{TestCluster, TestSession, build_creation, run_test};
@@ -246,6 +246,21 @@ async fn keeps_unclean_mark_that_was_raised_after_reported_revision() {
         report_resolved(&cluster, &[0, 1, 2], Revision::MAX).await;
 
         assert_eq!(fetch_epochs(&cluster).await, (4, Some(3)));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_first_unclean_layer_across_later_unclean_detach() {
+    run_test(async {
+        let (cluster, volume_id, holder) = start_with_holder(false).await;
+        let snapshot = VolumeCommand::CreateSnapshot { snapshot_name: "unclean".into() };
+        cluster.change_volume("disk", snapshot).await.unwrap();
+        holder.attach_volume(volume_id).await.unwrap();
+
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        assert!(cluster.fetch_volume("disk").await.is_chain_unclean(LayerId::ZERO));
     })
     .await;
 }

@@ -107,7 +107,7 @@ impl NodeContext {
     /// The margins keep changes of the bound rare.
     fn compute_reservation_bound(&self, margin_count: u32) -> u32 {
         let reserved_slots = self.store.count_write_reservations();
-        let margin_slots = (reserved_slots / 4).max(self.config.store.reserve_share_slots / 2);
+        let margin_slots = (reserved_slots / 4).max(self.config.store.reserve_share_slots / 4);
         self.retention.slot_count.get() + reserved_slots + margin_count * margin_slots
     }
 
@@ -136,7 +136,7 @@ impl NodeContext {
     }
 
     /// Releases the batches up to `fenced_epoch` that the partners in `failed_ids` cannot hold a
-    /// write for. Later grants exclude those partners, so an outage retains no ever larger amount.
+    /// write for. Later grants exclude those partners, so they delay no batch of a later connection.
     fn release_batches(&self, fenced_epoch: ReservationEpoch, failed_ids: &BTreeSet<NodeId>) {
         let mut exclusion_epochs = self.retention.exclusion_epochs.borrow_mut();
         exclusion_epochs.retain(|node_id, _| failed_ids.contains(node_id));

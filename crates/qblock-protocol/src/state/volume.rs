@@ -46,6 +46,8 @@ pub struct VolumeEntry {
     pub attach_epoch: AttachEpoch,
     /// Latest attach epoch that ended uncleanly and is not yet resolved; below `attach_epoch`.
     pub unclean_epoch: Option<AttachEpoch>,
+    /// While `unclean_epoch` is set, no lower layer has an unresolved write.
+    pub first_unclean_layer_id: LayerId,
     /// Attach epoch that the latest revert started. Handles opened before it cannot write.
     pub revert_epoch: AttachEpoch,
     /// Attach epoch that the latest forced detach started. A client that did not release an earlier
@@ -101,6 +103,11 @@ impl VolumeEntry {
                         .iter()
                         .any(|&hiding| hiding > layer_id && self.is_in_chain(hiding, top_layer_id))
             })
+    }
+
+    /// Returns whether a read that starts at `top_layer_id` can reach an unresolved write (R5).
+    pub fn is_chain_unclean(&self, top_layer_id: LayerId) -> bool {
+        self.unclean_epoch.is_some() && top_layer_id >= self.first_unclean_layer_id
     }
 
     /// Returns whether no write of an uncleanly detached writer can outrank `ballot` (R5).

@@ -73,17 +73,18 @@ impl Driver {
             .iter()
             .filter(|volume| cluster.has_acknowledged_data(volume.volume_id))
         {
-            // Without controllers, a snapshot that the nodes have not received cannot be opened.
+            self.read_export(&gateway, &volume.name).await;
+            // Without controllers, a snapshot that no node has received cannot be opened.
             let mut volume = VolumeEntry::clone(volume);
             volume.snapshots.retain(|snapshot| {
-                cluster.list_running_nodes().iter().all(|node| {
+                cluster.list_running_nodes().iter().any(|node| {
                     let state = node.cluster().state();
                     state
                         .get_volume(volume.volume_id)
                         .is_some_and(|entry| entry.snapshots.contains(snapshot))
                 })
             });
-            self.read_volume(&gateway, &volume).await;
+            self.read_snapshots_and_status(&gateway, &volume).await;
         }
     }
 
@@ -121,7 +122,8 @@ impl Driver {
     pub(super) async fn check_final_requests(&self) {
         for volume in self.list_volumes() {
             let (name, gateway) = (&volume.name, self.pick_gateway());
-            self.read_volume(&gateway, &volume).await;
+            self.read_export(&gateway, name).await;
+            self.read_snapshots_and_status(&gateway, &volume).await;
             let transfer = VolumeCommand::Transfer { gateway_name: gateway.clone() };
             retry_until_success(&format!("a write to {name}"), async || {
                 let result = self.cluster.write(&gateway, name, self.draw_pages(0.0)).await;
@@ -134,10 +136,10 @@ impl Driver {
         }
     }
 
-    async fn read_volume(&self, gateway: &str, volume: &VolumeEntry) {
+    async fn read_snapshots_and_status(&self, gateway: &str, volume: &VolumeEntry) {
         let name = &volume.name;
         let snapshots = volume.snapshots.iter().map(|snapshot| format!("{name}@{}", snapshot.name));
-        for export in snapshots.chain([name.clone()]) {
+        for export in snapshots {
             self.read_export(gateway, &export).await;
         }
         let read_status =

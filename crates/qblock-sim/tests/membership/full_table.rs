@@ -163,3 +163,26 @@ fn reads_blocks_without_commit_marks_through_member_whose_table_repair_has_fille
         }
     });
 }
+
+#[test]
+fn reads_snapshot_from_before_unclean_attachment_through_member_without_rows() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        fill_table_during_outage(&cluster).await;
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "clean".into() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        // The write attaches the volume, although the table has no row for it.
+        cluster.write(WRITER, VOLUME, 0..1).await.unwrap_err();
+        cluster.kill_process("node-0");
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.start_process("node-2");
+        sleep(OBSERVATION_PERIOD).await;
+        let export = format!("{VOLUME}@clean");
+
+        let discarded = cluster.read(READER, &export, 0..200 * PAGES_PER_BLOCK as u64).await;
+
+        assert!(discarded.unwrap().iter().all(|&value| value == 0));
+        assert!(cluster.is_hole(READER, &export, 0).await.unwrap());
+    });
+}
