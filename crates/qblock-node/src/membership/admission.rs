@@ -106,22 +106,25 @@ async fn run_join(node: Rc<NodeContext>, handle: Rc<JoinHandle>) {
 /// Makes the copies that the node holds of the offered groups required, and reserves the rest.
 async fn reserve_space(node: &NodeContext, offer: &Offer) -> Result<Reservation, JoinError> {
     let store = &node.store;
-    let (mut missing_slots, mut promoted_slots) = (0u32, 0u32);
+    let (mut missing_slots, mut promoted_slots, mut outdated_slots) = (0u32, 0u32, 0u32);
     for &(group_id, slot_count) in &offer.groups {
         node.cluster.state().get_group(group_id).ok_or(JoinError::GroupChanged(group_id))?;
         let held_slots = store.get_group_counts(group_id).slot_count;
         missing_slots = missing_slots.saturating_add(slot_count.saturating_sub(held_slots));
         if store.is_group_surplus(group_id) {
             promoted_slots = promoted_slots.saturating_add(held_slots);
+            outdated_slots = outdated_slots.saturating_add(held_slots.saturating_sub(slot_count));
         }
     }
     let class = get_space_class(offer.reason);
     let usage = store.get_usage();
     let added_slots = missing_slots.saturating_add(promoted_slots);
-    let fill = (f64::from(usage.required_slots + usage.reserved_slots) + f64::from(added_slots))
+    // The join drops the outdated copies. The sender cannot count them, and would repeat its offer.
+    let fill = (f64::from(usage.required_slots + usage.reserved_slots)
+        + f64::from(added_slots - outdated_slots))
         / f64::from(usage.capacity_slots);
     if added_slots > store.count_available_slots(class)
-        || (added_slots > 0 && fill >= offer.max_fill)
+        || (added_slots > outdated_slots && fill >= offer.max_fill)
     {
         return Err(JoinError::NotAdmitted);
     }

@@ -6,7 +6,7 @@ use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, Commit, Prepare, Proposal, VoteHeader, VoteResult,
     WriteReply,
 };
-use qblock_protocol::{BlockState, Content, RecordKind, VolumeEntry};
+use qblock_protocol::{BlockState, Content, RecordKind};
 use qblock_store::{AcceptKind, LogSequence, Reservation, Store, WriteError};
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -46,9 +46,9 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     if let Some(update) = credits {
         session.space.borrow_mut().credits.apply_update(update, start_time);
     }
-    let volume = node.check_header(header)?;
-    validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
     let attached_count = credits.map_or(0, |update| update.attached_count);
+    let volume = session.check_write_header(header, &proposals, attached_count)?;
+    validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
     let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(attached_count);
     let write_guard = session.write_locks.lock_write(&proposals).await;
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
@@ -71,12 +71,10 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     }
     node.wait_for_log_space(proposals.len(), patch_bytes).await;
 
-    // Other members may accept a one-phase write that this one refuses.
-    let needs_retention = |proposal: &Proposal| {
-        matches!(mode, AcceptMode::OnePhase(_)) && proposal.record.kind == RecordKind::Payload
-    };
     let volume = node.check_header(header).inspect_err(|_| {
-        session.retain_slots(proposals.iter().map(needs_retention).map(u32::from).sum());
+        for (proposal, reservation) in proposals.iter().zip(reservations.drain(..)) {
+            session.hold_refused_slot(proposal, reservation.unwrap_or_default());
+        }
     })?;
     let fence_result = node.check_reservation_fences(header.group_id, mode);
     let kind = node.select_accept_kind(header, mode);
@@ -90,13 +88,14 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let mut written_bytes = 0;
     let mut results = Vec::with_capacity(proposals.len());
     for (proposal, reservation) in proposals.into_iter().zip(reservations) {
-        let (key, version, is_retained_on_error) =
-            (proposal.key, proposal.record.version, needs_retention(&proposal));
-        let reservation = fence_result.and(reservation);
-        let result = session.accept_proposal(&volume, proposal, admission, kind, reservation);
-        if result.is_err() && is_retained_on_error && !session.has_staged_slot(key, version) {
-            session.retain_slots(1);
-        }
+        let result =
+            match fence_result.and(node.check_ballot(&volume, proposal.key, proposal.ballot)) {
+                Ok(_) => session.accept_proposal(proposal, admission, kind, reservation),
+                Err(error) => {
+                    session.hold_refused_slot(&proposal, reservation.unwrap_or_default());
+                    Err(error)
+                }
+            };
         results.push(result.map(|(proposal_sequence, content_bytes)| {
             sequence = sequence.max(proposal_sequence);
             written_bytes += content_bytes;
@@ -204,7 +203,6 @@ impl Session {
     /// Returns the sequence that must be durable before the reply, and the size of the content.
     fn accept_proposal(
         &self,
-        volume: &VolumeEntry,
         proposal: Proposal,
         admission: Admission,
         kind: AcceptKind,
@@ -213,7 +211,6 @@ impl Session {
         let node = &self.node;
         let Proposal { key, ballot, record, .. } = proposal;
         let staged = self.take_staged(key, record.version);
-        node.check_ballot(volume, key, ballot)?;
         match reservation.and_then(|slot| self.store_proposal(proposal, kind, slot, staged)) {
             Err(_) if admission == Admission::Repair && kind == AcceptKind::Replicated => {
                 let sequence = (node.store.accept_without_payload(key, ballot, record))

@@ -70,9 +70,16 @@ impl NodeContext {
 
     /// Retains slots that were reserved in `first_epoch` or later.
     pub(super) fn retain_slots(&self, slot_count: u32, first_epoch: ReservationEpoch) {
+        self.add_batch(
+            slot_count,
+            first_epoch,
+            Instant::now() + self.config.get_resolution_period(),
+        );
+    }
+
+    fn add_batch(&self, slot_count: u32, first_epoch: ReservationEpoch, fence_time: Instant) {
         if slot_count > 0 {
             let end_epoch = self.raise_reservation_epoch();
-            let fence_time = Instant::now() + self.config.get_resolution_period();
             let batch = RetainedBatch { slot_count, first_epoch, end_epoch, fence_time };
             self.retention.batches.borrow_mut().push(batch);
             self.set_retained_slots(self.retention.slot_count.get() + slot_count);
@@ -85,9 +92,14 @@ impl NodeContext {
         self.store.set_retained_slots(slot_count);
     }
 
-    /// Retains as many slots as may have been reserved or retained before this start.
+    /// Retains as many slots as may have been reserved or retained before this start. Their
+    /// connections have ended, so the fence needs no delay.
     pub fn restore_retained_slots(&self) {
-        self.retain_slots(self.journal.get_reservation_bound(), ReservationEpoch::ZERO);
+        self.add_batch(
+            self.journal.get_reservation_bound(),
+            ReservationEpoch::ZERO,
+            Instant::now(),
+        );
     }
 
     /// Makes the journal's bound cover all present reservations.
@@ -154,6 +166,8 @@ impl NodeContext {
 /// An exclusion always leaves a batch retained, so the fences continue until it has ended.
 pub(crate) async fn run_retention(node: Rc<NodeContext>) {
     let retention = &node.retention;
+    let min_delay = node.config.retry_delay / 4;
+    let mut delay = min_delay;
     loop {
         let Some(oldest) = retention.batches.borrow().first().copied() else {
             retention.batch_added.notified().await;
@@ -164,13 +178,14 @@ pub(crate) async fn run_retention(node: Rc<NodeContext>) {
         let epoch = (retention.batches.borrow().iter())
             .rfind(|batch| batch.fence_time <= now)
             .map_or(oldest.end_epoch, |batch| batch.end_epoch);
-        let mut delay = node.config.retry_delay;
         if let Some(member) = node.membership.get_member() {
             let failed_ids = fence_partners(&node, FenceReservations { member, epoch }).await;
             node.release_batches(epoch, &failed_ids);
-            if !failed_ids.is_empty() {
-                delay = node.config.maintenance_interval;
-            }
+            delay = if failed_ids.is_empty() {
+                min_delay
+            } else {
+                (2 * delay).min(node.config.maintenance_interval)
+            };
         }
         sleep(node.add_jitter(delay)).await;
     }

@@ -109,6 +109,7 @@ impl NodeContext {
     fn expire_staged_space(&self, now: Instant) {
         let timeout = self.config.stage_timeout;
         self.sessions.visit_spaces(|space| {
+            space.staged.retain(|&(key, version), _| !self.is_reservation_obsolete(key, version));
             let expired = space.staged.extract_if(.., |_, block| now >= block.stage_time + timeout);
             let slot_count = expired.filter(|(_, block)| block.has_slot).count() as u32
                 + space.credits.expire_spent(self.config.credit_timeout, now);

@@ -1,9 +1,11 @@
 //! The first round trip of a write without credits: reserve space and hold the content (R2).
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use qblock_protocol::message::block::{
-    Admission, BlockError, CreditGrant, Proposal, Release, Stage, VoteResult, WriteReply,
+    Admission, BlockError, CreditGrant, Proposal, Release, Stage, VoteError, VoteHeader,
+    VoteResult, WriteReply,
 };
 use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, StagedContent, WriteError};
@@ -12,6 +14,7 @@ use tokio::time::Instant;
 use super::Session;
 use super::admission::verify_content;
 use super::validation::validate_proposals;
+use crate::context::NodeContext;
 
 pub(super) struct StagedBlock {
     pub content: StagedContent,
@@ -25,7 +28,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     let node = &session.node;
     let Stage { header, credits, age, proposals } = request;
     session.space.borrow_mut().credits.apply_update(credits, Instant::now());
-    let volume = node.check_header(header)?;
+    let volume = session.check_write_header(header, &proposals, credits.attached_count)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
     let mut credit_slots =
         session.space.borrow_mut().credits.take_spent_slots(credits.attached_count);
@@ -56,7 +59,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     node.count_refusals(&results);
     // The sender keeps relying on its credits for the refused blocks.
     let refused_count = results.iter().filter(|result| result.is_err()).count() as u32;
-    session.retain_slots(refused_count.min(credits.attached_count));
+    session.retain_slots(refused_count.min(credit_slots.slot_count()));
     drop((credit_slots, write_guard));
     let credits = CreditGrant { epoch, ..session.refill_credits(Instant::now()) };
     Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results }).await)
@@ -69,7 +72,51 @@ pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
     }
 }
 
+impl NodeContext {
+    /// Returns whether `version` can need no slot here: the node has accepted it or a successor, or
+    /// has left the group.
+    pub(super) fn is_reservation_obsolete(&self, key: BlockKey, version: Version) -> bool {
+        let is_own = |member| Some(member) == self.membership.get_member();
+        (self.cluster.state().get_group(self.compute_group_id(key)))
+            .is_none_or(|group| !group.members.into_iter().any(is_own))
+            || self.store.get_state(key).is_some_and(|state| state.record.version >= version)
+    }
+}
+
 impl Session {
+    /// Checks the header of a request for which the sender spent `attached_count` credits.
+    pub(super) fn check_write_header(
+        &self,
+        header: VoteHeader,
+        proposals: &[Proposal],
+        attached_count: u32,
+    ) -> Result<Arc<VolumeEntry>, VoteError> {
+        self.node.check_header(header).inspect_err(|error| {
+            // After `NodeBehind` the sender repeats the request with the same credits.
+            if !matches!(error, VoteError::NodeBehind) {
+                let mut credit_slots =
+                    self.space.borrow_mut().credits.take_spent_slots(attached_count);
+                for proposal in proposals {
+                    self.hold_refused_slot(
+                        proposal,
+                        self.node.take_credit_slot(proposal, &mut credit_slots),
+                    );
+                }
+            }
+        })
+    }
+
+    /// Keeps the slot of a refused proposal staged, because other members may accept it (R15).
+    pub(super) fn hold_refused_slot(&self, proposal: &Proposal, slot: Reservation) {
+        let (key, version) = (proposal.key, proposal.record.version);
+        if slot.slot_count() > 0
+            && !self.is_staged(key, version)
+            && !self.node.is_reservation_obsolete(key, version)
+        {
+            self.insert_staged(key, version, Content::Omitted, slot).ok();
+        }
+    }
+
     /// A new block leaves `awaited_slots` to earlier writes.
     async fn stage_proposal(
         &self,

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::{
-    AcceptMode, Admission, BlockError, FenceReservations, UpdateCredits,
+    Accept, AcceptMode, Admission, BlockError, FenceReservations, Prepare, Proposal, UpdateCredits,
+    VoteHeader,
 };
-use qblock_protocol::{GroupEntry, GroupId, ReservationEpoch, Role};
+use qblock_protocol::{AttachEpoch, Content, GroupEntry, GroupId, ReservationEpoch, Role};
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
 
@@ -136,14 +137,50 @@ fn retains_expired_slots_but_not_returned_credits() {
 }
 
 #[test]
-fn retains_slot_of_refused_one_phase_write() {
+fn retains_only_reserved_slots_of_refused_one_phase_writes() {
     run_test(112, async |cluster| {
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        request_credits(cluster.connection(0), 2).await;
+        let send_accept = async |proposal, header, spent_total, attached_count| {
+            let credits = Some(UpdateCredits { spent_total, attached_count, ..Default::default() });
+            let mode = AcceptMode::OnePhase(Default::default());
+            let request = Accept {
+                header,
+                mode,
+                credits,
+                ..cluster.create_accept(Admission::Reserved, vec![proposal])
+            };
+            let reply = cluster.connection(0).call(&request).await.unwrap();
+            assert!(!reply.is_ok_and(|vote| vote.value.results[0].is_ok()));
+        };
+        let header = cluster.create_header();
+        let [rejected, fenced, unreserved] =
+            [0, 1, 2].map(|index| cluster.create_proposal(index, 1));
+        let (key, ballot) = (rejected.key, rejected.ballot.to_next_round(1));
+        cluster
+            .connection(0)
+            .call(&Prepare { header, key, ballot, is_write_back: false })
+            .await
+            .unwrap()
+            .unwrap();
+
+        send_accept(rejected, header, 1, 1).await;
+        send_accept(fenced, VoteHeader { attach_epoch: AttachEpoch::ZERO, ..header }, 2, 1).await;
+        send_accept(Proposal { content: Content::Omitted, ..unreserved }, header, 2, 0).await;
+
+        wait_until(|| cluster.get_usage(0).reserved_slots == 0).await;
+        assert_eq!(cluster.get_usage(0).retained_slots, 2);
+    });
+}
+
+#[test]
+fn retains_no_staged_slot_whose_version_is_superseded() {
+    run_test(112, async |cluster| {
+        cluster.send_stage(0, &cluster.create_proposal(0, 1)).await.unwrap();
+
         cluster.write_blocks(&ALL_NODES, 0..1, 2).await;
-        let (mode, proposal) =
-            (AcceptMode::OnePhase(Default::default()), cluster.create_proposal(0, 1));
 
-        cluster.send_accept_in_mode(0, Admission::Reserved, mode, &proposal).await.unwrap_err();
-
-        assert_eq!(cluster.get_usage(0).retained_slots, 1);
+        wait_until(|| cluster.get_usage(0).reserved_slots == 0).await;
+        assert_eq!(cluster.get_usage(0).retained_slots, 0);
     });
 }

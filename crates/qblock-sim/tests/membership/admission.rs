@@ -7,8 +7,8 @@ use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, Roles, create_volume_and_assign_roles, get_group, get_usage,
-    set_slot_count, write_block,
+    GROUP_ID, OBSERVATION_PERIOD, Roles, VOLUME, create_volume_and_assign_roles, discard_block,
+    get_group, get_usage, set_slot_count, write_block,
 };
 
 /// Slots below the write limit of a default node, which has 200.
@@ -84,5 +84,23 @@ fn keeps_group_whose_move_would_leave_receiver_fuller_than_source() {
         sleep(OBSERVATION_PERIOD).await;
 
         assert_eq!(get_group(&cluster), group);
+    });
+}
+
+#[test]
+fn admits_group_whose_outdated_surplus_copies_exceed_fill_of_offer() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        for block_index in 0..20 {
+            write_block(&cluster, block_index).await;
+        }
+        assert_eq!(offer_group(&cluster, &roles, 20, 1.0).await, OfferStatus::Completed);
+        for block_index in 2..20 {
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
+        cluster.wait_until_healed().await;
+        let roles = Roles { leaving: roles.joining, joining: roles.leaving, ..roles };
+
+        assert_eq!(offer_group(&cluster, &roles, 2, 0.05).await, OfferStatus::Completed);
     });
 }

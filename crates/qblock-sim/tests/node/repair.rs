@@ -128,7 +128,8 @@ fn stops_repair_at_its_limit_and_exceeds_it_only_for_last_copies() {
             let quota_bytes = cluster.compute_quota_bytes(slot_count);
             cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
         };
-        set_quota(40).await;
+        // The record table does not shrink, and takes the space of one slot.
+        set_quota(41).await;
         wait_until_equal(
             || cluster.get_node("node-2").unwrap().store().get_usage().capacity_slots,
             40,

@@ -19,6 +19,9 @@ const MAX_DEMOTION_BATCH: u32 = 256;
 const HEADROOM_STEPS: u32 = 2;
 /// Rows by which the table grows at most at once: 1 MiB.
 const MAX_TABLE_GROWTH_ROWS: u32 = 256 * ROWS_PER_PAGE;
+/// Rows that an empty store allocates if its quota has them. Should the filesystem fill up, the node
+/// still needs a row for each write that it misses.
+const MIN_TABLE_ROWS: u32 = MAX_TABLE_GROWTH_ROWS;
 
 #[derive(Default)]
 pub(crate) struct Space {
@@ -181,6 +184,7 @@ impl State {
         let row_count = (demanded_rows + HEADROOM_STEPS * step_slots)
             .next_multiple_of(Layout::compute_row_count(step_slots))
             .max(Layout::compute_row_count(slot_count))
+            .max(MIN_TABLE_ROWS)
             .min(self.rows.capacity() + MAX_TABLE_GROWTH_ROWS)
             .min(self.get_max_row_count());
         if row_count > self.rows.capacity() {
