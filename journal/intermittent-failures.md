@@ -44,6 +44,17 @@ the first to find space grew for the write and its credits: to 1,728 slots, leav
 others. Files do not shrink below the quota, so this was permanent. The test was wrong to overcommit; its
 filesystem now holds all three quotas once the file is deleted.
 
+## A controller replacement reported before it had committed
+
+At 34f3559, 8 runs of the process tests passed on virtual machines. With the disks capped at 6,000 IOPS, 1 of
+14 left the controllers without a leader. The test had waited until `controller list` showed the new identity
+in place of the lost one, and then killed the leader. The list came from the leader's latest membership entry,
+which no follower had yet. The survivors were still in the joint configuration, and needed two of the old three.
+`maintenance check` uses the same list. A removed controller now stays listed until its removal commits.
+
+The first regression test passed 16 of 16 times without the fix, because an idle leader sends the entry at
+once. With other commands keeping the followers busy, it hung in 4 of 32 runs, and with the fix in 0 of 160.
+
 ## A guest that did not reconnect
 
 [nbd-gateway.md](nbd-gateway.md) attributes one failure of the QEMU test to a connection that was opened while

@@ -1,6 +1,7 @@
 //! The service's view of the Raft instance.
 
 use std::cell::Ref;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -38,15 +39,22 @@ impl RaftLog {
     }
 
     /// Returns the controllers with the addresses that the Raft membership stores.
+    ///
+    /// A removed controller stays listed until its removal commits. Until then an election can need
+    /// a majority of the earlier voters, so no other controller may be stopped.
     pub fn list_members(&self) -> Vec<ControllerInfo> {
         self.read_metrics(|metrics| {
-            let membership = &metrics.membership_config;
-            let controllers = membership.nodes().map(|(&raft_id, node)| ControllerInfo {
+            let memberships = [&metrics.committed_membership_config, &metrics.membership_config];
+            let nodes: BTreeMap<_, _> =
+                memberships.iter().flat_map(|membership| membership.nodes()).collect();
+            let voter_ids: Vec<_> =
+                memberships.iter().flat_map(|membership| membership.voter_ids()).collect();
+            let controllers = nodes.into_iter().map(|(&raft_id, node)| ControllerInfo {
                 raft_id,
                 name: node.name.clone(),
                 address: node.address.clone(),
                 is_leader: metrics.current_leader == Some(raft_id),
-                is_voter: membership.voter_ids().any(|voter_id| voter_id == raft_id),
+                is_voter: voter_ids.contains(&raft_id),
                 is_reachable: metrics.heartbeat.as_ref().map(|contacts| {
                     raft_id == metrics.id
                         || is_contact_recent(contacts.get(&raft_id).copied().flatten())

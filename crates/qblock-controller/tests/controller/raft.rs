@@ -179,6 +179,43 @@ async fn rejoins_as_new_learner_with_damaged_database() {
     .await;
 }
 
+/// Until the change commits, an election needs a majority of the old identities too.
+#[tokio::test]
+async fn elects_leader_after_crash_as_soon_as_lost_identity_is_no_longer_listed() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let lost = cluster.find_controller(|controller| !controller.is_leader).await;
+        cluster.stop_controller(&lost.name).await;
+        fs::remove_file(cluster.get_database_path(&lost.name)).unwrap();
+        cluster.start_controller(&lost.name);
+
+        // The interval of `wait_until` would let the change commit.
+        let find_leader = async {
+            loop {
+                let controllers = cluster.list_controllers().await;
+                if controllers.iter().all(|controller| controller.raft_id != lost.raft_id) {
+                    break controllers.into_iter().find(|controller| controller.is_leader).unwrap();
+                }
+            }
+        };
+        // The change waits on the leader while the followers sync these commands.
+        let create_volumes = join_all((0..4).map(async |writer_index| {
+            for index in 0.. {
+                cluster.admin.create_volume(&format!("disk-{writer_index}-{index}")).await;
+            }
+        }));
+        let leader = tokio::select! {
+            leader = find_leader => leader,
+            _ = create_volumes => unreachable!("the loops never end"),
+        };
+        cluster.stop_controller(&leader.name).await;
+
+        let volume_id = cluster.admin.create_volume("last").await;
+        assert_eq!(cluster.admin.fetch_volume("last").await.volume_id, volume_id);
+    })
+    .await;
+}
+
 /// Plain Raft could lose `second`: the rolled-back follower and the lagging one form a majority.
 #[tokio::test]
 async fn keeps_command_that_only_leader_and_rolled_back_follower_had() {
