@@ -27,6 +27,9 @@ pub(super) const LOCAL_ROLES: [Role; 4] =
 /// Time that a process which was just killed can take to release its lock.
 pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 const QUOTED_LOG_LINE_COUNT: usize = 5;
+/// Huge pages lower a node's latency but add about 10 MB to its memory, and a local cluster can have
+/// a thousand small nodes. See `journal/write-latency.md`.
+const MIN_HUGE_PAGE_QUOTA_BYTES: i64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LocalProcess {
@@ -120,6 +123,12 @@ impl LocalProcess {
         format!("{} has exited; {path:?} ends with:\n{last_lines}", self.name)
     }
 
+    fn is_small_node(&self) -> bool {
+        let quota_bytes =
+            self.read_config().ok().and_then(|config| config.get("quota")?.as_integer());
+        quota_bytes.is_some_and(|quota_bytes| quota_bytes < MIN_HUGE_PAGE_QUOTA_BYTES)
+    }
+
     /// Starts the process in its own process group, so that the terminal's signals miss it.
     pub(super) async fn spawn(&self, executable: &Path) -> Result<()> {
         let open_file = |name, options: &mut OpenOptions| {
@@ -147,6 +156,7 @@ impl LocalProcess {
         let child = Command::new(executable)
             .args([&self.role.to_string(), "run", "--config"])
             .arg(self.get_config_path())
+            .envs(self.is_small_node().then_some(("MIMALLOC_ALLOW_THP", "0")))
             .current_dir("/")
             .stdin(pid_file.try_clone()?)
             .stdout(log_file.try_clone()?)
