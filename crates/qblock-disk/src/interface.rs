@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::AlignedBuffer;
 
 /// Upper bound of one file's [`Durability::Durable`] writes in flight. A further one can fail.
-pub const MAX_DURABLE_WRITES: usize = 8;
+pub const MAX_DURABLE_WRITES: usize = 16;
 
 /// Result of an operation that was already submitted. Dropping it does not cancel the operation.
 pub type IoFuture<T> = Pin<Box<dyn Future<Output = io::Result<T>>>>;

@@ -15,7 +15,10 @@ use crate::format::{
 use crate::{LogSequence, StoreFailed, WriteError};
 
 /// Frames that are written and synced at the same time. Entries accumulate while all are in flight.
-pub(crate) const MAX_CONCURRENT_FRAMES: usize = 2;
+pub(crate) const MAX_CONCURRENT_FRAMES: usize = 4;
+/// From this mean size the disk is the limit, and fewer, larger frames use it better.
+const SATURATED_FRAME_BYTES: usize = 160 << 10;
+const MAX_SATURATED_FRAMES: usize = 2;
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
 const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
@@ -64,6 +67,8 @@ pub(crate) struct Log {
     /// Blocks of the open frame and of frames in flight, from which reads are served.
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
     in_flight_count: usize,
+    /// Moving average of the size of a frame with its blocks.
+    mean_frame_bytes: usize,
     last_sequence: LogSequence,
     reportable_sequence: LogSequence,
     /// Last reportable mutation of each block, until it is durable.
@@ -91,6 +96,7 @@ impl Log {
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
             in_flight_count: 0,
+            mean_frame_bytes: 0,
             last_sequence: sequence,
             reportable_sequence: sequence,
             block_sequences: FxHashMap::default(),
@@ -228,9 +234,10 @@ impl Log {
             || self.open_body.len() + self.open_attachments.block_bytes >= MAX_LAZY_FRAME_BYTES
             || (self.proof.requested > self.proof.submitted
                 && self.proof.requested <= self.durability.completed);
+        let is_saturated = self.mean_frame_bytes >= SATURATED_FRAME_BYTES;
+        let load_limit = if is_saturated { MAX_SATURATED_FRAMES } else { MAX_CONCURRENT_FRAMES };
         // A snapshot overwrites the area that is current until all earlier frames are durable.
-        let frame_limit =
-            if self.open_attachments.snapshot.is_some() { 1 } else { MAX_CONCURRENT_FRAMES };
+        let frame_limit = if self.open_attachments.snapshot.is_some() { 1 } else { load_limit };
         if !is_due || self.in_flight_count >= frame_limit || self.failure.is_some() {
             return None;
         }
@@ -246,6 +253,8 @@ impl Log {
         self.durability.submitted = last_sequence;
         self.proof.submitted = proven_sequence;
         self.in_flight_count += 1;
+        let frame_bytes = buffer.len() + self.open_attachments.block_bytes;
+        self.mean_frame_bytes = (31 * self.mean_frame_bytes + frame_bytes) / 32;
         Some(SealedFrame { header, buffer, attachments: mem::take(&mut self.open_attachments) })
     }
 
