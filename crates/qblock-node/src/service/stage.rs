@@ -73,13 +73,17 @@ pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
 }
 
 impl NodeContext {
-    /// Returns whether `version` can need no slot here: the node has accepted it or a successor, or
-    /// has left the group.
+    /// Returns whether `version` can need no slot here: the node has accepted it, has committed
+    /// a successor, or has left the group.
     pub(super) fn is_reservation_obsolete(&self, key: BlockKey, version: Version) -> bool {
         let is_own = |member| Some(member) == self.membership.get_member();
         (self.cluster.state().get_group(self.compute_group_id(key)))
             .is_none_or(|group| !group.members.into_iter().any(is_own))
-            || self.store.get_state(key).is_some_and(|state| state.record.version >= version)
+            || self.store.get_state(key).is_some_and(|state| state.record.version == version)
+            || self
+                .store
+                .get_committed_record(key)
+                .is_some_and(|(_, record)| record.version >= version)
     }
 }
 
