@@ -30,7 +30,8 @@ pub struct SyntheticCopy {
 ///
 /// The copies get pseudorandom rows and slots. Each is committed, and has one page of zeros with a
 /// valid checksum. For real blocks, `spare_count` rows between them stay free, and so do the first
-/// `spare_count` slots, which are written. The rest of the table is a hole, apart from the row map.
+/// `spare_count` slots, which are written. The other free slots are scattered, so that large writes
+/// rarely find a run of holes. The rest of the table is a hole, apart from the row map.
 pub async fn write_synthetic_copies(
     disk: &dyn Disk,
     config: &StoreConfig,
@@ -67,7 +68,8 @@ pub async fn write_synthetic_copies(
             let copy_index = permute(row_index, ROW_PRIME, used_count);
             let mut row = Row::default();
             if copy_index < copy_count {
-                let slot_index = spare_count + permute(copy_index, SLOT_PRIME, copy_count);
+                let slot_index =
+                    spare_count + permute(copy_index, SLOT_PRIME, slot_count - spare_count);
                 row = create_row(get_copy(copy_index), copy_index, SlotIndex(slot_index));
                 used_rows[(row_index / u64::BITS) as usize] |= 1 << (row_index % u64::BITS);
             }
