@@ -39,6 +39,7 @@ figures are higher than with 1,000 nodes.
 | Periodic tasks end their intervals together with the heartbeat's | 29% of an idle node's CPU time (300 nodes, four machines), about 3% under load | Kept |
 | The lazy sync waits 1 s instead of 200 ms, and only for entries that no later frame has proven | The remaining 11%, by subtraction. Alone and in successive runs, 6% | Kept. A power cut loses more commit marks, which partners supply |
 | Commit marks wait longer for a request to share | 6% | Rejected. Marks free overwritten slots and relay the witnesses of R9. The gain also needs two writes a second on a connection, which the benchmark's 1 MiB volumes have and large volumes lack |
+| `codegen-units = 1` | 4% in one side-by-side run, and 17% less code | Rejected. The build took 10 minutes instead of 3.5 on a busy machine |
 | Credits outlast the 2 s return interval | Not built; about 5% by counting messages | A reservation fence invalidates a credit after 6 s, so it would need a refresh message instead of the return |
 
 A write that arrives alone wakes each member for the request, the disk's completion and the commit mark.
