@@ -14,8 +14,7 @@ use qblock_protocol::{AttachEpoch, GroupId, StateUpdate, VolumeId};
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use rustc_hash::FxHashMap;
-use tokio::sync::{Mutex, Notify};
-use tokio::task::coop::unconstrained;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::journal::{Change, Journal};
@@ -25,6 +24,7 @@ use crate::reclamation::Reclamation;
 use crate::repair::Repair;
 use crate::report::SpaceRefusal;
 use crate::service::{CopyFetches, Retention, SessionRegistry};
+use crate::ticket_lock::TicketLock;
 use crate::{NodeConfig, NodeCounters};
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -51,7 +51,7 @@ pub(crate) struct NodeContext {
     pub report_changed: Notify,
     pub volume_activity: RefCell<FxHashMap<VolumeId, VolumeActivity>>,
     /// Held by the first of the client requests that wait for log space.
-    log_queue: Mutex<()>,
+    log_queue: TicketLock,
     start_time: Instant,
 }
 
@@ -81,7 +81,7 @@ impl NodeContext {
             space_refusal: Cell::default(),
             report_changed: Notify::new(),
             volume_activity: RefCell::default(),
-            log_queue: Mutex::default(),
+            log_queue: TicketLock::default(),
             start_time: Instant::now(),
         });
         let observer = Rc::downgrade(&node);
@@ -168,7 +168,7 @@ impl NodeContext {
     /// Like [`Self::wait_for_log_space`], but callers continue in the order of their calls. A patch
     /// that overtook its base would be refused, and a mark that overtook its accept would be lost.
     pub async fn queue_for_log_space(&self, mutation_count: usize, data_bytes: usize) {
-        let _guard = unconstrained(self.log_queue.lock()).await;
+        let _guard = self.log_queue.lock().await;
         self.wait_for_log_space(mutation_count, data_bytes).await;
     }
 

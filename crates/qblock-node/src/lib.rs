@@ -16,6 +16,7 @@ mod repair;
 mod report;
 mod resolution;
 mod service;
+mod ticket_lock;
 mod voting;
 
 pub use config::NodeConfig;

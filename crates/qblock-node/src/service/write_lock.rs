@@ -4,17 +4,18 @@
 //! must not overtake the one that still waits for slots, because it omits the content.
 
 use std::cell::RefCell;
+use std::collections::hash_map::Entry;
+use std::future::poll_fn;
+use std::task::{Poll, Waker};
 
 use qblock_protocol::message::block::Proposal;
 use qblock_protocol::{BlockKey, Version};
-use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
+use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub(super) struct WriteLocks {
-    /// The first key and the version of each locked write.
-    write_ids: RefCell<FxHashSet<(BlockKey, Version)>>,
-    released: Notify,
+    /// The waiters of each locked write, by its first key and its version.
+    wakers: RefCell<FxHashMap<(BlockKey, Version), Vec<Waker>>>,
 }
 
 pub(super) struct WriteGuard<'a> {
@@ -26,16 +27,24 @@ impl WriteLocks {
     /// Panics if `proposals` is empty.
     pub async fn lock_write(&self, proposals: &[Proposal]) -> WriteGuard<'_> {
         let write_id = (proposals[0].key, proposals[0].record.version);
-        while !self.write_ids.borrow_mut().insert(write_id) {
-            self.released.notified().await;
-        }
+        poll_fn(|context| match self.wakers.borrow_mut().entry(write_id) {
+            Entry::Vacant(entry) => {
+                entry.insert(Vec::new());
+                Poll::Ready(())
+            }
+            Entry::Occupied(entry) => {
+                entry.into_mut().push(context.waker().clone());
+                Poll::Pending
+            }
+        })
+        .await;
         WriteGuard { locks: self, write_id }
     }
 }
 
 impl Drop for WriteGuard<'_> {
     fn drop(&mut self) {
-        self.locks.write_ids.borrow_mut().remove(&self.write_id);
-        self.locks.released.notify_waiters();
+        let wakers = self.locks.wakers.borrow_mut().remove(&self.write_id);
+        wakers.into_iter().flatten().for_each(Waker::wake);
     }
 }
