@@ -28,6 +28,8 @@ pub struct ClientConfig {
     pub space_timeout: Duration,
     /// Time for which new blocks wait for the reservation on a third member that may be full.
     pub third_reservation_timeout: Duration,
+    /// The same for a member that is out of space. It may never repair the blocks that it misses.
+    pub exhausted_member_timeout: Duration,
     /// Size of a node's overwrite share, in blocks.
     pub reserve_share_blocks: u32,
     /// Smallest number of credits requested from a node that receives writes.
@@ -58,6 +60,7 @@ impl Default for ClientConfig {
             max_patch_pages: PAGES_PER_BLOCK - 1,
             space_timeout: Duration::from_secs(20),
             third_reservation_timeout: Duration::from_millis(20),
+            exhausted_member_timeout: Duration::from_secs(2),
             reserve_share_blocks: 32,
             min_credit_count: 8,
             credit_return_interval: Duration::from_secs(2),

@@ -116,7 +116,13 @@ impl Round {
             && !voter.credit_use.has_free_space
             && voter.connection.is_some()
             && self.blocks.iter().any(|block| !block.is_overwrite)
-            && !self.context.cluster.is_node_suspected(voter.member.node_id)
+            && (self.is_exhausted(voter)
+                || !self.context.cluster.is_node_suspected(voter.member.node_id))
+    }
+
+    fn is_exhausted(&self, voter: &Voter) -> bool {
+        self.context.shares.is_node_exhausted(voter.member.node_id)
+            && voter.connection.as_ref().is_some_and(|connection| connection.is_ready())
     }
 
     async fn stage_blocks(&mut self, phase: Phase, deadline: Instant) -> Result<(), AttemptError> {
@@ -142,14 +148,21 @@ impl Round {
         let is_awaited = |voter: &&Voter| {
             voter.is_waiting()
                 && !voter.credit_use.is_covered
-                && !self.context.cluster.is_node_suspected(voter.member.node_id)
+                && (self.needs_space_check(voter)
+                    || !self.context.cluster.is_node_suspected(voter.member.node_id))
         };
         let Some(voter) = self.voters.iter().find(is_awaited) else { return };
-        let (node_id, max_timeout) =
-            (voter.member.node_id, self.context.config.third_reservation_timeout);
+        let (node_id, config) = (voter.member.node_id, &self.context.config);
+        let mut reply_timeout = config.third_reservation_timeout;
         if !self.needs_space_check(voter) {
-            timeout(quorum_duration.min(max_timeout), self.receive_result()).await.ok();
-        } else if timeout(max_timeout, self.receive_result()).await.is_err() {
+            timeout(quorum_duration.min(reply_timeout), self.receive_result()).await.ok();
+            return;
+        }
+        if self.is_exhausted(voter) {
+            reply_timeout = config.exhausted_member_timeout;
+        }
+        if timeout(reply_timeout, self.receive_result()).await.is_err() {
+            self.context.shares.clear_node_exhausted(node_id);
             self.context.cluster.mark_node_slow(node_id);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::NodeId;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -18,6 +18,8 @@ pub(crate) struct ReserveShares {
     overwrites: Arc<Semaphore>,
     /// Whether each node's latest reply showed no free space.
     full_flags: RefCell<FxHashMap<NodeId, bool>>,
+    /// The nodes that have refused a block for space, and have not shown free space since.
+    exhausted_ids: RefCell<FxHashSet<NodeId>>,
 }
 
 impl ReserveShares {
@@ -28,11 +30,27 @@ impl ReserveShares {
             overwrite_timeout: config.space_timeout / 2,
             overwrites: Arc::new(Semaphore::new(share_blocks)),
             full_flags: RefCell::default(),
+            exhausted_ids: RefCell::default(),
         }
     }
 
     pub(super) fn set_node_full(&self, node_id: NodeId, is_full: bool) {
         self.full_flags.borrow_mut().insert(node_id, is_full);
+        if !is_full {
+            self.clear_node_exhausted(node_id);
+        }
+    }
+
+    pub(super) fn mark_node_exhausted(&self, node_id: NodeId) {
+        self.exhausted_ids.borrow_mut().insert(node_id);
+    }
+
+    pub(super) fn clear_node_exhausted(&self, node_id: NodeId) {
+        self.exhausted_ids.borrow_mut().remove(&node_id);
+    }
+
+    pub(super) fn is_node_exhausted(&self, node_id: NodeId) -> bool {
+        self.exhausted_ids.borrow().contains(&node_id)
     }
 
     pub(super) fn is_node_full(&self, node_id: NodeId) -> bool {

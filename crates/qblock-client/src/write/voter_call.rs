@@ -87,6 +87,9 @@ impl VoterCall {
             let is_full = is_out_of_space || !credit_use.is_free_space_shown_by(&reply.credits);
             context.shares.set_node_full(member.node_id, is_full);
         }
+        if is_out_of_space {
+            context.shares.mark_node_exhausted(member.node_id);
+        }
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }

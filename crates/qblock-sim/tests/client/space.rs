@@ -162,6 +162,32 @@ fn refuses_new_blocks_when_no_node_has_free_space_for_third_copy() {
 }
 
 #[test]
+fn writes_new_blocks_without_exhausted_member_only_after_long_pause() {
+    let options = create_options(&[400, 400, 48]);
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let end = fill_volume(cluster, &volume).await;
+        let member_timeout = create_config("").exhausted_member_timeout;
+
+        cluster.pause_process("node-2");
+        let (result, ()) = join(volume.write(end, generate_data(1, BLOCK)), async {
+            sleep(member_timeout / 2).await;
+            cluster.resume_process("node-2");
+        })
+        .await;
+        cluster.pause_process("node-2");
+        let duration = measure_duration(async {
+            for index in 0..8 {
+                write_data(&volume, end + index * BLOCK, BLOCK, index).await;
+            }
+        })
+        .await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert!((member_timeout..2 * member_timeout).contains(&duration), "duration={duration:?}");
+    });
+}
+
+#[test]
 fn gives_freed_space_to_waiting_write_before_later_writes_of_another_client() {
     run_on_full_cluster(async |cluster, client, volume, end| {
         // The cluster has free space, but relocation makes no progress, so the members keep writes
