@@ -61,7 +61,7 @@ skip it only while the cluster has free space for their third copy, and only tha
 | --- | --- |
 | Never wait | On nodes of 400, 400 and 48 slots, the test that requires three copies of every block fails (simulated). |
 | Always wait for a short time | A slow member delays every new block. |
-| Wait only if its latest credit grant showed no free space | Built. At most 20 ms, after which the member counts as slow for a second. |
+| Wait only if its latest credit grant showed no free space | Built. At most 20 ms, after which the member counts as slow for a second. A member that has refused a block gets [2 s, once](intermittent-failures.md). |
 
 The call to the third member continues after the acknowledgement, up to 64 MiB per node. Beyond that
 the node is skipped and repairs itself later.

@@ -55,6 +55,22 @@ which no follower had yet. The survivors were still in the joint configuration, 
 The first regression test passed 16 of 16 times without the fix, because an idle leader sends the entry at
 once. With other commands keeping the followers busy, it hung in 4 of 32 runs, and with the fix in 0 of 160.
 
+## Blocks that a full cluster could never repair
+
+Once the permits were removed, `fills_90_percent_of_equal_quotas_before_first_refusal` sometimes ended with up
+to 108 blocks at two copies. On tmpfs it fills the cluster in 3 s. Every failed run had accepted more than the
+sum of the nodes' write limits.
+
+| Version | Failed runs | Highest fill of the quotas |
+| --- | --- | --- |
+| ba3e020 | 1 of 59 | 94.1% |
+| New blocks wait 2 s instead of 20 ms for a silent member that is out of space | 5 of 61 | 93.9% |
+| A full node also subtracts its own recent growth from the receivers' reported free space | 0 of 63 | 93.4% |
+
+The first guess, the slow member, was a real way to lose the third copy, but did not cause these failures:
+counters showed it in 2 of 28 runs. In every run, 10 to 20 stripes proceeded because a full node had
+forecast enough relocation. That forecast used heartbeats up to a second old, a third of the whole fill.
+
 ## A guest that did not reconnect
 
 [nbd-gateway.md](nbd-gateway.md) attributes one failure of the QEMU test to a connection that was opened while

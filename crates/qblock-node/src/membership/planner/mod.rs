@@ -6,6 +6,7 @@
 mod backlog;
 mod candidates;
 mod demand;
+mod growth;
 mod offers;
 mod receivers;
 mod reclamation;
@@ -25,10 +26,11 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use self::backlog::Backlog;
-use self::candidates::CandidateCache;
+use self::candidates::{CandidateCache, get_fetch_interval};
 use self::demand::{
     Demand, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
 };
+use self::growth::FillHistory;
 use self::offers::{Offers, count_needed_slots};
 use self::receivers::{Obstacle, OfferRequest};
 pub(crate) use self::reclamation::ReclamationForecast;
@@ -53,6 +55,7 @@ struct Planner {
     offers: Offers,
     candidates: CandidateCache,
     pressure: Pressure,
+    fill_history: FillHistory,
     imbalance_time: Option<Instant>,
     random: SmallRng,
 }
@@ -67,6 +70,7 @@ pub(super) async fn run_planner(node: Rc<NodeContext>) {
         offers: Offers::default(),
         candidates: CandidateCache::default(),
         pressure: Pressure::None,
+        fill_history: FillHistory::default(),
         imbalance_time: None,
         random: SmallRng::seed_from_u64(node.cluster.generate_random()),
     };
@@ -156,6 +160,8 @@ impl Planner {
         let space = self.get_local_space();
         self.update_pressure(space);
         let membership = &self.node.membership;
+        let max_report_age = membership.config.heartbeat_interval + get_fetch_interval(&self.node);
+        self.fill_history.record_fill(space.get_fill(), max_report_age);
         let Some(member) = membership.get_member() else { return Vec::new() };
         let state = self.node.cluster.state();
 

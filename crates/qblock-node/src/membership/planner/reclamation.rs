@@ -120,11 +120,13 @@ impl Planner {
         let (receivers, leaving) =
             (self.candidates.receivers.as_ref()?, node.membership.get_member()?);
         let state = node.cluster.state();
-        let (domains, high_water) = (FailureDomains::new(&state), state.settings().high_water);
+        let domains = FailureDomains::new(&state);
+        // The receivers have filled about as fast as this node since their reports.
+        let max_fill = (state.settings().high_water - self.fill_history.compute_growth()).max(0.0);
         let mut movable_slots = 0;
         for group_ids in node.membership.groups.borrow().replica_sets.values() {
             let group = state.get_group(*group_ids.first()?)?;
-            let free_slots = receivers.count_shared_free_slots(high_water, |joining| {
+            let free_slots = receivers.count_shared_free_slots(max_fill, |joining| {
                 joining != leaving
                     && domains.permits_change(group, ReplicaSetChange { leaving, joining })
             });
@@ -133,7 +135,7 @@ impl Planner {
         }
         Some(
             movable_slots
-                .min(receivers.count_shared_free_slots(high_water, |joining| joining != leaving)),
+                .min(receivers.count_shared_free_slots(max_fill, |joining| joining != leaving)),
         )
     }
 }
