@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use qblock_node::NodeConfig;
 use qblock_protocol::message::block::ReadCopy;
-use qblock_protocol::message::change::{FetchCurrentBlock, OfferGroups};
+use qblock_protocol::message::change::{ChangeReason, FetchCurrentBlock, OfferGroups};
 use qblock_protocol::message::control::ListCandidates;
 use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE, GroupId};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
@@ -221,7 +221,9 @@ fn replaces_member_first_in_groups_that_have_last_copies() {
                     Vec::from_iter(store.list_group_ids().into_iter().filter(is_incomplete));
                 let risks = record_risks(&cluster, move |message| {
                     let offer = message.decode_request::<OfferGroups>()?.offer;
-                    Some(risky_ids.contains(&offer.groups[0].0))
+                    // Rebalancing can follow the replacement, in any order.
+                    (offer.reason != ChangeReason::Rebalance)
+                        .then(|| risky_ids.contains(&offer.groups[0].0))
                 });
                 shorten_grace_period(&cluster).await;
 
