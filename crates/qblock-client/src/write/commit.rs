@@ -106,6 +106,7 @@ impl Round {
                     self.voters.iter_mut().for_each(|voter| voter.granted_mask = 0);
                     return result;
                 }
+                self.is_two_phase = !is_retry;
                 AcceptMode::Replicated
             }
         };

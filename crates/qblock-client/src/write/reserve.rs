@@ -214,7 +214,7 @@ impl Round {
         });
     }
 
-    fn send_release(&self) {
+    pub fn send_release(&self) {
         let proposals = self.blocks.iter().map(|block| &block.proposal);
         let versions = proposals.map(|proposal| (proposal.key, proposal.record.version)).collect();
         let release = Release { versions };

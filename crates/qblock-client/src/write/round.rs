@@ -28,6 +28,8 @@ pub(super) struct Round {
     pub group: GroupEntry,
     pub blocks: StripeWrite,
     pub voters: Vec<Voter>,
+    /// Whether the write has taken two phases from its start, and so relies on no reservation (R15).
+    pub is_two_phase: bool,
     header: VoteHeader,
 }
 
@@ -118,7 +120,7 @@ impl Round {
                 .iter_voters()
                 .map(|member| Voter::connect(&context, &group, member, credit_count)),
         );
-        Ok(Self { context, group, blocks, voters, header })
+        Ok(Self { context, group, blocks, voters, is_two_phase: false, header })
     }
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = (usize, &BlockWrite)> {

@@ -30,6 +30,11 @@ impl VolumeState {
                 round.queue_commit_marks(index, |voter| is_missed || voter.member == member);
             }
             round.send_urgent_marks();
+            // The member keeps the slots of refused blocks for a repeated request.
+            if round.is_two_phase && round.voters[voter_index].granted_mask != round.get_full_mask()
+            {
+                round.send_release();
+            }
             let mut backlog_bytes = volume.context.backlog_bytes.borrow_mut();
             *backlog_bytes.entry(member.node_id).or_default() -= call_bytes;
             volume.pending_replicas.end_operation(pending_id);

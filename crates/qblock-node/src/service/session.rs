@@ -54,7 +54,11 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         let space = self.space.borrow();
-        let staged_count = space.staged.values().filter(|block| block.has_slot).count();
+        let staged_count = (space.staged.iter())
+            .filter(|&(&(key, version), block)| {
+                block.has_slot && !self.node.is_reservation_obsolete(key, version)
+            })
+            .count();
         self.node
             .retain_slots(space.credits.count_slots() + staged_count as u32, space.first_epoch);
     }

@@ -113,10 +113,9 @@ impl Session {
     /// Keeps the slot of a refused proposal staged, because other members may accept it (R15).
     pub(super) fn hold_refused_slot(&self, proposal: &Proposal, slot: Reservation) {
         let (key, version) = (proposal.key, proposal.record.version);
-        if slot.slot_count() > 0
-            && !self.is_staged(key, version)
-            && !self.node.is_reservation_obsolete(key, version)
-        {
+        if self.node.is_reservation_obsolete(key, version) {
+            self.take_staged(key, version);
+        } else if slot.slot_count() > 0 && !self.is_staged(key, version) {
             self.insert_staged(key, version, Content::Omitted, slot).ok();
         }
     }

@@ -36,16 +36,19 @@ fn completes_write_after_discard_whose_commit_marks_are_late() {
 
 #[test]
 fn completes_write_after_discard_that_waits_for_log_space_on_third_member() {
-    run_on_full_cluster(async |cluster, _, volume, end| {
-        let latency = Duration::from_millis(100);
-        cluster.get_disk("node-2").set_latency(latency..=latency);
-        for index in (0..20).cycle().take(60) {
-            write_data(volume, DISCARDED_BYTES + index * BLOCK, BLOCK - PAGE, index).await;
-        }
-        volume.discard(0, DISCARDED_BYTES).await.unwrap();
+    // Only some of these counts leave the log full when the discard arrives.
+    for patch_count in 8..28 {
+        run_on_full_cluster(async |cluster, _, volume, end| {
+            let latency = Duration::from_millis(100);
+            cluster.get_disk("node-2").set_latency(latency..=latency);
+            for index in 0..patch_count {
+                write_data(volume, DISCARDED_BYTES + index * BLOCK, BLOCK - PAGE, index).await;
+            }
+            volume.discard(0, DISCARDED_BYTES).await.unwrap();
 
-        assert_content(volume, end, &write_data(volume, end, 2 * BLOCK, 1).await).await;
-    });
+            assert_content(volume, end, &write_data(volume, end, 2 * BLOCK, 1).await).await;
+        });
+    }
 }
 
 #[test]
