@@ -90,6 +90,7 @@ impl Disk for Directory {
 
     fn get_available_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::statvfs(&self.path)?;
-        Ok(statistics.f_bavail * statistics.f_frsize)
+        // A full XFS can report a count that has wrapped below zero.
+        Ok(statistics.f_bavail.checked_mul(statistics.f_frsize).unwrap_or(0))
     }
 }
