@@ -44,6 +44,9 @@ the first to find space grew for the write and its credits: to 1,728 slots, leav
 others. Files do not shrink below the quota, so this was permanent. The test was wrong to overcommit; its
 filesystem now holds all three quotas once the file is deleted.
 
+Shortly before 171c471 the same test failed once in 30 runs for another reason: `f_bavail * f_frsize` overflowed on the full
+XFS. The value was not recorded; a count that has wrapped below zero is the inference. It now counts as zero.
+
 ## A controller replacement reported before it had committed
 
 At 34f3559, 8 runs of the process tests passed on virtual machines. With the disks capped at 6,000 IOPS, 1 of
