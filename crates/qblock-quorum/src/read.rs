@@ -32,6 +32,21 @@ pub enum ReadTarget {
     Snapshot(LayerId),
 }
 
+impl ReadTarget {
+    /// Fails if the snapshot was deleted.
+    pub fn find_top_layer(self, volume: &VolumeEntry) -> Result<LayerId, QuorumError> {
+        match self {
+            Self::Head => Ok(volume.head_layer_id),
+            Self::Snapshot(layer_id)
+                if volume.snapshots.iter().any(|snapshot| snapshot.layer_id == layer_id) =>
+            {
+                Ok(layer_id)
+            }
+            Self::Snapshot(_) => Err(QuorumError::NotFound(volume.volume_id)),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct StripeValue {
     /// The entry whose attach epoch a majority confirmed.
@@ -85,19 +100,7 @@ impl Cluster {
         let mut is_out_of_space = false;
         loop {
             let mut context = self.create_vote_context(volume_id, stripe_index)?;
-            let top_layer_id = match target {
-                ReadTarget::Head => context.volume.head_layer_id,
-                ReadTarget::Snapshot(layer_id)
-                    if context
-                        .volume
-                        .snapshots
-                        .iter()
-                        .any(|snapshot| snapshot.layer_id == layer_id) =>
-                {
-                    layer_id
-                }
-                ReadTarget::Snapshot(_) => return Err(QuorumError::NotFound(volume_id)),
-            };
+            let top_layer_id = target.find_top_layer(&context.volume)?;
             // A snapshot must never change, so its readers never skip R5.
             if context.volume.unclean_epoch.is_some()
                 && (!context.volume.is_chain_unclean(top_layer_id)

@@ -191,3 +191,24 @@ fn reports_drop_of_required_copy() {
 
     assert!(message.starts_with("promise 1 or 5: node-0 lost"), "message={message}");
 }
+
+#[test]
+fn reports_no_hole_for_dropped_block_of_snapshot_whose_deletion_gateway_missed() {
+    Cluster::run(create_options(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        let creation = VolumeCommand::CreateSnapshot { snapshot_name: "first".into() };
+        cluster.administer_volume("disk", creation).await.unwrap();
+        cluster.discard("gateway-0", "disk", 0..16).await.unwrap();
+        assert!(!cluster.is_hole("gateway-1", "disk@first", 0).await.unwrap());
+        cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_to("gateway-1") && message.sender.starts_with("controller")
+        });
+
+        let deletion = VolumeCommand::DeleteSnapshot { snapshot_name: "first".into() };
+        cluster.administer_volume("disk", deletion).await.unwrap();
+        cluster.wait_until_healed().await;
+
+        cluster.is_hole("gateway-1", "disk@first", 0).await.unwrap_err();
+    });
+}

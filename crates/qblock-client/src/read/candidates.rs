@@ -13,10 +13,10 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteError, VoteHeader};
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockIndex, GroupId, Member, QUORUM_SIZE, REPLICA_COUNT, StripeIndex,
-    compute_group_id,
+    BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
+    StripeIndex, compute_group_id,
 };
-use qblock_quorum::{CallError, QuorumError, ReadTarget};
+use qblock_quorum::{CallError, QuorumError};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
@@ -113,14 +113,11 @@ impl Listing<'_> {
         let reader = self.reader;
         let cluster = &reader.context.cluster;
         let volume = reader.context.get_volume(reader.volume_id)?;
-        let top_layer_id = match reader.target {
-            ReadTarget::Head => volume.head_layer_id,
-            ReadTarget::Snapshot(layer_id) => layer_id,
-        };
+        let top_layer_id = reader.target.find_top_layer(&volume)?;
         let is_unclean = volume.is_chain_unclean(top_layer_id)
             && !(self.is_out_of_space && reader.may_skip_r5());
         let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
-        let requests = self.create_requests()?;
+        let requests = self.create_requests(top_layer_id)?;
         let mut calls: FuturesUnordered<_> = (requests.iter())
             .map(async |(&member, request)| {
                 (request, list_member(reader, member, request, is_unclean && is_retry).await)
@@ -163,11 +160,15 @@ impl Listing<'_> {
         Ok(())
     }
 
-    fn create_requests(&self) -> Result<BTreeMap<Member, ListStripes>, QuorumError> {
+    fn create_requests(
+        &self,
+        top_layer_id: LayerId,
+    ) -> Result<BTreeMap<Member, ListStripes>, QuorumError> {
         let Reader { context, volume_id, .. } = self.reader;
         let empty_request = ListStripes {
             volume_id,
             attach_epoch: context.get_volume(volume_id)?.attach_epoch,
+            top_layer_id,
             groups: Vec::new(),
             stripe_indexes: StripeIndex::new(self.start_index)
                 ..StripeIndex::new(self.candidates.end_index),
@@ -192,7 +193,7 @@ async fn list_member(
     needs_floors: bool,
 ) -> Result<StripeList, CallError> {
     let cluster = &reader.context.cluster;
-    let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes } = *request;
+    let ListStripes { volume_id, attach_epoch, ref groups, ref stripe_indexes, .. } = *request;
     let connection = cluster.connect_node(member.node_id)?;
     if needs_floors {
         try_join_all(groups.iter().map(async |&(group_id, group_epoch)| {

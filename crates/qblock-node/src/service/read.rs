@@ -115,6 +115,10 @@ pub(super) async fn handle_list_stripes(
     let node = &session.node;
     let check_epochs = || {
         let volume = node.check_fence(request.volume_id, request.attach_epoch)?;
+        // The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
+        if !volume.iter_top_layers().any(|layer_id| layer_id == request.top_layer_id) {
+            return Err(node.create_sender_behind(None, Some(request.volume_id)));
+        }
         let headers = (request.groups.iter())
             .map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
         match headers.clone().try_for_each(|header| node.check_group(header)) {

@@ -17,6 +17,7 @@ fn lists_payloads_and_pending_tombstones_in_stripe_range() {
         let request = ListStripes {
             volume_id: VOLUME_ID,
             attach_epoch: header.attach_epoch,
+            top_layer_id: Default::default(),
             groups: vec![(header.group_id, header.group_epoch)],
             stripe_indexes: first..end,
         };

@@ -340,6 +340,8 @@ pub struct RaiseFloor {
 pub struct ListStripes {
     pub volume_id: VolumeId,
     pub attach_epoch: AttachEpoch,
+    /// Refused with `SenderBehind` unless it is the head or a snapshot, as in a [`Read`].
+    pub top_layer_id: LayerId,
     /// Groups to list, each checked like a `VoteHeader`.
     pub groups: Vec<(GroupId, GroupEpoch)>,
     pub stripe_indexes: Range<StripeIndex>,

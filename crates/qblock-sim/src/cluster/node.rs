@@ -125,6 +125,7 @@ impl Cluster {
                 .await
             {
                 Ok(node) => {
+                    self.detect_late_rollback(&host, &node);
                     let groups = self.groups.clone();
                     node.cluster().add_state_observer(move |update| {
                         groups.borrow_mut().observe_update(update)
@@ -175,6 +176,22 @@ impl Cluster {
                 // A gateway reports its witness only once its connection has ended.
                 sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
             }
+        }
+    }
+
+    /// A bit that flips during the recovery can cause a rollback that the copy did not show.
+    fn detect_late_rollback(&self, host: &Host, node: &Node) {
+        let (damage, recovered) = (host.damage.get(), node.store().get_durable_sequence());
+        if let (None, Some(lost_position @ (member, sequence))) =
+            (damage.rollback, damage.last_position)
+            && node.get_member() == Some(member)
+            && recovered < sequence
+        {
+            let has_witness = self.list_witness_roles(member, recovered).contains(&Role::Node);
+            host.damage.set(DiskDamage {
+                rollback: Some(Rollback { lost_position, has_witness }),
+                ..damage
+            });
         }
     }
 

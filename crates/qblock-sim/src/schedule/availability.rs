@@ -74,14 +74,15 @@ impl Driver {
             .filter(|volume| cluster.has_acknowledged_data(volume.volume_id))
         {
             self.read_export(&gateway, &volume.name).await;
-            // Without controllers, a snapshot that no node has received cannot be opened.
+            // Without controllers, a snapshot that no member has received cannot be opened.
             let mut volume = VolumeEntry::clone(volume);
             volume.snapshots.retain(|snapshot| {
                 cluster.list_running_nodes().iter().any(|node| {
                     let state = node.cluster().state();
-                    state
-                        .get_volume(volume.volume_id)
-                        .is_some_and(|entry| entry.snapshots.contains(snapshot))
+                    state.iter_groups().any(|(group_id, _)| node.is_voting(group_id))
+                        && state
+                            .get_volume(volume.volume_id)
+                            .is_some_and(|entry| entry.snapshots.contains(snapshot))
                 })
             });
             self.read_snapshots_and_status(&gateway, &volume).await;
