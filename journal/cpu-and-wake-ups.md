@@ -92,8 +92,9 @@ process start on its jitter entropy source; we left that on.
 - **CPU per GB.** A 64 KiB write costs about 700 µs in four processes, and the target is 290.
 - **The longest write.** With 128 writes of 64 KiB in flight the shared disk is saturated and the median
   is 18 ms or more. The longest write without any failure was 68 ms, against 74 to 84 ms with one
-  (309701a). One known stall remains, found by reading: in a group with a full member, a write that
-  needs a missed-block permit waits for a paused holder until the call times out.
+  (309701a). One stall was found by reading: in a group with a full member, a write that
+  needs a missed-block permit waited for a paused holder until the call timed out. The permits
+  [are gone](write-back-space.md).
 - **Copying an image in** is the slowest of the other paths relative to its limit: 180 MB/s with
   `qemu-img convert`, which keeps one write in flight, and 284 MB/s with `volume import` (309701a). The
   nodes extend and zero their files at the same time. When a fill outruns that growth, the gateway also

@@ -2,65 +2,100 @@
 
 ## Problem
 
-The first audit left four cases in which promise 3 fails, all by reasoning. A directed simulator test
-reproduced each as an out-of-space error on a read, and passes with the change below. The verdicts on
-the other options are reasoning. No effect on throughput was measured.
+Throughout, A holds a pending record, its gateway has failed, B is down, and C is full. A reader cannot
+tell whether B has the record too, so it must return it. If B lacks it, a later reader of B and C must
+return it as well, so C has to store something. Promise 3 failed whenever C could not.
 
-Throughout, A holds a record, B is down, and C is full. If the record is pending, a reader cannot tell
-whether B has it too. It must return it, and so must store it on C. Every design therefore either bounds
-those records or changes what an acknowledgement means.
+Verdicts are reasoning unless they give a measurement.
 
-## C had reserved the space
+## First design: bound such records
 
-14 writes used C's credits and reached only A and B. C revoked the credits, and another client filled it.
+Each write that C might miss took a [permit](fault-testing.md) from both holders, and the permits added
+up to C's write-back share. Four cases remained, and each fix only narrowed its case.
 
-| Option | Verdict |
-| --- | --- |
-| Keep an ended connection's reservations | Revocation exists to free them, so a write near the limit would wait 8 s instead of 2 s |
-| Keep them until every partner reports no pending record | A request to 32 partners per connection, and still not exact: a paused client can send its accepts later |
-| Limit all credits to the share | 32 credits for all clients of a small node, which slows healthy writes |
-| Acknowledge only after C's reply or durable commit marks | Exact only if a reader may then discard a pending record, which needs a flag in it. A slow member adds a sync |
-| **For 6 s, keep that many slots free below the two shares** | Chosen. The gap above the write limit counts, so new blocks lose nothing until 2% of a large node is retained |
+| Case | Fix | Rejected | Still failed if |
+| --- | --- | --- | --- |
+| C had reserved the slots, and reused them | Keep them free for 6 s | Limit all credits to the share: 32 for all clients of a small node | C restarted, or resolution took longer |
+| An earlier failure had used the share | New blocks wait until it is free | C drops the payload once A and B hold it (R11); write-back takes the overwrite share; stop every write that C would miss | The writes were overwrites, or C was silent |
+| Partners in several groups were down | Divide the share among all nodes, at least 16 blocks each | Divide it among C's partners, which change | Three partners of a 256 MiB node were down |
+| C had no free row | A reader that cannot attach follows only R4 | A floor makes old records stable (unsafe); grow the table into free slots (a full node has none) | The record was pending, or the request was block status |
 
-The count is in memory and the 6 s are an assumption about resolution, so the case is narrower, not closed.
+Permits also cost two round trips, made writes wait for a paused holder, and could end in `ENOSPC`.
 
-## An earlier failure had used the share
-
-Permits were issued for a whole share although C had spent it.
+## Writes that C has not reserved
 
 | Option | Verdict |
 | --- | --- |
-| C drops the payload once A and B both hold it | A count of other copies is not evidence (R11) |
-| Use cached and surplus slots | Already so: only required and reserved slots count against a limit |
-| Write-back takes the overwrite share | Survives one more failure, and then stops overwrites |
-| Stop every write that C would miss | Exact while C answers, but overwrites must continue on a full cluster |
-| **C lets a new block proceed without it only while its whole share is free** | Chosen. One condition in its refusal |
+| C accepts without payload once its share is used | A version that only A ever had replaces an acknowledged one |
+| Acknowledge after durable commit marks, and let a resolver discard an unmarked record | Also two syncs, and it changes the rule by which Paxos selects a value |
+| Each holder limits its pending records per partner, and takes two phases beyond that | One round trip even while C is down. But a 2 GiB node would allow 32 records per partner, about 29 are pending at the target rate, and a used share stays used |
+| **Persist the payload on a majority, then accept the record as replicated** | Chosen (R15). C needs no slot, and nothing is counted |
 
-## Nodes of several groups were down
+The first design had rejected this because a joining node would have to copy two states per key. That was
+a wrong guess: both phases use one group epoch, so a payload that no member has accepted can be left behind.
 
-Each holder issued a whole share, so two absent nodes could leave two shares of pending records.
+- A persisted payload counts as a promise, so the existing resolution frees an abandoned one.
+- A retry persists a version that the node may already have accepted under a lower ballot. A pending
+  version therefore has two ballots: one for its vote, and one until whose commit it stays.
+- A patch proves that its base is committed, but not under which ballot. Only a vote above the base
+  hides that, so a persisted patch needs a base with a commit mark.
 
-| Option | Verdict |
-| --- | --- |
-| Divide the share among C's partners | Needs a scan of the map, and the partners change |
-| **Divide it among all other nodes** | Chosen. Such a block has one permit on a failed node and one on a running node, so each node gets about 2 / (N - 1) shares: about 1,000 blocks with 600 nodes of 4 TB |
+The cost is a second sync while a member is down, full or out of credits, and a patch is then logged
+twice. That cost was not measured on a real disk.
 
-A thousand small nodes would get less than one block each, so the minimum is 16, half the smallest share.
-The cost is fewer concurrent writes that miss a member: per holder, about 160 instead of 320 on six nodes
-of 4 GiB, and 16 instead of 32 at 256 MiB. Writes that reach all three members take no permit.
+## Writes that C has reserved
 
-## C had no free row
-
-After an unclean detach, R5 makes a reader resolve even committed records, and a floor needs a row for
-each of A's keys. Discarded and unwritten blocks were unreadable.
+A write that is acknowledged after one round trip needs a slot on C, by the argument above.
 
 | Option | Verdict |
 | --- | --- |
-| A floor makes old committed records stable without a row | Unsafe. With A down later, B's pending record may be a dead write or an acknowledged one whose mark only A has. C needs state per key to tell them apart |
-| Grow the table into free slots | A full node has none, and the table never shrinks |
-| Limit tombstones to the smallest member's rows | Its partners would have to share one count, and discards must not fail (R14) |
-| **A reader that cannot attach falls back to R4** | Chosen. Returning a committed record needs no space |
+| Keep ended reservations until the partners report no pending record | A paused client can send its accepts later |
+| Ask only a majority of each group | A record that only B holds surfaces when B returns and A fails |
+| **Fence the reservation epoch on all partners, then wait for their pending records** | Chosen. Two calls per partner after a connection ends with reservations |
+| After a restart, retain all free slots | No new block until every partner is back |
+| **After a restart, retain an upper bound from the journal** | Chosen. It is raised with a margin of 25%, in the sync that the reply needs anyway |
 
-R5 is defined for attachments, and a gateway that starts without controllers already cannot fence its
-predecessor. The history stays linearizable. What is given up: after `detach --force`, such a gateway can see
-a dead writer's block appear later, where it used to get `EIO`. Snapshots and attached readers never fall back.
+While a partner is down, the slots stay retained. Grants then exclude that partner, or every later
+connection would add up to 32 MiB. Restarts and older connections still add to the amount.
+
+## What failed
+
+| Fault | Measured | Fix |
+| --- | --- | --- |
+| Every refused one-phase write retained a slot, also a patch that had none | About 150 refusals per second left no free slot on a node with 36 of 460 in use. Without credits more writes were staged, so it lasted. Twenty fills took over 8 minutes, and two stored nothing | Only a reserved slot is kept, and only until its version is stored or superseded: 76 s |
+| The lock that orders one write's phases woke all its waiters | A node that had fallen behind spent over half of its CPU time there, and had not recovered after 14 s | It wakes only the same write's waiters. The node then had all its copies after about 8 s |
+| A filesystem that filled early left the table about 200 rows | Seeds 2499907 and 2999579 of 1,008,000 reached the limit below | An empty store allocates up to 6,144 rows, 1 MiB. This moves the limit and does not remove it |
+
+The same runs found two older faults. A receiver counted its outdated surplus copies against an offer, so
+the sender repeated a replacement forever (3 seeds). And block status reported holes for a snapshot whose
+deletion the gateway had missed (seed 644456).
+
+## Stalls
+
+Six nodes on tmpfs, on a machine shared with other work, under the workstation mix. Each figure is the
+longest write of at most 64 KiB in one run.
+
+| One node is | Permits (c0fd3fd) | R15 (db5576b, 8ec39c5) |
+| --- | --- | --- |
+| Paused for 8 s; 256 MiB at 93%; 1,500 requests/s | 61 ms | 41 ms |
+| Stopped 92% of the time for 8 s; 1 GiB at 90%; 6,000 requests/s | 0.84 s, 0.36 s | 0.74 s, 6.4 s |
+| The same at 94% | Not run | 6.1 s, 7.8 s |
+
+So the guess that the permits caused the long writes of the scale tests is not confirmed, and **a slow node
+can still delay a few writes for seconds**. In the one traced run, most slow rounds had one member refusing
+for space and waited for another. The stalls coincide with about 6 s in which the slow node has no free
+slot, so retention may contribute. The cause is not established.
+
+## What remains
+
+**Rows.** If C can store nothing for a key, a reader of A and C and a reader of B and C share no state
+for it. Both must answer, and A and B cannot change at the same instant, so some order of the two reads
+returns the new version and then the old one. C therefore needs a row, and its table is finite. Only
+refusing new keys while C is away would bound their number, and one absent node would then stop writes.
+
+A sixteenth of the table is kept for such records instead. Dropping the rows that repair installed would
+raise that to about half, but needs a flag per row and leaves the limit in place.
+
+**R5** needs a row even for a committed record, for the same reason. It is defined for attachments, so a
+gateway that cannot attach falls back to R4, for block status too. After `detach --force`, such a gateway
+can see a dead writer's block appear later. A snapshot from before the unclean attachment needs no R5.
