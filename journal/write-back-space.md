@@ -73,18 +73,18 @@ deletion the gateway had missed (seed 644456).
 ## Stalls
 
 Six nodes on tmpfs, on a machine shared with other work, under the workstation mix. Each figure is the
-longest write of at most 64 KiB in one run.
+longest write of at most 64 KiB in one run. Two runs in which builds overloaded the machine are left out.
 
 | One node is | Permits (c0fd3fd) | R15 (db5576b, 8ec39c5) |
 | --- | --- | --- |
 | Paused for 8 s; 256 MiB at 93%; 1,500 requests/s | 61 ms | 41 ms |
 | Stopped 92% of the time for 8 s; 1 GiB at 90%; 6,000 requests/s | 0.84 s, 0.36 s | 0.74 s, 6.4 s |
-| The same at 94% | Not run | 6.1 s, 7.8 s |
+| The same at 93% to 94% | Not run | 6.1 s, 7.8 s, 0.16 s |
 
 So the guess that the permits caused the long writes of the scale tests is not confirmed, and **a slow node
-can still delay a few writes for seconds**. In the one traced run, most slow rounds had one member refusing
-for space and waited for another. The stalls coincide with about 6 s in which the slow node has no free
-slot, so retention may contribute. The cause is not established.
+can still delay a few writes for seconds**. In the run with 7.8 s, most slow rounds had one member refusing
+for space and waited for another. After it catches up, the slow node has no free slot for about 6 s, so
+retention may contribute; but that also held in the run with 0.16 s. The cause is not established.
 
 ## What remains
 
