@@ -1,7 +1,7 @@
 //! Order and pace of repair and replacement: the fewest copies first, and only last copies ahead of
 //! foreground latency.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -219,11 +219,20 @@ fn replaces_member_first_in_groups_that_have_last_copies() {
                     |&group_id: &GroupId| store.get_group_counts(group_id).incomplete_count > 0;
                 let risky_ids =
                     Vec::from_iter(store.list_group_ids().into_iter().filter(is_incomplete));
+                let has_rebalanced = Cell::new(false);
                 let risks = record_risks(&cluster, move |message| {
                     let offer = message.decode_request::<OfferGroups>()?.offer;
-                    // Rebalancing can follow the replacement, in any order.
-                    (offer.reason != ChangeReason::Rebalance)
-                        .then(|| risky_ids.contains(&offer.groups[0].0))
+                    // Rebalancing has no order of its own.
+                    if offer.reason == ChangeReason::Rebalance {
+                        has_rebalanced.set(true);
+                        return None;
+                    }
+                    let is_risky = risky_ids.contains(&offer.groups[0].0);
+                    assert!(
+                        !(is_risky && has_rebalanced.get()),
+                        "rebalancing preceded a last copy"
+                    );
+                    Some(is_risky)
                 });
                 shorten_grace_period(&cluster).await;
 
