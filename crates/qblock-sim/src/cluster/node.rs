@@ -184,6 +184,7 @@ impl Cluster {
         let (damage, recovered) = (host.damage.get(), node.store().get_durable_sequence());
         if let (None, Some(lost_position @ (member, sequence))) =
             (damage.rollback, damage.last_position)
+            && damage.has_bit_flips
             && node.get_member() == Some(member)
             && recovered < sequence
         {
