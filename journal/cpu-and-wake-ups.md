@@ -84,7 +84,9 @@ Not tried: another TLS provider (the cipher is at most 6%), fat link-time optimi
 gateway threads (reads saturate all eight). aws-lc spends about 400 million instructions at each
 process start on its jitter entropy source; we left that on.
 
-## What limits the targets now
+## What limited the targets at 369344a
+
+[write-latency.md](write-latency.md) continues from here.
 
 - **Zipf reads.** R4 requires two votes for every read of a head block, even from the gateway's
   memory. A read costs about 45 µs in the gateway and 40 µs in the nodes, so 14 busy threads give about

@@ -67,7 +67,9 @@ Result at 654c747: p99 4.4 and 4.8 at 85 MB/s, 6.8 and 7.6 at 175 MB/s, and satu
 | The allocator should never return memory | Page faults per write fall from 5 to 0.3; p99 6.8 against 6.8, 7.6 |
 | A short scheduler slice for nodes; pinning all processes | At 90 MB/s, p99 5.2; 4.3, against 5.3. No gain at 180 MB/s. |
 
-## What limits the figure now
+## What limited the figure at 654c747
+
+[write-latency.md](write-latency.md) continues from here, and measures the likely cause below.
 
 The curve is flat: doubling the rate from 85 MB/s adds only 2.5 ms. At 85 MB/s a node's own p99 is
 2.2 to 2.7 ms, so half of the tail arises before the node's handler or after it. The likely cause,

@@ -11,6 +11,8 @@ from harness.processes import read_resource_usage, run_command
 # The fio options that select one volume or file, starting with the engine.
 Target = Sequence[str]
 
+# With buffers in ordinary pages, fio can measure the disk's descriptor limit instead of its rate.
+FIO_COMMAND = ("env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1", "fio")
 COMMON_OPTIONS = (
     "--output-format=json",
     "--thread",
@@ -64,7 +66,7 @@ def run_workload(
     # run therefore does not verify, and a second run verifies the data in the caches that it filled.
     unverified = replace(workload, is_verified=False)
     measurement = measure_workload(unverified, targets, duration_seconds, server_process_ids)
-    run_command("fio", *list_options(workload, targets, VERIFICATION_SECONDS))
+    run_command(*FIO_COMMAND, *list_options(workload, targets, VERIFICATION_SECONDS))
     return measurement
 
 
@@ -75,7 +77,7 @@ def measure_workload(
     server_process_ids: Sequence[int],
 ) -> Measurement:
     client_seconds, usage = read_child_cpu_seconds(), read_resource_usage(server_process_ids)
-    output = run_command("fio", *list_options(workload, targets, duration_seconds))
+    output = run_command(*FIO_COMMAND, *list_options(workload, targets, duration_seconds))
     # The NBD engine prints a line for each connection before the report.
     report = json.loads(output[output.index("{") :])["jobs"][0][workload.direction]
     latency, gigabytes = report["lat_ns"], report["io_bytes"] / 1e9
