@@ -1,10 +1,91 @@
 # The final audit
 
 A model that had written none of the product listed the promises in the design, the README and `docs/`,
-read the protocol changes since 40f9d8c, and recorded client histories under faults. The runs are in
-[docs/guarantees.md](../docs/guarantees.md#results). It wrote the one fix below itself.
+read the changes to the write path, transport and log since 6435230, and recorded client histories under
+faults on 48492f0. The runs are in [docs/guarantees.md](../docs/guarantees.md#results). It changed no
+product code.
 
-## Finding: a write outlived its closed connection
+No run lost an acknowledged write or returned wrong data. **Promise 3 has one exception**, reproduced below.
+
+## Promises and their evidence
+
+"Directed" is a check by the audit on real processes. Of the tests named here, it ran none.
+
+| Promise | Result | Evidence |
+| --- | --- | --- |
+| 1: durable on two nodes | Holds | Histories through kills and 24 power losses. A missing sync shows only in the simulator |
+| 2: no older version; atomic blocks; hand-over | Holds | Every history is linearizable. 6,709 simulated schedules ended at the rollback limit |
+| R5 | Holds | 256,777 reads of a sole writer; the attached reads of `check-availability.py` |
+| 3: readable with a majority, also without controllers | **Broken with a full record table**, else holds | No read error in the harness, or in 97 rounds with a full member, a full cluster or a drain |
+| 4: `ENOSPC` and `EPERM` change nothing | Holds | No refused write was read. Directed: refused 32 MiB writes |
+| Overwrites continue when full | Holds with one limit, below | Directed: 3,274 overwrites of up to 2 MiB with a node down and slots retained; the longest took 12 s |
+| Discard and deletion work when full; no space leaks | Holds | The fill cycle; no bytes left after local runs. 120 of 115,573 discards got `ENOSPC`, which a snapshot or an outage permits; the harness does not record the cause |
+| 5: only safe drops; no copy lost to concurrent drops | Holds | Clean `fsck` and a full read after 162 quota changes and 51 drains. The simulator checks each drop |
+| Snapshots are consistent and constant; clones; reverts | Holds | 6,494 comparisons |
+| Old connections cannot write after a revert or forced detach | Holds | Directed: 8 of each under four writers; every later write got `EPERM` |
+| Wiped, rolled-back and replaced processes rejoin unaided | Holds | Every run healed |
+| Start in any order; no rule depends on a clock | Holds | Power losses of all machines; clock steps |
+| Damaged data is never returned | Holds | Directed: 400 bit flips in one node's slots, then 800 anywhere in another's files |
+| Any byte offset; export and `nbdcopy` return the content | Holds | Directed |
+| Files fit the quota and are private | Holds | Directed, on a full cluster; logs and process identifiers were exempt |
+| Repair fills no receiver; reclamation stalls no write | Not checked | The scale and large-node benchmarks |
+| A resent write is not overtaken; restarts cause no guest error | Not checked | `reconnection`, `rolling_restart::`, `qemu_guest::` |
+| Import; roles and revocation; controller rebuild; old formats open | Not checked | `image::`, `access::`, `controllers::`, `stored_cluster::` |
+
+## Findings
+
+### The full record table needs no discards
+
+Three nodes of 600 MiB. One had its quota lowered to 32 MiB and missed 480 MiB of writes. After it returned,
+the gateway and another node were killed. A new gateway then read 32 ranges of 1 MiB.
+
+| State | Correct | `EIO` |
+| --- | --- | --- |
+| No controllers | 32 | 0 |
+| Controllers running, so R5 applies | 24 | 8, after 60 s |
+| Controllers killed again | 32 | 0 |
+| The node has returned | 32 | 0 |
+
+So starting the controllers can make a block unreadable. It is not fixed: the full member needs state for
+each key ([why](write-back-space.md#what-remains)), and the only small change would give up R5.
+
+### An overwrite can be refused
+
+With one member down and a full one that lacks the block, 61 of 69 overwrites got `ENOSPC`, within 30 s.
+Promise 1 requires that, but the manual said that overwrites always continue. It now states the condition.
+
+### Two changed checks were weaker
+
+| Change | What it could hide | Correction |
+| --- | --- | --- |
+| The test of replacement order ignored all rebalancing (99da434) | Rebalancing ahead of a last copy | That fails again (b1a587b) |
+| The simulator took any shortened log for a rollback (59901ee) | A store that loses durable entries by itself (reasoning) | Only after an injected bit flip (2f48452) |
+
+## Code that was read
+
+All of this is reasoning, and found no fault.
+
+| Change | Question | Answer |
+| --- | --- | --- |
+| Two phases | Can a persisted payload count as a vote? | Each phase resets the tally, and a second phase without the payload is refused |
+| Retention | Does a pending successor free a refused slot? | Not since db5576b |
+| Revert | Can an old handle write under a new attachment? | The check repeats after each attach |
+| Sends on other threads | Can frames be reordered, or a wake-up be lost? | One task owns the transport, appends deferred frames, and wakes both waiters |
+| Write arena | Is a region reused or unmapped during a write? | Each operation holds a reference to its mapping |
+| Four frames in flight | Can a frame count before an earlier one? | Completions are ordered, and the open count excludes frames after a torn one |
+| Ticket lock | Does a cancelled waiter stall the queue? | Its guard exists before it waits, and wakes the next |
+
+Runs on 8458209 preceded the final ones: 39 minutes and 265 steps of the harness on 4, 5 and 7 nodes, and
+92 rounds of `check-availability.py`, without a violation.
+
+The simulator's seeds 0 to 1,055,999 had 8 failures on 8ec39c5: wrong block status of a deleted snapshot,
+and seven errors in two checks. 59901ee corrects them, and the same seeds have no failure on 48492f0.
+
+## The previous audit
+
+Another model audited ac9181d and ae5135c, before R15, and wrote the one fix below.
+
+### Finding: a write outlived its closed connection
 
 Local seed 912 on ac9181d failed. The first read after a forced revert returned four pages of a write that
 was sent 5.6 s earlier and was not in the snapshot. A node was paused, and a gateway had received SIGTERM.
@@ -35,7 +116,7 @@ could find this: the simulator does not run the gateway's shutdown. Five earlier
 in total had passed, and so did six of the seven here, so a clean hour is weak evidence against a fault
 of this frequency.
 
-## The simulator's failures
+### The simulator's failures
 
 Seeds 0 to 1,055,999 ran on each commit.
 
@@ -54,7 +135,7 @@ The last step changed checks and no simulated product code. The audit was the se
 | Wait for the scrub interval to reach the node | Every payload is verified as before |
 | Decide a pending rollback again after restoring an older disk | The highest lost position is kept for the next recovery |
 
-## Reading without R5 (b197e5a)
+### Reading without R5 (b197e5a)
 
 All of this is reasoning from the code.
 
@@ -76,32 +157,13 @@ running writer, and that a running gateway's unanswered write can follow a force
 One fault remains unfixed: a write that gets no missed-block permit for 60 s can report `ENOSPC` although
 the cluster has free space. It has changed nothing, so promise 4 holds. The permits [were removed later](write-back-space.md).
 
-## Promises and their evidence
-
-The audit checked that the tests named here and in `docs/guarantees.md` exist. It ran only `gateway::`.
-
-| Promise | Recorded histories | Other evidence |
-| --- | --- | --- |
-| 1: durable on two nodes | No acknowledged write lost in kills or power losses | A missing sync shows only on the simulated disk |
-| 2: no older version; atomic blocks; hand-over | Linearizable, apart from the finding | Simulator |
-| R5 | Reads of a sole writer after its first acknowledged write | Fencing at open has only directed tests |
-| 3: readable with a majority, also without controllers | No read error; full reads during local steps | Simulator; the limits above |
-| 4: `ENOSPC` and `EPERM` change nothing | No refused write was read | Simulator |
-| 5: only safe drops; no copy lost to concurrent drops | Clean `fsck` and a full read | The simulator checks each drop |
-| Snapshots are consistent and constant; clones; reverts | Compared after each command; the finding | Simulator |
-| Wiped, rolled-back and replaced processes rejoin unaided | Every run healed | `controllers::`, `relocation::` |
-| Start in any order after a power loss; no rule depends on a clock | Power losses of all machines; clock steps | |
-| Discard and deletion work when full; no space leaks | The fill cycle; no bytes left after local runs | `space::` |
-| Damaged data is never returned | No bit flips injected | Simulator, `never_returns_damaged_payload_and_repairs_it` |
-| Repair fills no receiver; reclamation stalls no write | Not checked | The scale and large-node benchmarks |
-| A resent write is not overtaken; restarts cause no guest error | The clients never resend | `reconnection::`, `rolling_restart::`, `qemu_guest::` |
-| Any byte offset; block status; import and export | Not issued | `gateway::`, `image::` |
-| Roles, revocation, private files; controller rebuild; old formats open | Not exercised | `access::`, `controllers::`, `stored_cluster::` |
-
-## Fault runs before ae5135c
+### Fault runs
 
 | Run | Commit | Faults | Acknowledged writes | Reads | `ENOSPC` | Snapshots | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| One machine, 2 x 5 min | 9b0a13a | 62 steps | 76,421 | 411,734 | 698 | 171 | 0 |
+| One machine, 4 x 10 min | ae5135c | 265 steps | 299,444 | 1,697,947 | 5,256 | 714 | 0 |
+| Seven virtual machines, 350 s | ae5135c | 10 power losses of one storage machine, 4 of two and 10 of all six; 10 partitions, 3 of them one-way; clock steps of up to 45 min; a slow disk; packet loss; a destroyed machine | 317,139 | 911,943 | 827 | 250 | 0 |
 | Seven virtual machines, 125 s | b178563 | 10 power losses of one storage machine and 10 of all six | 133,031 | 320,252 | 226 | 58 | 0 |
 | Seven virtual machines, 125 s | ac9181d | 10 power losses of one storage machine and 10 of all six | 124,680 | 307,631 | 533 | 74 | 0 |
 | One machine, 4 x 10 min | ac9181d | 253 steps | 282,464 | 1,723,578 | 6,947 | 758 | **1** |
