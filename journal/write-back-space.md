@@ -83,8 +83,55 @@ longest write of at most 64 KiB in one run. Two runs in which builds overloaded 
 
 So the guess that the permits caused the long writes of the scale tests is not confirmed, and **a slow node
 can still delay a few writes for seconds**. In the run with 7.8 s, most slow rounds had one member refusing
-for space and waited for another. After it catches up, the slow node has no free slot for about 6 s, so
-retention may contribute; but that also held in the run with 0.16 s. The cause is not established.
+for space and waited for another.
+
+### Cause
+
+**A healthy member refuses the write for space, and cannot release its retained slots until the slow node
+confirms a fence.** This was measured at 48492f0, with temporary logging of every round over 150 ms, every
+refusal and every change of the retained slots. It is not fixed.
+
+The setup was `cluster up --quota 1GiB --gateways 6` on tmpfs, and `bench load --rate 6000 --volumes 20`
+with volumes of 94 to 96 MiB. From the end of the prefill, node-0 was stopped for 92% of each 25 or 100 ms
+period, for 8 s. The runs shared eight cores, 82% to 93% busy, mostly with another benchmark. The counts
+are therefore better evidence than the latencies, and more writes were slow than above: the median was
+0.2 to 0.5 s in the unmodified runs.
+
+1. The prefill brings two nodes to the write limit while connections hold unspent credits, 1,731 on one. The
+   node revokes them by closing those connections, so it has to retain the slots: 1,292 of 15,979.
+2. The fence starts 6 s later and needs every partner. In the logged runs it ended after 2.8 to 4.5 s
+   without the slow node's confirmation, and so did the next one. Two healthy nodes entered the slow period
+   with 392 to 916 retained slots each, and in the run with 6.1 s they released none during it.
+3. Those nodes have almost no credits, so their writes take two phases, and overwrites compete for a
+   share of 79 slots. One refused an overwrite with 15,199 slots required, 63 reserved and 716 retained.
+   In each unmodified run, over 90% of the healthy nodes' refusals were in the overwrite class.
+4. The round then needs the slow member or a successful resend. The resend delay doubles without a limit:
+   one write was refused at 1.84 s, was resent at 3.44 s, and was staged 18 ms later.
+
+| Variant | Longest write of at most 64 KiB | Refusals by healthy nodes | Rounds over 1 s with such a refusal |
+| --- | --- | --- | --- |
+| Unmodified | 3.3, 6.1, 5.0, 3.2 s | 7,172; 8,086; 4,131; 3,504 | 118, 84, 29, 138 |
+| Resend delay limited to 100 ms | 4.6, 3.8 s | 12,869; 21,913 | 194, 75 |
+| The store ignores retained slots (unsafe, for diagnosis) | 0.9, 2.9, 2.2 s | 0; 2,144; 1,903 | 0, 102, 28 |
+| The node is slowed only after the retained slots were released | 0.18, 1.5, 3.7 s, all before it was slowed | 0; 0; 380 | 0, 0, 0 |
+
+In the first 5 s of the slow period, the longest write was 3.2 to 4.0 s unmodified and 0.16 to 0.45 s without
+retention. A limit on the resend delay was the obvious small fix, and did not remove the stall. The client's
+overwrite semaphore added at most 1.5 s per acquisition. In the last row, the first run had 18 cores, and
+the third was congested before and during the slow period.
+
+Retention is not the only cause:
+
+- **A replica set change can leave the slow node as one of two voters** (R7). Writes to that group wait
+  for it or for the next epoch. That explains the other 47 rounds over 1 s in the unmodified runs, the
+  longest 2.0 s.
+- **A node at 94% of its quota is at 96.4% of its slots.** Required slots include pending versions, and
+  rose to as many as 15,886, so healthy nodes also refused without any retained slot. That happened in two
+  of the three runs without retention. These runs do not separate the slow node's part in it from that of
+  the busy cores.
+
+Not tried: asking a running client to return its credits before closing its connection. Returned credits
+need no retention, so that would remove step 1. It needs a new message.
 
 ## What remains
 
