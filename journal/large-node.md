@@ -93,3 +93,11 @@ but the simulator runs this code on one. The target is met, so I stopped.
 The gain of each in p99 is not measured: most occur too rarely to reach it. Left as they are: the
 64 digest buckets per group (the 60 million run listed 2,651 entries in 158 s), and the purge's
 hourly walk, which yields between pages.
+
+## The benchmark filled its disk
+
+Two later runs ended with `ENOSPC` on a 24 GB disk. The allocator had gained a next-fit search for
+consecutive slots, which walked through the synthetic file's hole at 38 MB/s. The loader now scatters
+the free slots (`3a29fae`). At `48492f0`, 60 million copies took 31.1 and 31.3 bytes each, close to the
+extrapolated 31.2. The restart's peak rose from 2.07 to 2.52 GB, which we have not explained; the
+second restart, with 50 million copies, peaks at 2.06 GB.

@@ -58,4 +58,5 @@ Of 31 MB in one node, 15.7 were the shared executable and libraries, and 15.6 th
 
 We expected the allocator to return freed memory after its purge delay of 1 s. It checks that delay only
 every 10,000 allocations on its slow path, which an idle node takes very long to make. The last row also
-starts its 25 s of settling after the verification instead of before it.
+starts its 25 s of settling after the verification instead of before it. With 1,000 nodes and the larger release
+build, the result is 27.8 MB.

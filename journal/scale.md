@@ -1,6 +1,7 @@
 # What 1,000 nodes and 60 machines showed
 
-Hardware and current figures are in `docs/scale.md`. High water and the six-machine runs are from
+Hardware and current figures are in `docs/scale.md`. The sections up to "One slow machine among 60" describe
+the first runs. High water and the six-machine runs are from
 `cc3f4e0`, rack loss from `4428455`, and footprint, boot storm and growth from `8cd19e3` plus the change
 that became `9d5b805`. The first two were built just before their rebase. The runs from 6 to 60 machines
 and the destroyed machine are from `b197e5a`.
@@ -103,16 +104,67 @@ instances still verified, and destroyed the machine 6 s after the writes had end
 that finished had 88 MB/s each, which would have met the target. Waiting for every instance's exit, and
 for the `peak_64k` log line, fixed both errors.
 
+## Comparing sizes on the same machines
+
+Machines differ by a factor of two, and 60 of them always include a slow one, so six other machines were no
+fair baseline. Splitting the same 60 into ten clusters of six gave 0.81x at `a9a510a`, and 0.88x at `8458209`
+on another 60. Permits no longer exist (`write-back-space.md`), and throughput now stays constant during a
+run. Method and code changed together, so we cannot attribute the gain from 0.73x.
+
+`perf` on three machines at the peak: 34 to 45% idle, 17 to 21% in the tunnel, 25 to 31% in qblock. The rest of
+the loss is probably smaller batches, with 59 peers for each gateway and tunnel instead of 5. Latency at depth 1
+has a simpler explanation (reasoning): among six machines, half of all groups have a member beside the gateway,
+so the write waits for the faster of two remote replies instead of the second of three.
+
+## Limiting a slow member's backlog by age
+
+At the peak the longest write grew by half a second per second. A slow third member's queue grows until it has
+64 MiB per gateway, and a group with two slow members must wait for it. `experiments/backlog-age.patch` skips
+a member that is 250 ms behind, unless the quorum needs it. One run each at `ba3e020` against `a9a510a`, at
+depth 64; a slow machine had a cap of 1 Gbit/s. Cells are MB/s, median p99 and longest write in ms.
+
+| Cluster | 64 KiB, without | With the limit | Workstation mix, without | With the limit |
+| --- | --- | --- | --- | --- |
+| 60 machines | 4772, 143, 1573 | 4709, 128, 1581 | 2519, 176, 2753 | 2211, 285, 5800 |
+| 15 | 1320, 177, 1180 | 1304, 153, 905 | 759, 227, 1057 | 682, 307, 885 |
+| 15 others | 1414, 132, 1090 | 1304, 254, 1409 | 464, 2073, 5177 | 689, 389, 1835 |
+| 15, one slow | 1308, 181, 1974 | 1280, 281, 1196 | 756, 186, 449 | 729, 461, 1130 |
+| 15, two slow | 616, 1352, 3916 | 907, 938, 2671 | 550, 367, 840 | 529, 635, 1720 |
+
+It helps with two slow machines, and no node of the small clusters reported a lack of space. But the mix became
+worse in four of five clusters, and up to 13 times as many blocks needed repair. A skipped member makes the write
+take two phases, and then lacks the base of the next patch. Rejected; an age of 1 s was not tried.
+
+## Repair of one node
+
+The estimate of 36 to 59 minutes for 4 TB came from the loss of a rack, where 40 nodes shared each machine.
+Reading the code gave three limits: 18 effective partners (`placement.md`), a fixed half of the blocks from each
+survivor, and a pacing floor of 16 MiB/s that assumed 200 receivers while only 72 were active. `24c4088` and
+`d289665` stagger the placement, fetch from the survivor with fewer pending calls, and give replacements four
+times the paced rate. We measured only the result, 2.2 to 2.5 GB/s, and not each gain. The cost: p99 during the
+loss of a rack was 163 and 196 ms, against 129 before on other machines.
+
+## Congestion under the workstation mix
+
+We first blamed the hosts' disks for a p99 of seconds in the paced mix. Wrong guess: it recurred in every run on
+one set of machines, whose mean read took at most 2.3 ms. The nodes' counters show a loop instead. Totals of whole
+runs on 60 machines:
+
+| Run | p99 | Patches expanded on the node | Whole blocks demanded | Reads to rebuild or cache a block |
+| --- | --- | --- | --- | --- |
+| `a9a510a`, 6 s phases | 52 ms | 66,000 | 46,000 | 34,000 |
+| `8458209`, 4 s phases | 1,065 ms | 104,000 | 136,000 | 114,000 |
+| The same | 1,991 ms | 146,000 | 173,000 | 170,000 |
+| The same | 2,720 ms | 212,000 | 174,000 | 261,000 |
+
+Pending patches may take an eighth of the log, 4 MiB on these nodes. Beyond that a 4 KiB write costs 64 KiB or
+more, which delays the commit marks that would free the log. A closed loop limits the writes in flight and
+reaches a higher rate. The two commits ran on different machines, so a regression between them is not excluded.
+
 ## Open
 
-- CPU per request is 2.9x that of 6 nodes. Nothing was tried. Candidates are credits that outlast the 2 s
-  return interval, and the witness record that every written node syncs once a second.
-- Repair does not yield to a saturated network: p99 rose from 15 to 129 ms.
-- A slow, nearly full node delays writes for seconds although its groups have two fast members. No fix was
-  tried. Candidates are a backlog limit by age instead of bytes, and no relocation for space that only
-  pending overwrites take.
-- The destroyed machine needs a run without a slow machine, to measure the failure's own stall.
-- In the first run the paced workstation mix had a p99 of 4.4 to 4.8 s on three independent clusters that
-  ran at about the same time. It was the first use of those machines and the first phase that reads
-  payload, which suggests their hosts' disks, but nothing confirms that. The only 15 s run also built up a
-  p99 of 2.7 s in that phase, with the slow machine and before the failure, so 4 s phases understate the tail.
+- The congestion above has no fix. A limit on each gateway's patch bytes in flight is the first candidate.
+- Repair does not yield to a saturated network or machine.
+- Resident memory is 2.8 MB above its target. `codegen-units = 1` took 4 MB off the shared code in one run.
+- A second `rack-loss` run and possibly a third `high-water` run of `8458209` were lost with their machine before
+  we had read the reports, so their outcome is unknown.
