@@ -1,9 +1,26 @@
 # The baseline, and the total gain
 
 The baseline is the first commit that ran the main job: tag `baseline`,
-`f6c136ce9ffe941caf16f0fcc53567640b6d6f76`. It alternated with
-`369344a5ed163e9eb278f43ae970bd07ca4eb296` on an idle machine, with `qblock bench pressure` at its
-defaults (85% full). The baseline's runs are in `benchmarks/results/baseline.csv`.
+`f6c136ce9ffe941caf16f0fcc53567640b6d6f76`. Each comparison alternates it with a later commit on an idle
+machine, with `qblock bench pressure` at its defaults (85% full).
+
+## Against 48492f0
+
+The baseline's runs are in `benchmarks/results/baseline.csv`.
+
+| Run | MB/s | IOPS | p50, ms | p99 | p99.9 | Maximum | Read p99 | Disk bytes per byte | CPU, s/GB | Demotions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 43.6 | 1090 | 1.43 | 4.8 | 7.65 | 18.2 | 4.42 | 4.72 | 51.4 | 113 |
+| 48492f0 | 150 | 3817 | 1.29 | 4.42 | 6.37 | 9.92 | 4.61 | 4.56 | 30.2 | 16 |
+| Baseline | 59.2 | 1445 | 1.36 | 4.86 | 8.03 | 10.7 | 3.71 | 4.68 | 45.7 | 0 |
+| 48492f0 | 184 | 4644 | 1.44 | 4.99 | 7.23 | 28.7 | 5.09 | 4.54 | 29.1 | 458 |
+| Baseline | 38 | 949 | 1.24 | 4.13 | 10.4 | 17.8 | 3.79 | 4.71 | 48.1 | 0 |
+| 48492f0 | 101 | 2520 | 1.26 | 4.13 | 6.21 | 10.4 | 4.51 | 4.57 | 34.7 | 333 |
+
+The median rose from 43.6 to 150 MB/s, 3.4 times, and the ranges do not overlap. Other guests delayed the
+baseline's first run by a quarter of its CPU time. [write-latency.md](write-latency.md) has the changes.
+
+## Against 369344a, before those changes
 
 | Run | MB/s | IOPS | p50, ms | p99 | p99.9 | Maximum | Read p99 | Disk bytes per byte | CPU, s/GB | Demotions |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
