@@ -107,6 +107,21 @@ staged. Of the six others, the three with a p50 over 5 ms are in parentheses.
 We attribute those to stalls of the host's disk: they were not traced, but earlier traced stalls of 5 s were in
 the disk wait, in both the old and the new build.
 
+## 94% full did not improve, and may have become worse
+
+`bench pressure --fill 94% --quota 4GiB`, in MB/s, with the builds alternating:
+
+| Guest | 6435230 | After these changes and R15 |
+| --- | --- | --- |
+| New | 18, 77, 54 | 11, 4.9, and one run that exceeded our timeout of 130 s (48492f0) |
+| Long-running | One run that exceeded our timeout of 110 s, 51 | 31, 86 (an instrumented build from shortly before 31646f0) |
+
+Two effects overlap. New guests are often slow with over 20 GB of data at any fill: at 88% of 4 GiB,
+saturation was 161, 163 and 360 MB/s, and at 94% it was 132, 110 and 303. That is probably the host's cache.
+But some runs at 94% also have stalls of 35 to 190 ms at low rates, with a normal p50. **Their cause is not
+known**, because neither run with counters had them. At this fill, credits take nearly all free slots, and
+the fullest nodes revoke credits and relocate groups. Those are the suspects.
+
 ## What limits the targets now
 
 - **The main figure.** The workload saturates at 330 to 450 MB/s, which is about the target itself. A write
