@@ -78,7 +78,8 @@ async fn fetch_copy(node: &NodeContext, key: BlockKey, version: Version) -> Opti
         let state = cluster.state();
         let voters = state.get_group(node.compute_group_id(key))?.iter_voters();
         let ranks = voters.filter_map(|voter| {
-            let is_remote = state.get_node(voter.node_id)?.rack != node.config.description.rack;
+            let is_remote =
+                !state.get_node(voter.node_id)?.is_in_rack(&node.config.description.rack);
             let is_suspected = cluster.is_node_suspected(voter.node_id);
             let rank = (is_suspected, is_remote, cluster.generate_random(), voter.node_id);
             (node.membership.get_member() != Some(voter)).then_some(rank)
