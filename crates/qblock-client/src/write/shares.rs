@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::NodeId;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -16,8 +16,8 @@ pub(crate) struct ReserveShares {
     share_blocks: usize,
     overwrite_timeout: Duration,
     overwrites: Arc<Semaphore>,
-    /// Whether each node's latest reply showed no free space.
-    full_flags: RefCell<FxHashMap<NodeId, bool>>,
+    /// The nodes whose latest reply showed no free space.
+    full_ids: RefCell<FxHashSet<NodeId>>,
     /// The nodes that have refused a block for space, and have not shown free space since.
     exhausted_ids: RefCell<FxHashSet<NodeId>>,
 }
@@ -29,14 +29,16 @@ impl ReserveShares {
             share_blocks,
             overwrite_timeout: config.space_timeout / 2,
             overwrites: Arc::new(Semaphore::new(share_blocks)),
-            full_flags: RefCell::default(),
+            full_ids: RefCell::default(),
             exhausted_ids: RefCell::default(),
         }
     }
 
     pub(super) fn set_node_full(&self, node_id: NodeId, is_full: bool) {
-        self.full_flags.borrow_mut().insert(node_id, is_full);
-        if !is_full {
+        if is_full {
+            self.full_ids.borrow_mut().insert(node_id);
+        } else {
+            self.full_ids.borrow_mut().remove(&node_id);
             self.clear_node_exhausted(node_id);
         }
     }
@@ -54,7 +56,7 @@ impl ReserveShares {
     }
 
     pub(super) fn is_node_full(&self, node_id: NodeId) -> bool {
-        self.full_flags.borrow().get(&node_id) == Some(&true)
+        self.full_ids.borrow().contains(&node_id)
     }
 
     pub(super) fn is_overwrite_share_contended(&self) -> bool {
