@@ -51,6 +51,14 @@ async fn create_writer(cluster: &Cluster, name: &str) -> Volume {
     open_as(cluster, name, name).await
 }
 
+/// Raises the number of credits that the client of `volume` requests.
+async fn raise_credit_window(volume: &Volume) {
+    for seed in 0..4 {
+        write_data(volume, 0, STRIPE, seed).await;
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Writes all `blocks` at once, loses their commit marks, and cuts off the clients whose names start
 /// with `client_prefix`. Returns the acknowledged blocks.
 async fn write_without_marks(
@@ -186,11 +194,7 @@ fn reads_blocks_missed_by_member_that_fills_after_revoking_their_credits() {
     run_scenario(options, create_config("writer"), async |cluster, client, volume| {
         let other_volume = create_writer(cluster, "other").await;
         write_data(&other_volume, 0, BLOCK, 1).await;
-        // Raises the number of credits that the client requests.
-        for seed in 0..4 {
-            write_data(&volume, 0, STRIPE, seed).await;
-            sleep(Duration::from_millis(100)).await;
-        }
+        raise_credit_window(&volume).await;
         let network = cluster.network();
         network.add_rule(RuleAction::Hold, |message| {
             message.is_from("writer") && message.is_to("node-2")
@@ -224,11 +228,7 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
     let options = create_options(&[400, 400, 150]);
     run_scenario(options, create_config("writer"), async |cluster, _, volume| {
         let other_volume = create_writer(cluster, "other").await;
-        // Raises the number of credits that the client requests.
-        for seed in 0..4 {
-            write_data(&volume, 0, STRIPE, seed).await;
-            sleep(Duration::from_millis(100)).await;
-        }
+        raise_credit_window(&volume).await;
         let network = cluster.network();
         network.add_rule(RuleAction::Hold, |message| {
             message.is_from("writer") && message.is_to("node-2")
