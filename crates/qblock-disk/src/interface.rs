@@ -68,9 +68,6 @@ pub trait File {
     /// Allocates the range from the filesystem, extending the file if needed and keeping its data.
     fn allocate(&self, offset_bytes: u64, length_bytes: u64) -> IoFuture<()>;
 
-    /// Returns the range to the filesystem. It then reads as zeros; the file length is unchanged.
-    fn punch_hole(&self, offset_bytes: u64, length_bytes: u64) -> IoFuture<()>;
-
     /// Truncates the file, or extends it with a hole.
     fn set_length(&self, length_bytes: u64) -> IoFuture<()>;
 

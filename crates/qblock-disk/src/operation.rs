@@ -17,7 +17,6 @@ pub(crate) enum Operation {
     Write { offset_bytes: u64, data: Bytes, durability: Durability },
     Sync,
     Allocate { offset_bytes: u64, length_bytes: u64 },
-    PunchHole { offset_bytes: u64, length_bytes: u64 },
     SetLength { length_bytes: u64 },
 }
 
@@ -28,8 +27,7 @@ impl Operation {
             Self::Read { offset_bytes, buffer } => (*offset_bytes, buffer.len() as u64),
             Self::Write { offset_bytes, data, .. } => (*offset_bytes, data.len() as u64),
             Self::Sync => (0, 0),
-            Self::Allocate { offset_bytes, length_bytes }
-            | Self::PunchHole { offset_bytes, length_bytes } => (*offset_bytes, *length_bytes),
+            Self::Allocate { offset_bytes, length_bytes } => (*offset_bytes, *length_bytes),
             Self::SetLength { length_bytes } => (0, *length_bytes),
         }
     }
@@ -132,10 +130,6 @@ impl<F: RawFile> File for F {
 
     fn allocate(&self, offset_bytes: u64, length_bytes: u64) -> IoFuture<()> {
         validate_and_submit(self, Operation::Allocate { offset_bytes, length_bytes }, drop)
-    }
-
-    fn punch_hole(&self, offset_bytes: u64, length_bytes: u64) -> IoFuture<()> {
-        validate_and_submit(self, Operation::PunchHole { offset_bytes, length_bytes }, drop)
     }
 
     fn set_length(&self, length_bytes: u64) -> IoFuture<()> {

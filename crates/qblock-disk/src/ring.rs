@@ -23,7 +23,7 @@ use tokio::task::{spawn_blocking, spawn_local};
 
 use crate::descriptors::Descriptors;
 use crate::operation::{Operation, RawFile};
-use crate::thread_pool::{PUNCH_HOLE_FLAGS, execute_operation, get_write_flags};
+use crate::thread_pool::{execute_operation, get_write_flags};
 
 /// Upper bound of the operations in the kernel. It keeps both ring queues from overflowing.
 const QUEUE_DEPTH: usize = 256;
@@ -211,10 +211,6 @@ impl Request {
             Operation::Allocate { .. } => {
                 opcode::Fallocate::new(descriptor, length_bytes).offset(position).build()
             }
-            Operation::PunchHole { .. } => opcode::Fallocate::new(descriptor, length_bytes)
-                .offset(position)
-                .mode(PUNCH_HOLE_FLAGS.bits() as i32)
-                .build(),
             Operation::SetLength { .. } => unreachable!("SetLength runs on the thread pool"),
         }
     }

@@ -13,9 +13,6 @@ use crate::Durability;
 use crate::descriptors::Descriptors;
 use crate::operation::{Operation, RawFile};
 
-pub(crate) const PUNCH_HOLE_FLAGS: FallocateFlags =
-    FallocateFlags::PUNCH_HOLE.union(FallocateFlags::KEEP_SIZE);
-
 pub(crate) fn get_write_flags(durability: Durability) -> ReadWriteFlags {
     match durability {
         Durability::Volatile => ReadWriteFlags::empty(),
@@ -60,9 +57,6 @@ pub(crate) fn execute_operation(
             Operation::Sync => fdatasync(file).map(|()| 0),
             Operation::Allocate { .. } => {
                 fallocate(file, FallocateFlags::empty(), position, length_bytes).map(|()| 0)
-            }
-            Operation::PunchHole { .. } => {
-                fallocate(file, PUNCH_HOLE_FLAGS, position, length_bytes).map(|()| 0)
             }
             Operation::SetLength { .. } => ftruncate(file, length_bytes).map(|()| 0),
         })?;

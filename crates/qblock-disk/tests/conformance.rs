@@ -35,10 +35,8 @@ async fn check_contents_and_length(disk: &dyn Disk) {
     assert!(has_pages(&*file, 0, &[0, 1, 4, 3, 0, 0]).await);
 
     file.allocate(0, 8 * PAGE_BYTES).await.unwrap();
-    file.punch_hole(PAGE_BYTES, PAGE_BYTES).await.unwrap();
-    file.punch_hole(7 * PAGE_BYTES, 4 * PAGE_BYTES).await.unwrap();
     assert_eq!(file.get_length().unwrap(), 8 * PAGE_BYTES);
-    assert!(has_pages(&*file, 0, &[0, 0, 4, 3, 0]).await);
+    assert!(has_pages(&*file, 0, &[0, 1, 4, 3, 0]).await);
 
     file.set_length(3 * PAGE_BYTES).await.unwrap();
     file.set_length(5 * PAGE_BYTES).await.unwrap();
@@ -46,7 +44,7 @@ async fn check_contents_and_length(disk: &dyn Disk) {
     file.sync().await.unwrap();
     let reopened_file = disk.open_file("contents").unwrap();
     assert_eq!(reopened_file.get_length().unwrap(), 5 * PAGE_BYTES);
-    assert!(has_pages(&*reopened_file, 0, &[0, 0, 4, 0, 0]).await);
+    assert!(has_pages(&*reopened_file, 0, &[0, 1, 4, 0, 0]).await);
 }
 
 async fn check_invalid_ranges(file: &dyn File) {

@@ -100,7 +100,7 @@ async fn refuses_only_new_allocations_on_full_filesystem() {
     assert_eq!((disk.get_allocated_bytes(), disk.get_available_bytes().unwrap()), (8192, 0));
     file.write(4096, create_page(1), Durable).await.unwrap();
     assert!(file.write(8192, create_page(1), Durable).await.is_err());
-    file.punch_hole(0, 4096).await.unwrap();
+    file.set_length(4096).await.unwrap();
     file.write(8192, create_page(1), Durable).await.unwrap();
 }
 

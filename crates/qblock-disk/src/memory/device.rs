@@ -148,7 +148,6 @@ impl Device {
                 applied = get_fitting_prefix(file, applied, available_count);
                 file.allocate_pages(applied.clone());
             }
-            Operation::PunchHole { .. } => file.punch_hole(indices.clone()),
             Operation::SetLength { .. } => file.set_page_count(indices.end),
         }
         if is_failed_sync {

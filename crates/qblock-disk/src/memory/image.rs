@@ -65,15 +65,11 @@ impl FileImage {
         self.allocated_pages.insert_range(indices);
     }
 
-    pub(super) fn punch_hole(&mut self, indices: Range<u32>) {
-        for index in self.allocated_pages.range(indices.clone()).collect::<Vec<_>>() {
+    pub(super) fn set_page_count(&mut self, page_count: u32) {
+        for index in self.allocated_pages.range(page_count..).collect::<Vec<_>>() {
             self.replace_page(index, None, Durability::Volatile);
         }
-        self.allocated_pages.remove_range(indices);
-    }
-
-    pub(super) fn set_page_count(&mut self, page_count: u32) {
-        self.punch_hole(page_count..u32::MAX);
+        self.allocated_pages.remove_range(page_count..);
         self.old_page_counts.push((self.sequence, mem::replace(&mut self.page_count, page_count)));
     }
 

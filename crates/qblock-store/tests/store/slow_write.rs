@@ -66,10 +66,6 @@ impl File for Delayed<Rc<dyn File>> {
         self.0.allocate(offset_bytes, length_bytes)
     }
 
-    fn punch_hole(&self, offset_bytes: u64, length_bytes: u64) -> IoFuture<()> {
-        self.0.punch_hole(offset_bytes, length_bytes)
-    }
-
     fn set_length(&self, length_bytes: u64) -> IoFuture<()> {
         self.0.set_length(length_bytes)
     }
