@@ -9,6 +9,7 @@ use std::path::{self, Path, PathBuf};
 use std::rc::Rc;
 use std::str::FromStr;
 
+use rustix::fs::{StatVfs, statvfs};
 use serde::de::value::{Error as ParseError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
@@ -89,8 +90,26 @@ impl Disk for Directory {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::statvfs(&self.path)?;
-        // A full XFS can report a count that has wrapped below zero.
-        Ok(statistics.f_bavail.checked_mul(statistics.f_frsize).unwrap_or(0))
+        Ok(compute_available_bytes(&statvfs(&self.path)?))
+    }
+}
+
+fn compute_available_bytes(statistics: &StatVfs) -> u64 {
+    // A full XFS can report a count that has wrapped below zero.
+    statistics.f_bavail.checked_mul(statistics.f_frsize).unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{StatVfs, compute_available_bytes, statvfs};
+
+    #[test]
+    fn reports_no_available_bytes_when_block_count_has_wrapped_below_zero() {
+        let available_bytes = [3, -1i64, -8192].map(|block_count| {
+            let (f_bavail, f_frsize) = (block_count as u64, 4096);
+            compute_available_bytes(&StatVfs { f_bavail, f_frsize, ..statvfs(".").unwrap() })
+        });
+
+        assert_eq!(available_bytes, [3 * 4096, 0, 0]);
     }
 }
