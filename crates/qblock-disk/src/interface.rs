@@ -6,6 +6,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use rustix::io::Errno;
 
 use crate::AlignedBuffer;
 
@@ -73,4 +74,10 @@ pub trait File {
 
     /// Returns the file length in bytes.
     fn get_length(&self) -> io::Result<u64>;
+}
+
+/// Returns whether a read's `error` can mean that the device has lost a sector. Linux reports a
+/// medium error as `ENODATA`, a failed integrity check as `EILSEQ`, and either as `EIO`.
+pub fn is_medium_error(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::ILSEQ))
 }

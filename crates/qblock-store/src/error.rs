@@ -35,6 +35,8 @@ pub enum OpenError {
     UnsupportedVersion { stored_version: u32, supported_version: u32 },
     #[error("quota_bytes={quota_bytes} is below minimum_bytes={minimum_bytes}; raise the quota")]
     QuotaTooSmall { quota_bytes: u64, minimum_bytes: u64 },
+    #[error("no valid copy of the superblock is readable; check the disk, or replace it")]
+    UnreadableSuperblock,
     #[error("cannot read or write the data directory")]
     Io(#[from] io::Error),
 }
@@ -80,7 +82,8 @@ pub enum ReadError {
     /// No copy has this version, or it was superseded or dropped during the read.
     #[error("no copy of {key} has version={version}")]
     NotFound { key: BlockKey, version: Version },
-    /// The copy now reports `PayloadStatus::Damaged`. A damaged cached copy is dropped instead.
+    /// The copy cannot be read. If the disk has lost it, it now reports `PayloadStatus::Damaged`, or
+    /// was dropped if it was cached.
     #[error("damaged payload: {key} version={version}")]
     Damaged { key: BlockKey, version: Version },
 }

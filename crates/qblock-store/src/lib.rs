@@ -21,7 +21,7 @@ pub use copy::{CopyClass, DropCandidate, DropEvidence};
 #[cfg(feature = "synthetic")]
 pub use engine::synthetic::{SyntheticCopy, write_synthetic_copies};
 pub use error::{DropError, JournalError, OpenError, ReadError, StoreFailed, WriteError};
-pub use format::{DATA_FILE_NAME, DISK_FORMAT_VERSION, TABLE_FILE_NAME};
+pub use format::{DATA_FILE_NAME, DISK_FORMAT_VERSION, SUPERBLOCK_AREA_BYTES, TABLE_FILE_NAME};
 pub use report::{
     DropCounts, EntryCounts, LogSequence, Recovery, RecoveryOutcome, SpaceUsage, StoreCounters,
 };

@@ -135,6 +135,11 @@ impl Device {
         let is_failed_sync = is_sync && mem::take(&mut self.fails_next_sync);
         let mut applied = indices.clone();
         match &mut request.operation {
+            Operation::Read { .. }
+                if file.unreadable_pages.range_cardinality(indices.clone()) > 0 =>
+            {
+                return Err(Errno::IO.into());
+            }
             Operation::Read { buffer, .. } => file.read_pages(indices.start, buffer),
             Operation::Write { data, durability, .. } => {
                 applied = get_fitting_prefix(file, applied, available_count);

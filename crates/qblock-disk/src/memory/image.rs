@@ -30,6 +30,8 @@ pub(super) struct FileImage {
     pub(super) page_count: u32,
     /// Allocation is durable at once, up to the durable length.
     pub(super) allocated_pages: RoaringBitmap,
+    /// Pages whose reads fail until they are written or truncated.
+    pub(super) unreadable_pages: RoaringBitmap,
     /// Sequence number of the last applied change.
     pub(super) sequence: u64,
     old_pages: BTreeMap<u32, Versions<Page>>,
@@ -74,6 +76,7 @@ impl FileImage {
     }
 
     fn replace_page(&mut self, index: u32, page: Page, durability: Durability) {
+        self.unreadable_pages.remove(index);
         let is_zero = page.is_none();
         let old_page = match page {
             Some(page) => self.pages.insert(index, page),

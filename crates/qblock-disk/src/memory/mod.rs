@@ -97,10 +97,17 @@ impl MemoryDisk {
 
     /// Inverts bit `bit_index` of the byte at `offset_bytes`, which must exist in the file `name`.
     pub fn flip_bit(&self, name: &str, offset_bytes: u64, bit_index: u8) {
-        match self.get_device().files.get_mut(name) {
-            Some(file) => file.flip_bit(offset_bytes, bit_index),
-            None => panic!("no file has name={name:?}"),
-        }
+        self.get_image(name).flip_bit(offset_bytes, bit_index);
+    }
+
+    /// Makes every read of the 4 KiB page around `offset_bytes` fail, until the page is written.
+    pub fn make_page_unreadable(&self, name: &str, offset_bytes: u64) {
+        self.get_image(name).unreadable_pages.insert((offset_bytes / PAGE_BYTES as u64) as u32);
+    }
+
+    fn get_image(&self, name: &str) -> RefMut<'_, FileImage> {
+        RefMut::filter_map(self.get_device(), |device| device.files.get_mut(name))
+            .unwrap_or_else(|_| panic!("no file has name={name:?}"))
     }
 
     /// Returns, for each file name, the offsets in bytes of the 4 KiB pages that are not all zeros.

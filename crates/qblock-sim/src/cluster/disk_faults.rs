@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_disk::{DiskSnapshot, MemoryDisk};
 use qblock_protocol::{Member, PAGE_BYTES};
-use qblock_store::{DATA_FILE_NAME, LogSequence};
+use qblock_store::{DATA_FILE_NAME, LogSequence, SUPERBLOCK_AREA_BYTES};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -112,13 +112,20 @@ impl Cluster {
         host.damage.update(|damage| DiskDamage { has_bit_flips: true, ..damage });
     }
 
+    /// Makes reads of a page fail until it is written. The checks treat it like a bit flip.
+    pub fn make_page_unreadable(&self, name: &str, file_name: &str, offset_bytes: u64) {
+        self.flip_bit(name, file_name, offset_bytes, 0);
+        self.get_disk(name).make_page_unreadable(file_name, offset_bytes);
+    }
+
     /// Damages the payload in the highest slot that was ever written.
     pub fn flip_last_payload_bit(&self, name: &str) {
         let offsets = &self.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
         self.flip_bit(name, DATA_FILE_NAME, *offsets.last().expect("the store is formatted"), 0);
     }
 
-    /// Flips a bit in a page that is in use, more often near its start, where headers are.
+    /// Flips a bit in a page that is in use, more often near its start, where headers are. One such
+    /// page in eight also becomes unreadable.
     pub fn flip_random_bit(&self, name: &str) {
         let rng = &mut *self.rng.borrow_mut();
         let files = self.get_disk(name).list_nonzero_pages();
@@ -126,12 +133,14 @@ impl Cluster {
             && let Some(page_offset) = page_offsets.choose(rng)
         {
             let range_bytes = PAGE_BYTES as u64 >> rng.random_range(0..=6);
-            self.flip_bit(
-                name,
-                file_name,
-                page_offset + rng.random_range(0..range_bytes),
-                rng.random_range(0..8),
-            );
+            let offset_bytes = page_offset + rng.random_range(0..range_bytes);
+            match rng.random_range(0..8) {
+                // A node without a readable, valid superblock needs an operator.
+                0 if file_name != DATA_FILE_NAME || offset_bytes >= SUPERBLOCK_AREA_BYTES => {
+                    self.make_page_unreadable(name, file_name, offset_bytes);
+                }
+                bit_index => self.flip_bit(name, file_name, offset_bytes, bit_index),
+            }
         }
     }
 

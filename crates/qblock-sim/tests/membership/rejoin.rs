@@ -10,7 +10,7 @@ use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BLOCK_BYTES, Member};
 use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
-use qblock_store::TABLE_FILE_NAME;
+use qblock_store::{DATA_FILE_NAME, TABLE_FILE_NAME};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -184,6 +184,27 @@ fn wiped_node_does_not_vote_after_its_rejoin_aborts() {
 
 #[test]
 fn node_with_damaged_record_table_rejoins() {
+    check_rejoin_after_damage(|cluster, name| {
+        for &offset_bytes in &cluster.get_disk(name).list_nonzero_pages()[TABLE_FILE_NAME] {
+            cluster.flip_bit(name, TABLE_FILE_NAME, offset_bytes + 40, 0);
+        }
+    });
+}
+
+#[test]
+fn node_with_unreadable_record_table_or_log_rejoins() {
+    // The first page of the data file is a copy of the superblock.
+    for (file_name, readable_count) in [(TABLE_FILE_NAME, 0), (DATA_FILE_NAME, 1)] {
+        check_rejoin_after_damage(|cluster, name| {
+            let offsets = &cluster.get_disk(name).list_nonzero_pages()[file_name];
+            for &offset_bytes in &offsets[readable_count..] {
+                cluster.make_page_unreadable(name, file_name, offset_bytes);
+            }
+        });
+    }
+}
+
+fn check_rejoin_after_damage(damage_disk: impl Fn(&Cluster, &str)) {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let (roles, _, value) = write_around_snapshot(&cluster).await;
         // These patches wrap the log, which moves the records of the other blocks to the table.
@@ -192,9 +213,7 @@ fn node_with_damaged_record_table_rejoins() {
         }
         cluster.kill_process(&roles.first);
 
-        for &offset_bytes in &cluster.get_disk(&roles.first).list_nonzero_pages()[TABLE_FILE_NAME] {
-            cluster.flip_bit(&roles.first, TABLE_FILE_NAME, offset_bytes + 40, 0);
-        }
+        damage_disk(&cluster, &roles.first);
 
         assert_rejoin_succeeds(&cluster, &roles.first, get_member(&cluster, &roles.first)).await;
         cluster.cut_power(&roles.second);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use qblock_disk::{AlignedBuffer, Durability};
+use qblock_disk::{AlignedBuffer, Durability, is_medium_error};
 use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
 use super::store_file::StoreFile;
@@ -62,7 +62,7 @@ impl Files {
         }
     }
 
-    /// Reads the pages in `checksums.nonzero`. Returns `None` if one fails verification.
+    /// Reads the pages in `checksums.nonzero`. Returns `None` if one is unreadable or invalid.
     pub async fn read_slot(
         &self,
         key: BlockKey,
@@ -73,7 +73,13 @@ impl Files {
         let Some(first_page) = mask.iter().next() else { return Ok(Some(Pages::default())) };
         let range = first_page..mask.to_bits().ilog2() as usize + 1;
         let offset_bytes = self.layout.get_page_offset(slot_index, first_page);
-        let data = self.data.read(offset_bytes, range.len() * PAGE_BYTES).await?.into_bytes();
+        let data = match self.data.read(offset_bytes, range.len() * PAGE_BYTES).await {
+            Err(error) if is_medium_error(&error) => {
+                tracing::warn!(%key, offset_bytes, %error, "a slot is unreadable");
+                return Ok(None);
+            }
+            result => result?.into_bytes(),
+        };
         let values = checksums.values[range.clone()].into();
         let pages = Pages::from_parts(PageMask::from_range(range), values, data)
             .expect("the lengths derive from one range")

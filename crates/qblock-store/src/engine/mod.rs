@@ -9,9 +9,11 @@ mod recounter;
 mod replay;
 mod resizer;
 mod row_map;
+mod row_restorer;
 mod store_file;
 #[cfg(feature = "synthetic")]
 pub(crate) mod synthetic;
+mod unreadable_pages;
 
 use std::cell::{Ref, RefCell};
 use std::io;
@@ -45,6 +47,7 @@ struct Signals {
     grower: Notify,
     shrinker: Notify,
     recounter: Notify,
+    row_restorer: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
     progress: Notify,
 }
@@ -85,6 +88,7 @@ impl Engine {
         tasks.spawn_local(Rc::clone(self).run_grower());
         tasks.spawn_local(Rc::clone(self).run_shrinker());
         tasks.spawn_local(Rc::clone(self).run_recounter());
+        tasks.spawn_local(Rc::clone(self).run_row_restorer());
         tasks
     }
 

@@ -105,12 +105,17 @@ pub(super) async fn open_files(
     // A killed process leaves writes that are readable but not durable.
     try_join(data.sync(), table.sync()).await?;
     let pages =
-        try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read(offset, PAGE_BYTES))).await?;
+        try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read_metadata(offset, PAGE_BYTES)))
+            .await?;
     let copies = [Superblock::decode(&pages[0])?, Superblock::decode(&pages[1])?];
     let are_copies_equal = copies[0] == copies[1];
     let stored = copies.into_iter().flatten().max_by_key(|superblock| superblock.update_count);
 
     let Some(mut superblock) = stored else {
+        // The device may return with its data intact, which formatting would destroy.
+        if !data.unreadable_pages.borrow().is_empty() {
+            return Err(OpenError::UnreadableSuperblock);
+        }
         let is_damaged = pages.iter().any(|page| page[..] != ZERO_PAGE);
         let mut superblock = create_superblock(config, is_damaged)?;
         let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };
@@ -183,7 +188,7 @@ async fn restore_length(file: &dyn File, expected_bytes: u64) -> io::Result<()> 
 /// Reads the row map, and then the parts of the table that have rows in use.
 async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> io::Result<()> {
     let mut map_pages = stream::iter(0..row_count.div_ceil(ROWS_PER_SEGMENT))
-        .map(|index| files.table.read(Layout::get_map_page_offset(index), PAGE_BYTES))
+        .map(|index| files.table.read_metadata(Layout::get_map_page_offset(index), PAGE_BYTES))
         .buffered(MAX_CONCURRENT_TABLE_READS)
         .enumerate();
     while let Some((segment_index, page)) = map_pages.next().await {
@@ -192,8 +197,9 @@ async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> 
     let mut chunks = stream::iter(loader.list_row_ranges())
         .map(|rows| {
             let offset_bytes = Layout::get_table_page_offset(rows.start / ROWS_PER_PAGE);
-            let read =
-                files.table.read(offset_bytes, rows.len() / ROWS_PER_PAGE as usize * PAGE_BYTES);
+            let read = files
+                .table
+                .read_metadata(offset_bytes, rows.len() / ROWS_PER_PAGE as usize * PAGE_BYTES);
             async { (rows, read.await) }
         })
         .buffered(MAX_CONCURRENT_TABLE_READS);
@@ -214,7 +220,10 @@ async fn read_snapshot(
         return Ok(None);
     };
     let padded_bytes = (length_bytes as usize).max(1).next_multiple_of(PAGE_BYTES);
-    let area = files.data.read(files.layout.get_snapshot_offset(area_index), padded_bytes).await?;
+    let area = files
+        .data
+        .read_metadata(files.layout.get_snapshot_offset(area_index), padded_bytes)
+        .await?;
     let snapshot = area.into_bytes().slice(..length_bytes as usize);
     Ok((compute_crc(&snapshot) == crc).then_some(snapshot))
 }

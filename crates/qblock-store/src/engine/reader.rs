@@ -33,7 +33,11 @@ impl Engine {
             match self.files.read_slot(key, plan.slot_index, &plan.checksums).await {
                 Ok(Some(pages)) => return Ok(self.state.borrow_mut().complete_read(plan, pages)),
                 Ok(None) => {}
-                Err(error) => tracing::warn!(%key, %error, "payload read failed"),
+                // A timeout or a lack of memory is no evidence against the copy.
+                Err(error) => {
+                    tracing::warn!(%key, %error, "payload read failed");
+                    return Err(damaged);
+                }
             }
             if self.wait_for_log_space(1, 0).await.is_err()
                 || self.update_state(|state| state.record_damage(&plan))
@@ -52,11 +56,16 @@ impl Engine {
         if let Some(page) = self.state.borrow_mut().table_cache.get(&page_index) {
             return Ok((guard, page.clone()));
         }
-        let read = self.files.table.read(Layout::get_table_page_offset(page_index), PAGE_BYTES);
+        let read =
+            self.files.table.read_metadata(Layout::get_table_page_offset(page_index), PAGE_BYTES);
         let page = self.check_io("record table read", read.await)?.into_bytes();
         let mut state = self.state.borrow_mut();
         state.counters.table_read_count += 1;
         state.table_cache.insert(page_index, page.clone());
+        if state.has_lost_rows(page_index, &page) {
+            state.damaged_table_pages.insert(page_index);
+            self.signals.row_restorer.notify_one();
+        }
         Ok((guard, page))
     }
 }

@@ -85,7 +85,9 @@ async fn read_ring(files: &Files, mut position: u64) -> io::Result<Vec<u8>> {
             .min(log_bytes - position % log_bytes)
             .min(MAX_TRANSFER_BYTES as u64);
         let offset_bytes = files.layout.get_log_offset(position);
-        ring.extend_from_slice(&files.data.read(offset_bytes, length_bytes as usize).await?);
+        ring.extend_from_slice(
+            &files.data.read_metadata(offset_bytes, length_bytes as usize).await?,
+        );
         position += length_bytes;
     }
     Ok(ring)

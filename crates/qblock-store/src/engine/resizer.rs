@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use super::Engine;
 use crate::format::{Layout, SlotIndex};
-use crate::index::CopyKey;
+use crate::index::{CopyKey, Entry};
 use crate::state::{Growth, ReadMode};
 use crate::{SpaceClass, StoreFailed};
 
@@ -113,9 +113,17 @@ impl Engine {
     }
 
     async fn move_blocks_below(&self, end_slot: SlotIndex) {
-        let mut scan = self.state().index.start_slot_scan();
-        let mut list_next_slots = || self.state().index.continue_slot_scan(&mut scan, end_slot);
-        while let Some(slots) = list_next_slots() {
+        let is_high = |slot_index: SlotIndex| slot_index >= end_slot;
+        let has_high_slot = |entry: &Entry| entry.iter_slots().any(is_high);
+        let mut scan = self.state().index.start_copy_scan();
+        let mut list_next_copies =
+            || self.state().index.continue_copy_scan(&mut scan, has_high_slot);
+        while let Some(copies) = list_next_copies() {
+            let slots = (copies.iter())
+                .flat_map(|(copy_key, entry)| {
+                    entry.iter_slots().map(|slot_index| (*copy_key, slot_index))
+                })
+                .filter(|&(_, slot_index)| is_high(slot_index));
             stream::iter(slots)
                 .for_each_concurrent(MAX_CONCURRENT_MOVES, async |(copy_key, slot_index)| {
                     self.move_block(copy_key, slot_index).await;

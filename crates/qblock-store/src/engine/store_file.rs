@@ -11,10 +11,13 @@ use smallvec::SmallVec;
 use tokio::sync::{Mutex, RwLock};
 
 use super::files::{Extent, group_adjacent_extents};
+use super::unreadable_pages::UnreadablePages;
 
 /// A device can report a lost write to only one sync or durable write. An overlapping sync could
 /// therefore succeed, and be acted on, before the task that receives the error runs.
 pub(super) struct StoreFile {
+    pub name: &'static str,
+    pub unreadable_pages: UnreadablePages,
     file: Rc<dyn File>,
     started_sync_count: Cell<u64>,
     successful_sync_count: Mutex<u64>,
@@ -24,8 +27,10 @@ pub(super) struct StoreFile {
 }
 
 impl StoreFile {
-    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+    pub fn open(disk: &dyn Disk, name: &'static str) -> io::Result<Self> {
         Ok(Self {
+            name,
+            unreadable_pages: RefCell::default(),
             file: disk.open_file(name)?,
             started_sync_count: Cell::new(0),
             successful_sync_count: Mutex::new(0),

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use super::{ROWS_PER_PAGE, ROWS_PER_SEGMENT};
 use crate::StoreConfig;
 
-const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
+/// Length of the start of the data file, which holds the two copies of the superblock.
+pub const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
 /// The second row is for keys without payload, mostly tombstones.
 const ROWS_PER_SLOT: u32 = 2;
 /// Part of the quota that is left for the data directory itself and the process's lock file.

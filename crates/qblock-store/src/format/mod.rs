@@ -14,6 +14,7 @@ use crc_fast::{CrcAlgorithm, checksum};
 
 pub(crate) use checksums::Checksums;
 pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameHeader};
+pub use layout::SUPERBLOCK_AREA_BYTES;
 pub(crate) use layout::{Layout, RowIndex, SlotIndex};
 pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLocation};
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};

@@ -5,6 +5,7 @@ mod demotion_queue;
 mod entry;
 mod listing;
 mod packed;
+mod scan;
 mod selection;
 mod stripe_map;
 mod surplus;

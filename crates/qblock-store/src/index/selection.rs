@@ -1,31 +1,13 @@
 //! Selection of copies to drop or move. Selecting changes nothing (R12).
 
 use std::collections::BinaryHeap;
-use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use qblock_protocol::{BlockKey, GroupId, StripeIndex, VolumeId};
 
 use super::demotion_queue::QueueItem;
-use super::stripe_map::{StripeLayerKey, to_stripe_layer_key};
+use super::stripe_map::to_stripe_layer_key;
 use super::{CopyKey, Index};
-use crate::format::SlotIndex;
 use crate::{CopyClass, DropCandidate, Scope};
-
-/// Layers of stripes that one batch of a [`SlotScan`] examines.
-const SCAN_BATCH_SIZE: usize = 128;
-
-#[derive(Clone, Copy)]
-enum ScannedMap {
-    Group(GroupId),
-    CachedCopies(VolumeId),
-}
-
-/// The position of a resumable scan of all copies.
-pub(crate) struct SlotScan {
-    /// The last one is being scanned, from `start`.
-    maps: Vec<ScannedMap>,
-    start: StripeLayerKey,
-}
 
 impl Index {
     pub fn select_copy(&self, copy_key: CopyKey) -> Option<DropCandidate> {
@@ -100,35 +82,6 @@ impl Index {
             }
         }
         candidates
-    }
-
-    pub fn start_slot_scan(&self) -> SlotScan {
-        let cached_copies = self.cached_copies.keys().copied().map(ScannedMap::CachedCopies);
-        let groups = self.list_group_ids().into_iter().map(ScannedMap::Group);
-        SlotScan { maps: cached_copies.chain(groups).collect(), start: StripeLayerKey::default() }
-    }
-
-    /// Returns the slots from `first_slot` up in the next batch, or `None` at the end of the scan.
-    pub fn continue_slot_scan(
-        &self,
-        scan: &mut SlotScan,
-        first_slot: SlotIndex,
-    ) -> Option<Vec<(CopyKey, SlotIndex)>> {
-        let (map, is_cached) = match scan.maps.last()? {
-            ScannedMap::Group(group_id) => (self.groups.get(group_id), false),
-            ScannedMap::CachedCopies(volume_id) => (self.cached_copies.get(volume_id), true),
-        };
-        let end = map.and_then(|map| map.iter_layer_keys(scan.start..).nth(SCAN_BATCH_SIZE));
-        let range = (Included(scan.start), end.map_or(Unbounded, Excluded));
-        let mut slots = Vec::new();
-        for (key, packed) in map.into_iter().flat_map(|map| map.iter_entries(range)) {
-            let entry = self.packer.unpack_entry(packed);
-            let high_slots = entry.iter_slots().filter(|&slot_index| slot_index >= first_slot);
-            slots.extend(high_slots.map(|slot_index| (CopyKey { key, is_cached }, slot_index)));
-        }
-        scan.start = end.unwrap_or_default();
-        scan.maps.pop_if(|_| end.is_none());
-        Some(slots)
     }
 
     /// Returns the first keys of a surplus group that have no queue item of their own.

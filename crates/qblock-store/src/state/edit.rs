@@ -100,16 +100,22 @@ impl State {
         }
     }
 
+    /// Logs the header of `entry`'s row, and `checksums` as a change to its checksums.
+    pub fn log_row(&mut self, copy_key: CopyKey, entry: &Entry, checksums: Checksums) {
+        let CopyKey { key, is_cached } = copy_key;
+        let header = RowHeader { key, is_cached, state: entry.base, slot_index: entry.slot_index };
+        self.log.append(LogEntry::PutRow { row_index: entry.row_index, header, checksums });
+    }
+
     fn log_row_change(&mut self, edit: &Edit) {
-        let CopyKey { key, is_cached } = edit.copy_key;
+        let key = edit.copy_key.key;
         let Entry { row_index, base: state, slot_index, .. } = edit.new;
         if edit.old.as_ref().is_some_and(|old| (old.base, old.slot_index) == (state, slot_index)) {
             return;
         }
         let payload = edit.successor.as_ref().map(|successor| &successor.payload);
         let checksums = payload.map(PendingPayload::to_checksums).unwrap_or_default();
-        let header = RowHeader { key, is_cached, state, slot_index };
-        self.log.append(LogEntry::PutRow { row_index, header, checksums });
+        self.log_row(edit.copy_key, &edit.new, checksums);
         if let Some(&PendingPayload::Patch { changed, .. }) = payload
             && !changed.is_empty()
         {

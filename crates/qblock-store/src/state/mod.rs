@@ -15,7 +15,7 @@ mod row_map;
 mod slots;
 mod space;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::format::Layout;
 use crate::index::Index;
@@ -45,6 +45,8 @@ pub(crate) struct State {
     dirty_segments: BTreeMap<u32, u64>,
     pub space: Space,
     pub table_cache: TableCache,
+    /// Indexes of the table pages that have lost a row which the index still holds.
+    pub damaged_table_pages: BTreeSet<u32>,
     pub payload_cache: PayloadCache,
     pub counters: StoreCounters,
 }

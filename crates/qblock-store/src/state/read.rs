@@ -4,7 +4,7 @@ use qblock_protocol::{BlockKey, PageMask, Pages, PayloadStatus, Version};
 use smallvec::SmallVec;
 
 use super::State;
-use crate::format::{Checksums, PendingPayload, Row, RowIndex, SlotIndex};
+use crate::format::{Checksums, PendingPayload, ROWS_PER_PAGE, Row, RowIndex, SlotIndex};
 use crate::index::{CopyKey, Entry};
 use crate::{DropEvidence, ReadError};
 
@@ -156,6 +156,17 @@ impl State {
         };
         self.counters.damaged_copy_count += u64::from(is_recorded);
         true
+    }
+
+    /// Returns whether `page`, as read from the table, lacks a row that the log does not hold.
+    pub fn has_lost_rows(&self, page_index: u32, page: &[u8]) -> bool {
+        (page_index * ROWS_PER_PAGE..(page_index + 1) * ROWS_PER_PAGE).map(RowIndex).any(
+            |row_index| {
+                self.rows.is_used(row_index.0)
+                    && Row::decode(row_index, self.salt, page).is_none()
+                    && !self.log.overlay.rows.contains_key(&row_index)
+            },
+        )
     }
 
     fn is_plan_current(&self, plan: &ReadPlan) -> bool {

@@ -1,23 +1,40 @@
-//! Bit flips, garbage and zeroed pages in every part of the files.
+//! Bit flips, garbage, zeroed pages and unreadable pages in every part of the files.
+
+use std::rc::Rc;
 
 use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
 use qblock_protocol::{Content, PAGE_BYTES, PayloadStatus, RecordKind};
 use qblock_store::{
-    DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, TABLE_FILE_NAME,
+    DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, StoreConfig,
+    TABLE_FILE_NAME,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::support::{
-    accept_content, cache_block, create_block, create_key, create_record, create_store,
-    create_version, list_all_entries, open_store, read_block, restart_store, run_seeded_test,
-    run_test, write_block,
+    accept_content, cache_block, create_block, create_config, create_key, create_record,
+    create_store, create_version, list_all_entries, open_store, read_block, restart_store,
+    run_seeded_test, run_test, wait_until, write_block, write_content,
 };
 use crate::workload::Workload;
 
 #[test]
 fn reports_damage_or_returns_correct_data_after_random_corruption() {
+    check_recovery_from_damage(corrupt_page);
+}
+
+#[test]
+fn reports_damage_or_returns_correct_data_when_random_pages_are_unreadable() {
+    check_recovery_from_damage(async |disk, name, offset_bytes, _| {
+        // `refuses_to_open_and_keeps_data_while_device_is_unreadable` covers both superblock copies.
+        if (name, offset_bytes) != (DATA_FILE_NAME, 32 << 10) {
+            disk.make_page_unreadable(name, offset_bytes);
+        }
+    });
+}
+
+fn check_recovery_from_damage(damage_page: impl AsyncFn(&MemoryDisk, &str, u64, &mut SmallRng)) {
     run_seeded_test(200, async |seed| {
         let mut workload = Workload::new(seed);
         let disk = workload.disk.clone();
@@ -32,7 +49,9 @@ fn reports_damage_or_returns_correct_data_after_random_corruption() {
         disk.crash();
         let page_count = *[1, 1, 1, 5, 40].choose(&mut workload.rng).unwrap();
         for _ in 0..page_count {
-            corrupt_random_page(&disk, &mut workload.rng).await;
+            if let Some((name, offset_bytes)) = choose_page(&disk, &mut workload.rng) {
+                damage_page(&disk, name, offset_bytes, &mut workload.rng).await;
+            }
         }
 
         let (store, recovery) = open_store(&disk, workload.config.clone()).await;
@@ -126,17 +145,71 @@ fn reports_lost_table_at_every_open_until_acknowledged() {
     });
 }
 
+#[test]
+fn restores_rows_of_unreadable_table_page_while_running() {
+    run_test(async {
+        let (store, disk) = create_store(64).await;
+        for block_index in 0..20 {
+            write_block(&store, create_key(block_index), 1).await.unwrap();
+        }
+        write_content(&store, create_key(1), 2, None).await.unwrap();
+        // These writes wrap the log, which moves the other rows to the table.
+        for sequence in 2..200 {
+            write_block(&store, create_key(20), sequence).await.unwrap();
+        }
+        store.flush().await.unwrap();
+        let (store, _) = restart_store(store, &disk).await;
+        disk.make_page_unreadable(TABLE_FILE_NAME, PAGE_BYTES as u64);
+
+        assert_eq!(read_block(&store, create_key(0), 1).await, None);
+
+        wait_until(|| store.get_required_counts().incomplete_count == 19).await;
+        store.flush().await.unwrap();
+        let entries = list_all_entries(&store);
+        let (store, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!((entries.len(), list_all_entries(&store)), (21, entries));
+    });
+}
+
+#[test]
+fn refuses_to_open_and_keeps_data_while_device_is_unreadable() {
+    run_test(async {
+        // The first range covers the superblocks, and the second the log.
+        for unreadable_range in [0..64 << 10, 64 << 10..4 << 20] {
+            let config = StoreConfig { log_bytes: 2 << 20, ..create_config(64) };
+            let disk = MemoryDisk::new(1);
+            write_block(&open_store(&disk, config.clone()).await.0, create_key(0), 1)
+                .await
+                .unwrap();
+            disk.crash();
+            for offset_bytes in unreadable_range.step_by(PAGE_BYTES) {
+                disk.make_page_unreadable(DATA_FILE_NAME, offset_bytes);
+            }
+            let nonzero_pages = disk.list_nonzero_pages();
+
+            let result = Store::open(Rc::new(disk.clone()), config).await;
+
+            assert!(result.is_err());
+            assert_eq!(disk.list_nonzero_pages(), nonzero_pages);
+        }
+    });
+}
+
 fn flip_last_payload_bit(disk: &MemoryDisk) {
     let offset_bytes = *disk.list_nonzero_pages()[DATA_FILE_NAME].last().unwrap();
     disk.flip_bit(DATA_FILE_NAME, offset_bytes, 0);
 }
 
-async fn corrupt_random_page(disk: &MemoryDisk, rng: &mut SmallRng) {
+fn choose_page(disk: &MemoryDisk, rng: &mut SmallRng) -> Option<(&'static str, u64)> {
     let name = if rng.random_bool(0.2) { TABLE_FILE_NAME } else { DATA_FILE_NAME };
     let mut offsets = disk.list_nonzero_pages().remove(name).unwrap();
     // The first pages of the data file hold its metadata.
     offsets.truncate(*[6, 70, 70, usize::MAX].choose(rng).unwrap());
-    let Some(&offset_bytes) = offsets.choose(rng) else { return };
+    Some((name, *offsets.choose(rng)?))
+}
+
+async fn corrupt_page(disk: &MemoryDisk, name: &str, offset_bytes: u64, rng: &mut SmallRng) {
     let mut page = AlignedBuffer::zeroed(PAGE_BYTES);
     match rng.random_range(0..4) {
         0 => {}
