@@ -25,7 +25,7 @@ pub struct NodeConfig {
     pub pending_timeout: Duration,
     /// Age at which staged content may be dropped.
     pub stage_timeout: Duration,
-    /// Age at which unspent credits are revoked if another request needs their space.
+    /// Age at which unspent credits are revoked if the client ignores their recall.
     pub credit_timeout: Duration,
     /// A patch with more pages is merged with its base and written to a new slot. That saves log
     /// bytes but adds a read on every member, so it is off; lower it only where write endurance

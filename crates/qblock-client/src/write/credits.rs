@@ -1,10 +1,11 @@
 //! Reservations that nodes grant in advance, and the window of them that the client requests.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
+use std::mem;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
+use qblock_protocol::message::block::{CreditGrant, PollCreditRecall, UpdateCredits};
 use qblock_protocol::{BLOCKS_PER_STRIPE, GroupEntry, NodeId, ReservationEpoch};
 use qblock_quorum::{Cluster, NodeConnection};
 use rustc_hash::FxHashMap;
@@ -62,6 +63,7 @@ struct CreditAccount {
     previous_window: u32,
     has_free_space: bool,
     is_suspended: bool,
+    is_polling_recall: bool,
 }
 
 impl CreditAccount {
@@ -110,7 +112,7 @@ impl CreditAccount {
 
     /// Starts a new interval, and returns the result of [`Self::take_excess_credits`].
     fn end_interval(&mut self) -> Option<CreditUse> {
-        self.previous_window = std::mem::take(&mut self.window);
+        self.previous_window = mem::take(&mut self.window);
         self.has_free_space &= self.previous_window > 0;
         self.is_suspended = false;
         self.take_excess_credits()
@@ -165,18 +167,53 @@ impl CreditLedger {
         grant: &CreditGrant,
         is_out_of_space: bool,
     ) {
-        if let Some((current, account)) = self.accounts.borrow_mut().get_mut(&connection.node_id())
-            && current.connection_id() == connection.connection_id()
-        {
-            account.record_grant(credit_use, grant);
-            if is_out_of_space || account.is_suspended {
-                account.suspend_credits();
-                if let Some(credit_use) = account.take_excess_credits() {
-                    self.send_update(connection, credit_use);
-                }
-            }
-            self.schedule_return();
+        let Some(mut account) = self.get_account(connection) else { return };
+        account.record_grant(credit_use, grant);
+        if is_out_of_space || account.is_suspended {
+            self.return_all_credits(connection, &mut account);
         }
+        self.poll_recall(connection, &mut account);
+        self.schedule_return();
+    }
+
+    /// Returns `None` if `connection` has been replaced.
+    fn get_account(&self, connection: &NodeConnection) -> Option<RefMut<'_, CreditAccount>> {
+        let account = RefMut::filter_map(self.accounts.borrow_mut(), |accounts| {
+            let (current, account) = accounts.get_mut(&connection.node_id())?;
+            (current.connection_id() == connection.connection_id()).then_some(account)
+        });
+        account.ok()
+    }
+
+    fn return_all_credits(
+        self: &Rc<Self>,
+        connection: &NodeConnection,
+        account: &mut CreditAccount,
+    ) {
+        account.suspend_credits();
+        if let Some(credit_use) = account.take_excess_credits() {
+            self.send_update(connection, credit_use);
+        }
+    }
+
+    /// Keeps one `PollCreditRecall` outstanding while the account has credits.
+    fn poll_recall(self: &Rc<Self>, connection: &NodeConnection, account: &mut CreditAccount) {
+        if account.count_credits() == 0 || mem::replace(&mut account.is_polling_recall, true) {
+            return;
+        }
+        let (ledger, connection) = (Rc::downgrade(self), connection.clone());
+        spawn_local(async move {
+            // `NodeConnection::call` would count the poll as load on the node.
+            let reply = connection.rpc().call(&PollCreditRecall).await;
+            let ledger = ledger.upgrade()?;
+            let mut account = ledger.get_account(&connection)?;
+            account.is_polling_recall = false;
+            if reply.ok()? {
+                ledger.return_all_credits(&connection, &mut account);
+            }
+            ledger.poll_recall(&connection, &mut account);
+            Some(())
+        });
     }
 
     /// A timeout closes the connection, which also returns the credits.

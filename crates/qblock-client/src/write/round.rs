@@ -22,6 +22,7 @@ use crate::volume_state::VolumeState;
 
 /// Time after which a failed member is asked again while the quorum depends on a silent one.
 const RESEND_DELAY: Duration = Duration::from_millis(25);
+const MAX_RESEND_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Round {
     pub context: Rc<ClientContext>,
@@ -223,7 +224,7 @@ impl Round {
                     if !cluster.is_header_current(self.header) {
                         return Err(QuorumError::StateChanged);
                     }
-                    (resend_time, resend_delay) = (None, resend_delay * 2);
+                    (resend_time, resend_delay) = (None, MAX_RESEND_DELAY.min(resend_delay * 2));
                     self.restart_failed_calls(retry_phase);
                 }
             }

@@ -4,9 +4,9 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
+use qblock_protocol::message::block::{CreditGrant, PollCreditRecall, UpdateCredits};
 use qblock_store::{Reservation, SpaceClass};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::Session;
 use crate::context::NodeContext;
@@ -15,6 +15,7 @@ use crate::context::NodeContext;
 const MAX_CREDIT_COUNT: u32 = 512;
 /// A connection holds at most this fraction of the slots that it could be granted.
 const CREDIT_SHARE_DIVISOR: u32 = 4;
+const RECALL_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Credits {
     granted_total: u64,
@@ -23,6 +24,8 @@ pub(super) struct Credits {
     /// One slot for each unspent credit.
     unspent: Reservation,
     grant_time: Instant,
+    /// Time of the first recall since the latest grant.
+    recall_time: Option<Instant>,
     /// Slots of spent credits whose proposals have not arrived. A client spends the credits for all
     /// stripes of a request before it sends the first.
     spent: Reservation,
@@ -38,6 +41,7 @@ impl Credits {
             requested_count: 0,
             unspent: Reservation::default(),
             grant_time: now,
+            recall_time: None,
             spent: Reservation::default(),
             spend_time: now,
         }
@@ -51,7 +55,21 @@ impl Credits {
         self.count_unspent() + self.spent.slot_count()
     }
 
-    pub fn has_credits_older_than(&self, age: Duration, now: Instant) -> bool {
+    pub fn recall_unspent(&mut self, now: Instant) {
+        self.recall_time.get_or_insert(now);
+    }
+
+    fn is_recalled(&self) -> bool {
+        self.count_unspent() > 0 && self.recall_time.is_some()
+    }
+
+    /// Returns whether credits that are `timeout` old have been recalled for half of that time.
+    pub fn is_recall_overdue(&self, timeout: Duration, now: Instant) -> bool {
+        self.has_credits_older_than(timeout, now)
+            && self.recall_time.is_some_and(|time| now >= time + timeout / 2)
+    }
+
+    fn has_credits_older_than(&self, age: Duration, now: Instant) -> bool {
         self.count_unspent() > 0 && now >= self.grant_time + age
     }
 
@@ -86,7 +104,7 @@ impl Credits {
     fn grant(&mut self, slots: Reservation, now: Instant) {
         self.granted_total += u64::from(slots.slot_count());
         self.unspent.merge(slots);
-        self.grant_time = now;
+        (self.grant_time, self.recall_time) = (now, None);
     }
 
     /// Returns how many more credits the connection has requested and may hold.
@@ -136,4 +154,17 @@ pub(super) async fn handle_update_credits(
     let grant = session.refill_credits(now);
     session.node.wait_until_metadata_durable().await;
     grant
+}
+
+pub(super) async fn handle_poll_credit_recall(session: Rc<Session>, _: PollCreditRecall) -> bool {
+    let deadline = Instant::now() + RECALL_POLL_TIMEOUT;
+    while !session.space.borrow().credits.is_recalled() {
+        tokio::select! {
+            biased;
+            () = session.connection.wait_until_closed() => return false,
+            () = sleep_until(deadline) => return false,
+            () = session.node.sessions.credits_recalled.notified() => {}
+        }
+    }
+    true
 }

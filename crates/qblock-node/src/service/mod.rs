@@ -45,6 +45,7 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(stage::handle_release)
         .route(reservation_fence::handle_fence_reservations)
         .route(credits::handle_update_credits)
+        .route(credits::handle_poll_credit_recall)
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)
         .route(copies::handle_cache_copy)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qblock_protocol::{BlockKey, ReservationEpoch, Version};
 use qblock_rpc::ServerConnection;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::credits::Credits;
@@ -68,6 +69,7 @@ impl Drop for Session {
 pub(crate) struct SessionRegistry {
     spaces: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     last_reclaim_time: Cell<Option<Instant>>,
+    pub(super) credits_recalled: Notify,
     pub(super) space_queue: SpaceQueue,
 }
 
@@ -85,7 +87,7 @@ impl SessionRegistry {
 }
 
 impl NodeContext {
-    /// Takes back the space of idle and paused clients. Call it when a request finds no space.
+    /// Recalls all unspent credits and expires staged content. Call it when a request finds no space.
     pub fn reclaim_session_space(&self) {
         let now = Instant::now();
         if self.sessions.last_reclaim_time.get().is_some_and(|time| now < time + RECLAIM_INTERVAL) {
@@ -93,13 +95,13 @@ impl NodeContext {
         }
         self.sessions.last_reclaim_time.set(Some(now));
         self.expire_staged_space(now);
-        self.revoke_credits(|credits| {
-            credits.has_credits_older_than(self.config.credit_timeout, now)
-        });
+        self.revoke_credits(|credits| credits.is_recall_overdue(self.config.credit_timeout, now));
+        self.sessions.visit_spaces(|space| space.credits.recall_unspent(now));
+        self.sessions.credits_recalled.notify_waiters();
     }
 
     /// A client relies on its credits until their connection ends (R2), so the node revokes them
-    /// by closing it.
+    /// by closing it. Unlike returned credits, their slots must then be retained (R15).
     fn revoke_credits(&self, is_expired: impl Fn(&Credits) -> bool) {
         self.sessions.visit_spaces(|space| {
             if is_expired(&space.credits) && !space.connection.is_closed() {

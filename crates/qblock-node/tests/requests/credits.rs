@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Admission, BlockError, UpdateCredits};
+use qblock_protocol::message::block::{Admission, BlockError, PollCreditRecall, UpdateCredits};
 use qblock_rpc::Connection;
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
@@ -53,7 +53,7 @@ fn releases_credits_when_returned_or_connection_ends() {
 }
 
 #[test]
-fn revokes_idle_credits_early_only_when_another_write_needs_their_space() {
+fn revokes_idle_credits_early_only_when_client_ignores_their_recall() {
     run_test(64, async |cluster| {
         let idle_connection = cluster.open_connection(0);
         assert_eq!(request_credits(&idle_connection, 8).await, 8);
@@ -68,6 +68,9 @@ fn revokes_idle_credits_early_only_when_another_write_needs_their_space() {
             first_result,
             Err(BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true })
         );
+        assert!(idle_connection.call(&PollCreditRecall).await.unwrap());
+        sleep(Duration::from_secs(1)).await;
+        assert!(cluster.send_stage(0, &proposal).await.is_err());
         assert_eq!(cluster.node(0).get_counters().credit_revocation_count, 1);
         wait_until(|| idle_connection.is_closed()).await;
         assert_eq!(cluster.send_stage(0, &proposal).await, Ok(()));

@@ -28,6 +28,7 @@ define_methods! {
     20: CacheCopy => bool, [Admin, Gateway];
     21: FenceReservations => bool, [Node];
     22: ReadThrough => Option<Pages>, [Admin, Gateway];
+    23: PollCreditRecall => bool, [Admin, Gateway];
 }
 
 impl Stage {
@@ -290,6 +291,11 @@ impl CreditGrant {
             .then_some(self.epoch)
     }
 }
+
+/// Waits until the node needs the connection's unspent credits for another write. The sender must
+/// then return them, or the node closes the connection. The reply is `false` after a timeout.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PollCreditRecall;
 
 /// Drops staged content that will not be accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,5 +8,6 @@ mod read_copies;
 mod replication;
 mod requests;
 mod space;
+mod stalls;
 mod support;
 mod write_back;

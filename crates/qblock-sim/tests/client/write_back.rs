@@ -52,7 +52,7 @@ async fn create_writer(cluster: &Cluster, name: &str) -> Volume {
 }
 
 /// Raises the number of credits that the client of `volume` requests.
-async fn raise_credit_window(volume: &Volume) {
+pub async fn raise_credit_window(volume: &Volume) {
     for seed in 0..4 {
         write_data(volume, 0, STRIPE, seed).await;
         sleep(Duration::from_millis(100)).await;

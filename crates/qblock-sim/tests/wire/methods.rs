@@ -48,7 +48,7 @@ macro_rules! describe_methods {
 pub const METHODS: &[MethodInfo] = describe_methods! {
     session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
-        ReadCopy, CacheCopy, FenceReservations, ReadThrough;
+        ReadCopy, CacheCopy, FenceReservations, ReadThrough, PollCreditRecall;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,

@@ -1,0 +1,64 @@
+//! Write latency on nearly full nodes while one member is silent.
+
+use std::time::Duration;
+
+use futures::future::join;
+use qblock_protocol::message::block::{Accept, Stage};
+use qblock_sim::RuleAction;
+use qblock_store::SpaceClass;
+use tokio::time::sleep;
+
+use crate::support::{
+    BLOCK, STRIPE, create_config, create_options, create_volume, generate_data, measure_duration,
+    open_as, run_on_three_nodes, run_scenario, write_data,
+};
+use crate::write_back::raise_credit_window;
+
+#[test]
+fn recalls_credits_of_idle_client_without_retaining_their_slots() {
+    let options = create_options(&[150; 3]);
+    run_scenario(options, create_config("idle"), async |cluster, _, idle_volume| {
+        create_volume(cluster, "other", false).await;
+        let volume = open_as(cluster, "other", "other").await;
+        let node = cluster.get_node("node-0").unwrap();
+        let slot_limit = node.store().get_slot_limit(SpaceClass::NewBlock);
+        let end_offset = u64::from(slot_limit) * BLOCK - STRIPE;
+        let last_offset = end_offset - 4 * STRIPE;
+        write_data(&volume, 0, last_offset, 1).await;
+        cluster.wait_until_healed().await;
+        raise_credit_window(&idle_volume).await;
+        assert!(node.count_credits() > 0);
+
+        let duration = measure_duration(write_data(&volume, last_offset, 4 * STRIPE, 2)).await;
+
+        assert!(duration < Duration::from_millis(500), "duration={duration:?}");
+        assert_eq!(node.get_counters().credit_revocation_count, 0);
+        assert_eq!(node.store().get_usage().retained_slots, 0);
+    });
+}
+
+#[test]
+fn repeats_refused_overwrite_soon_after_space_returns_while_other_member_is_silent() {
+    const REFUSAL_DURATION: Duration = Duration::from_millis(1700);
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        let store = cluster.get_node("node-0").unwrap().store().clone();
+        let slot_count = store.count_available_slots(SpaceClass::Overwrite);
+        let reservation = store.reserve(SpaceClass::Overwrite, slot_count).await.unwrap();
+        cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_to("node-1")
+                && (message.is_request::<Stage>() || message.is_request::<Accept>())
+        });
+        let write = async { volume.write(0, generate_data(2, BLOCK)).await.unwrap() };
+        let release = async {
+            sleep(REFUSAL_DURATION).await;
+            drop(reservation);
+        };
+
+        let (duration, ()) = join(measure_duration(write), release).await;
+
+        let expected = REFUSAL_DURATION..REFUSAL_DURATION + Duration::from_millis(400);
+        assert!(expected.contains(&duration), "duration={duration:?}");
+    });
+}
