@@ -3,8 +3,8 @@
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::{CopyClass, LocateBlock};
 use qblock_protocol::{
-    BLOCK_BYTES, BlockIndex, GroupEpoch, GroupId, LayerId, NodeId, PayloadStatus, Record,
-    RecordKind, VolumeEntry, compute_group_id,
+    BLOCK_BYTES, BlockIndex, GroupEpoch, GroupId, LayerId, Member, NodeId, PayloadStatus,
+    QUORUM_SIZE, Record, RecordKind, VolumeEntry, compute_group_id,
 };
 use serde::Serialize;
 
@@ -50,14 +50,14 @@ impl Admin {
         if u64::from(block_index.get()) >= block_count {
             return Err(AdminError::BlockOutOfRange { block_index, block_count });
         }
-        let top_location = self.locate_in_volume(&volume, top_layer_id, block_index).await;
+        let top_location = self.locate_in_volume(&volume, top_layer_id, block_index).await?;
         while top_location.version.is_none()
             && let Some(parent) = volume.parent
         {
             let entry = self.cluster.state().get_volume(parent.volume_id).cloned();
             volume = entry.ok_or(ControlError::VolumeDeleted { volume_id: parent.volume_id })?;
             top_layer_id = parent.layer_id;
-            let location = self.locate_in_volume(&volume, top_layer_id, block_index).await;
+            let location = self.locate_in_volume(&volume, top_layer_id, block_index).await?;
             if location.version.is_some() {
                 return Ok(location);
             }
@@ -70,7 +70,7 @@ impl Admin {
         volume: &VolumeEntry,
         top_layer_id: LayerId,
         block_index: BlockIndex,
-    ) -> BlockLocation {
+    ) -> Result<BlockLocation, AdminError> {
         let request = LocateBlock { volume_id: volume.volume_id, block_index };
         let (copies, unreachable_node_ids) =
             self.collect_copies(&self.list_node_ids(), &request).await;
@@ -82,17 +82,26 @@ impl Admin {
             compute_group_id(volume.volume_id, block_index.to_stripe_index(), state.group_count());
         let group = state.get_group(group_id).expect("group_id is below the group count");
         let get_name = |node_id: NodeId| self.get_node_name(node_id);
-        BlockLocation {
+        let replica_set = group.members.map(|member| get_name(member.node_id)).into();
+        let is_reachable = |member: &&Member| {
+            !unreachable_node_ids.contains(&member.node_id) && !state.is_member_lost(**member)
+        };
+        if record == Record::ABSENT
+            && group.members.iter().filter(is_reachable).count() < QUORUM_SIZE
+        {
+            return Err(AdminError::BlockUnknown { replica_set });
+        }
+        Ok(BlockLocation {
             volume: volume.name.clone(),
             layer_id,
             version: (record != Record::ABSENT).then(|| record.version.to_string()),
             is_discarded: record.kind == RecordKind::Tombstone,
             group_id,
             group_epoch: group.epoch,
-            replica_set: group.members.map(|member| get_name(member.node_id)).into(),
+            replica_set,
             copies: self.list_copies_in_layer(&copies, layer_id),
             unreachable_nodes: unreachable_node_ids.into_iter().map(get_name).collect(),
-        }
+        })
     }
 
     fn list_copies_in_layer(&self, copies: &BlockCopies, layer_id: LayerId) -> Vec<CopyLocation> {

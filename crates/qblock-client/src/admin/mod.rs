@@ -57,6 +57,11 @@ pub enum AdminError {
     )]
     BlockOutOfRange { block_index: BlockIndex, block_count: u64 },
     #[error(
+        "cannot tell whether the block was written: no majority of replica_set={replica_set:?} \
+         replied; start those nodes, and use an admin certificate"
+    )]
+    BlockUnknown { replica_set: Vec<String> },
+    #[error(
         "cannot rebuild group_id={group_id}; start or remove each of its nodes that is down, and \
          run the command again"
     )]

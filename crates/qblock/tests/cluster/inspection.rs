@@ -142,3 +142,15 @@ fn reports_full_from_first_refused_write_until_space_is_freed() {
     volume.trim(0, 256 * MIB).unwrap();
     cluster.wait_for_health("ok");
 }
+
+#[test]
+fn does_not_report_block_as_unwritten_while_its_holders_are_down() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.kill_process("node-0");
+    cluster.create_volume("disk", "1MiB").write_all(0, &generate_data(1, MIB));
+    cluster.kill_process("node-1");
+    cluster.kill_process("node-2");
+    cluster.start_process("node-0");
+
+    cluster.assert_fails("block locate disk 0", "no majority");
+}
