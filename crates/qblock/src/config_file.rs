@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, ValueHint};
 use toml::Value;
@@ -83,6 +83,11 @@ fn format_argument(
     argument.push("=");
     match value {
         Value::String(path) if option.get_value_hint() == ValueHint::AnyPath => {
+            // Each of these would silently name a new, empty directory.
+            ensure!(
+                !path.is_empty() && path.trim() == path && !path.starts_with(['~', '$']),
+                "expected a path without outer white space; '~' and variables are not expanded"
+            );
             argument.push(base_directory.join(path).components().as_path());
         }
         Value::String(text) => argument.push(text),

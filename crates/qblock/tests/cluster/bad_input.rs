@@ -62,6 +62,8 @@ fn names_misspelled_key_and_bad_value_in_configuration_file() {
         ("listen = 7100", "HOST:PORT"),
         ("rack = { name = 'a' }", "invalid rack"),
         ("data = ", "line 1"),
+        ("data = '~/qblock'", "not expanded"),
+        ("data = '/srv/disk0 '", "white space"),
     ] {
         fs::write(cluster.path().with_file_name("node.toml"), text).unwrap();
         cluster.assert_fails("node run --config node.toml", expected_text);
