@@ -49,9 +49,7 @@ struct Directory {
 /// Call it inside the `LocalSet` that will use the disk, on a runtime with I/O enabled.
 pub fn open_disk(directory: &Path, backend: Backend) -> io::Result<Rc<dyn Disk>> {
     let path = path::absolute(directory)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)?;
+    create_private_directory(&path)?;
     let ring = match backend {
         Backend::ThreadPool => None,
         Backend::IoUring => Some(Ring::start()?),
@@ -62,6 +60,14 @@ pub fn open_disk(directory: &Path, backend: Backend) -> io::Result<Rc<dyn Disk>>
             .ok(),
     };
     Ok(Rc::new(Directory { path, ring, files: RefCell::default() }))
+}
+
+/// Durably creates `path` and its missing ancestors, accessible only to their owner.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    let path = path::absolute(path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
 }
 
 fn sync_directory(path: &Path) -> io::Result<()> {

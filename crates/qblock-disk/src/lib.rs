@@ -15,7 +15,7 @@ mod thread_pool;
 mod write_arena;
 
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, release_unused_memory};
-pub use directory::{Backend, open_disk};
+pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};

@@ -1,7 +1,6 @@
 //! Creates a cluster's certificate authority, and a cluster directory for each process.
 
-use std::fs::{self, DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
@@ -144,14 +143,8 @@ pub fn open_owned_directory(
     Ok(Some(directory))
 }
 
-/// Durably creates `path` and its missing ancestors, accessible only to their owner.
+/// Like [`qblock_disk::create_private_directory`], with the path in the error.
 pub fn create_private_directory(path: &Path) -> Result<()> {
-    let create_directories = || {
-        let path = std::path::absolute(path)?;
-        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        let mut parents = path.ancestors().skip(1).take(missing_count);
-        parents.try_for_each(|parent| File::open(parent)?.sync_all())
-    };
-    create_directories().with_context(|| format!("cannot create the directory {path:?}"))
+    qblock_disk::create_private_directory(path)
+        .with_context(|| format!("cannot create the directory {path:?}"))
 }
