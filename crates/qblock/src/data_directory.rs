@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use qblock_disk::is_medium_error;
 use qblock_protocol::Role;
 use qblock_rpc::{CertificateInfo, PeerIdentity, write_private_file};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
@@ -76,6 +77,7 @@ fn check_owner(path: &Path, certificate: &CertificateInfo) -> Result<()> {
         || Ok(write_private_file(&owner_path, toml::to_string(&expected)?.as_bytes())?);
     let bytes = match fs::read(&owner_path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return record_owner(),
+        Err(error) if is_medium_error(&error) => Vec::new(),
         result => result?,
     };
     let Some(actual) = toml::from_slice(&bytes).ok().filter(Owner::is_intact) else {
