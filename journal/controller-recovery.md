@@ -21,8 +21,15 @@ A one-time bootstrap flag was rejected: it stays in service files, and does noth
 restored from one snapshot. Empty controllers may form a group, but issue no volume identifier until the
 groups are placed. A heartbeat with a revision that the log has not issued stops all service. That
 comparison is made in the log, because a deposed leader sees later revisions legitimately. A new leader
-delays clients' commands until two nodes have sent a heartbeat, or for 3 s, so that it does not reissue the
-revisions first. If no node is reachable in that time, a rollback can go undetected.
+commits nothing until all nodes that are up, but one, have sent a heartbeat, or for 3 s, so that it does not
+reissue the revisions first. If the nodes that know better are silent for that long, a rollback can go undetected.
+
+At first a heartbeat carried only the revision up to which the node's state was complete, and two heartbeats
+ended the wait. On real processes at 9ca45ab, all controllers were rolled back just after a volume was created
+and written. The nodes held its entry, but had received it from clients, so their revision had not advanced. In 2
+of 4 runs the controllers served the old catalog, and **the next volume received that identifier and read the first
+one's data**. Heartbeats now also carry the highest revision of any entry.
+The price is that a gateway which invents an entry can stop the controllers until a rebuild.
 
 ## Rebuilding from the nodes
 

@@ -46,7 +46,6 @@ impl Leader {
         request: Detach,
     ) -> HandlerResult<StateUpdate> {
         self.authenticate_holder(connection, &request.holder)?;
-        self.wait_for_revision_check().await?;
         let volume_id = request.volume_id;
         self.commit(Command::Detach(request)).await?;
         Ok(self.select_volume(volume_id))

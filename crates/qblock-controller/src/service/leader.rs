@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_protocol::QUORUM_SIZE;
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use qblock_protocol::message::session::NotLeader;
 use tokio::sync::Notify;
@@ -22,9 +23,6 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(1500);
 
 /// Longest time for which a new leader waits for the nodes to confirm its revision.
 const REVISION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Number of nodes whose heartbeats confirm a new leader's revision.
-const REVISION_CHECK_NODE_COUNT: usize = 2;
 
 pub(super) struct Leader {
     pub replica: Rc<Replica>,
@@ -92,6 +90,9 @@ impl Leader {
     }
 
     pub async fn commit(&self, command: Command) -> HandlerResult<Output> {
+        if !matches!(command, Command::CheckRevision { .. } | Command::Restore(_)) {
+            self.wait_for_revision_check().await?;
+        }
         let result = wait_for_majority(self.replica.log.commit(command)).await;
         self.changed.notify_waiters();
         Ok(result??)
@@ -113,7 +114,7 @@ impl Leader {
         timeout(MAX_CONTROL_WAIT, waiting).await.is_ok()
     }
 
-    /// Delays a client's command until the nodes have had the chance to show a later revision.
+    /// Delays a command until the nodes have had the chance to show a later revision.
     ///
     /// If all controllers were rolled back together, the command would reuse a revision, and
     /// thereby also hide the evidence of the rollback.
@@ -129,12 +130,11 @@ impl Leader {
         Ok(self.borrow_machine().check_not_lost()?)
     }
 
-    /// Ends the revision check if enough nodes have sent a heartbeat that was accepted.
+    /// Ends the revision check once the heartbeats of all nodes that are up, but one, were accepted.
+    /// Two nodes store each command and each attachment that has written.
     pub fn update_revision_check(&self) {
         let now = Instant::now();
-        if now < self.revision_check_deadline.get()
-            && self.nodes.borrow().count_reporting_nodes() >= REVISION_CHECK_NODE_COUNT
-        {
+        if now < self.revision_check_deadline.get() && self.count_unreported_nodes() < QUORUM_SIZE {
             self.revision_check_deadline.set(now);
             self.changed.notify_waiters();
         }

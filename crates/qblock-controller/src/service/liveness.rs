@@ -38,10 +38,6 @@ impl NodeMonitor {
         self.reports.get(&node_id)
     }
 
-    pub fn count_reporting_nodes(&self) -> usize {
-        self.reports.len()
-    }
-
     pub fn expire_space_summary(&mut self) {
         self.space_summary = None;
     }
@@ -50,6 +46,16 @@ impl NodeMonitor {
 impl Leader {
     pub fn measure_node_silence(&self, node_id: NodeId) -> Duration {
         self.get_silence_start(self.nodes.borrow().contact_times.get(&node_id).copied()).elapsed()
+    }
+
+    /// Counts the nodes that are up and have sent this leader no heartbeat.
+    pub fn count_unreported_nodes(&self) -> usize {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        (machine.cluster().iter_nodes())
+            .filter(|node| {
+                node.liveness == Liveness::Up && monitor.get_report(node.node_id).is_none()
+            })
+            .count()
     }
 
     /// Returns the nodes whose liveness differs from their entry's.

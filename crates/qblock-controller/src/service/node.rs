@@ -31,9 +31,9 @@ impl Leader {
         request: Heartbeat,
     ) -> HandlerResult<HeartbeatReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        let Heartbeat { witness, description, known_revision, report } = request;
+        let Heartbeat { witness, description, known_revision, highest_revision, report } = request;
         let name = &connection.peer().name;
-        self.check_node_revision(name, &description.address, known_revision).await?;
+        self.check_node_revision(name, &description.address, highest_revision).await?;
         if self.borrow_machine().authenticate_member(name, witness.member).is_err() {
             // A deposed leader must not tell a node that its new incarnation is outdated.
             self.confirm_state().await?;

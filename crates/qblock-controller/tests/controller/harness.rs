@@ -92,6 +92,7 @@ impl TestNode {
             witness: Witness { member: self.member, position },
             description: self.description.clone(),
             known_revision: Revision::ZERO,
+            highest_revision: Revision::ZERO,
             report: NodeReport::default(),
         }
     }
@@ -111,6 +112,7 @@ impl TestNode {
         self.tasks.spawn_local(async move {
             loop {
                 heartbeat.known_revision = peer.cluster.state().revision();
+                heartbeat.highest_revision = peer.cluster.state().highest_revision();
                 if let Ok(Ok(reply)) = peer.cluster.call_controller(&heartbeat).await {
                     peer.cluster.merge_state(reply.update);
                 }

@@ -8,6 +8,7 @@ use qblock_controller::{
 use qblock_protocol::message::control::{ControlError, RegisterNode, RestoreState, VolumeCommand};
 use qblock_protocol::{
     ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
+    VolumeEntry, VolumeId,
 };
 use tokio::time::sleep;
 
@@ -74,6 +75,31 @@ async fn refuses_all_commands_when_empty_controllers_meet_nodes_with_state() {
         sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.log.borrow_state().group_count(), 0);
         assert_eq!(*cluster.nodes[0].peer.cluster.state(), state);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reuses_no_volume_id_that_only_two_late_nodes_know_after_rollback() {
+    run_test(async {
+        let mut cluster = TestCluster::start(6, 4).await;
+        let revision = cluster.fetch_state().await.revision().next();
+        let volume = VolumeEntry { revision, volume_id: VolumeId::new(1), ..Default::default() };
+        let pushed = StateUpdate { volumes: vec![volume.into()], ..StateUpdate::default() };
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
+            node.peer.cluster.merge_state(pushed.clone());
+        }
+        cluster.log.rotate_leader();
+        let start_nodes = async {
+            sleep(Duration::from_secs(2)).await;
+            cluster.nodes[..2].iter_mut().for_each(TestNode::start_tasks);
+        };
+
+        let (result, ()) =
+            tokio::join!(cluster.admin.run_command(build_creation("disk", false)), start_nodes);
+
+        assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
     })
     .await;
 }

@@ -97,6 +97,7 @@ async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallibl
             witness: Witness { member, position: membership.get_position() },
             description: node.config.description.clone(),
             known_revision,
+            highest_revision: node.cluster.state().highest_revision(),
             report: node.create_report(),
         };
         let failure = match node.cluster.call_controller(&request).await {

@@ -66,6 +66,16 @@ impl StateUpdate {
             && self.deleted_volumes.is_none()
             && self.revocations.is_none()
     }
+
+    fn find_highest_revision(&self) -> Revision {
+        (self.nodes.iter().map(|node| node.revision))
+            .chain(self.groups.iter().map(|(_, group)| group.revision))
+            .chain(self.volumes.iter().map(|volume| volume.revision))
+            .chain(self.settings.iter().map(|settings| settings.revision))
+            .chain(self.deleted_volumes.iter().map(|deleted| deleted.revision))
+            .chain(self.revocations.iter().map(|revocations| revocations.revision))
+            .fold(self.revision, Revision::max)
+    }
 }
 
 /// One process's copy of the cluster state. It changes only through [`Self::merge`].
@@ -73,6 +83,7 @@ impl StateUpdate {
 #[serde(from = "StateUpdate", into = "StateUpdate")]
 pub struct ClusterState {
     revision: Revision,
+    highest_revision: Revision,
     settings: Revised<Settings>,
     nodes: BTreeMap<NodeId, NodeEntry>,
     /// Adjacent equal entries, as the initial placement creates them, share one allocation.
@@ -88,6 +99,11 @@ impl ClusterState {
     /// Revision up to which this copy is complete. Single entries can be newer.
     pub fn revision(&self) -> Revision {
         self.revision
+    }
+
+    /// Highest revision that this copy has seen, as its own or as that of a single entry.
+    pub fn highest_revision(&self) -> Revision {
+        self.highest_revision
     }
 
     pub fn settings(&self) -> &Settings {
@@ -234,7 +250,10 @@ impl ClusterState {
         if update.base_revision <= self.revision {
             self.revision = self.revision.max(update.revision);
         }
-        StateUpdate { base_revision: previous_revision, revision: self.revision, ..update }
+        let applied =
+            StateUpdate { base_revision: previous_revision, revision: self.revision, ..update };
+        self.highest_revision = self.highest_revision.max(applied.find_highest_revision());
+        applied
     }
 
     fn merge_groups(&mut self, update: &mut StateUpdate) {

@@ -77,6 +77,27 @@ fn rebuild_keeps_changes_acknowledged_just_before_loss_of_all_controllers() {
 }
 
 #[test]
+fn rebuild_keeps_volume_written_just_before_rollback_of_all_controllers() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let paths = CONTROLLER_NAMES.map(|name| cluster.get_data_path(name).join("raft.redb"));
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.kill_process(name));
+    let databases = paths.each_ref().map(|path| fs::read(path).unwrap());
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.start_process(name));
+    cluster.wait_for_health("ok");
+    let data = generate_data(1, MIB);
+    cluster.create_volume("disk", "1MiB").write_all(0, &data);
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.kill_process(name));
+    paths.iter().zip(databases).for_each(|(path, database)| fs::write(path, database).unwrap());
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.start_process(name));
+
+    wait_until(|| cluster.run("status"), |status| status.contains("qblock controller rebuild"));
+    cluster.run_until_success("controller rebuild --yes");
+
+    cluster.create_volume("empty", "1MiB").assert_content(0, &[0; MIB]);
+    cluster.open_volume(0, "disk").assert_content(0, &data);
+}
+
+#[test]
 fn follows_replacement_of_all_controllers_without_edits() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let mut replacements = Vec::new();

@@ -43,6 +43,8 @@ pub struct Heartbeat {
     pub witness: Witness,
     pub description: NodeDescription,
     pub known_revision: Revision,
+    /// Includes the entries that clients have pushed. Controllers below it have lost state.
+    pub highest_revision: Revision,
     pub report: NodeReport,
 }
 
