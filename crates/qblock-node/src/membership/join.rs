@@ -4,14 +4,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join};
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
 use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
-use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, NodeId};
+use qblock_protocol::message::session::Hello;
+use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId};
 use qblock_quorum::{CallError, ControllersUnavailable};
 use qblock_store::{DropError, Reservation, WriteError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::catch_up::{CatchUp, verify_local_copies};
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
@@ -29,6 +30,12 @@ const MAX_BLOCKS_IN_LAST_PASS: usize = 256;
 const CONCURRENT_GROUP_COUNT: usize = 4;
 /// Step 3 is abandoned after this multiple of `change_timeout`.
 const MAX_CHANGE_TIMEOUT_COUNT: u32 = 20;
+/// Consecutive calls that measure a member's latency.
+const PROBE_CALL_COUNT: usize = 4;
+/// A member is slow if its probe exceeds this multiple of the other member's by a fraction of
+/// `reply_timeout`.
+const SLOW_MEMBER_FACTOR: u32 = 4;
+const SLOW_MEMBER_TIMEOUT_DIVISOR: u32 = 64;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum JoinError {
@@ -38,6 +45,8 @@ pub(super) enum JoinError {
     GroupChanged(GroupId),
     #[error("the remaining member node_id={0} does not reply or does not vote")]
     MemberUnavailable(NodeId),
+    #[error("the remaining member node_id={0} is slow, and writes would have to wait for it")]
+    MemberSlow(NodeId),
     #[error("a call to a remaining member failed: {0}")]
     Call(#[from] CallError),
     #[error(
@@ -104,7 +113,10 @@ impl<'a> Join<'a> {
         matches!(
             *self.last_error.borrow(),
             Some(
-                JoinError::Write(_) | JoinError::ControllersUnavailable(_) | JoinError::Control(_)
+                JoinError::MemberSlow(_)
+                    | JoinError::Write(_)
+                    | JoinError::ControllersUnavailable(_)
+                    | JoinError::Control(_)
             )
         )
     }
@@ -152,10 +164,33 @@ impl<'a> Join<'a> {
         Ok(ChangeRequest { group_id, expected_epoch: group.epoch, change })
     }
 
+    /// Fails if a remaining member is slow. Every quorum includes it until the change ends (R7).
+    async fn check_member_latency(&self) -> Result<(), JoinError> {
+        let Some((group_id, group)) = self.list_remaining_groups().pop() else { return Ok(()) };
+        let probe_member = async |Member { node_id, .. }| {
+            let start_time = Instant::now();
+            for _ in 0..PROBE_CALL_COUNT {
+                self.node.cluster.call_node(node_id, &Hello { witness: None }).await?;
+            }
+            Ok::<_, CallError>((start_time.elapsed(), node_id))
+        };
+        let [first, second] = CatchUp::new(self, group_id, group).sources;
+        let (first, second) = try_join(probe_member(first), probe_member(second)).await?;
+        let ((min_duration, _), (max_duration, node_id)) = (first.min(second), first.max(second));
+        let margin = self.node.membership.config.reply_timeout / SLOW_MEMBER_TIMEOUT_DIVISOR;
+        if max_duration > min_duration * SLOW_MEMBER_FACTOR + margin {
+            return Err(JoinError::MemberSlow(node_id));
+        }
+        Ok(())
+    }
+
     /// Step 2: has the controllers raise the epochs.
     async fn begin_changes(&self, changes: Vec<ChangeRequest>) -> Result<Vec<ChangeId>, JoinError> {
         if changes.is_empty() {
             return Ok(Vec::new());
+        }
+        if self.offer.is_deferrable {
+            self.check_member_latency().await?;
         }
         let request = BeginChanges { changes };
         let reply = self.node.cluster.call_controller(&request).await??;

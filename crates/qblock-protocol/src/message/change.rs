@@ -69,6 +69,8 @@ pub struct Offer {
     /// Fraction of its capacity that the receiver must stay below. For a relocation it is at most
     /// the sender's fill after the move.
     pub max_fill: f64,
+    /// Whether the offer fails if one remaining member is much slower than the other.
+    pub is_deferrable: bool,
 }
 
 impl Offer {

@@ -23,6 +23,7 @@ async fn offer_group(
     let [leaving, joining] = [&roles.leaving, &roles.joining]
         .map(|name| cluster.borrow_state().find_node(name).unwrap().to_member());
     let offer = Offer {
+        is_deferrable: false,
         change: ReplicaSetChange { leaving, joining },
         reason: ChangeReason::HighWater,
         groups: vec![(GROUP_ID, slot_count)],

@@ -8,4 +8,5 @@ mod planner;
 mod priority;
 mod purge;
 mod rejoin;
+mod slow_member;
 mod support;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::GroupId;
-use qblock_protocol::message::change::{Offer, OfferGroups, OfferStatus};
+use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferStatus};
 use qblock_protocol::message::control::SpaceReport;
 use qblock_quorum::{CallError, Cluster};
 use qblock_store::EntryCounts;
@@ -17,6 +17,9 @@ use crate::context::NodeContext;
 
 /// A group whose moves keep failing is retried after at most this many heartbeat intervals.
 const MAX_RETRY_INTERVAL_COUNT: u32 = 16;
+/// From this retry delay on, a group moves even if one of its members is slow. The delays up to it
+/// add up to less than the time for which a write waits for space.
+const MAX_DEFERRAL_INTERVAL_COUNT: u32 = 4;
 
 type OfferResult = Result<(OfferStatus, SpaceReport), CallError>;
 
@@ -63,7 +66,11 @@ impl Offers {
             .sum()
     }
 
-    pub fn start_offer(&mut self, node: &NodeContext, offer: Offer) {
+    pub fn start_offer(&mut self, node: &NodeContext, mut offer: Offer) {
+        let max_delay = node.membership.config.heartbeat_interval * MAX_DEFERRAL_INTERVAL_COUNT;
+        offer.is_deferrable = offer.reason >= ChangeReason::Full
+            && (offer.iter_group_ids().filter_map(|group_id| self.failures.get(&group_id)))
+                .all(|failure| failure.retry_delay < max_delay);
         tracing::debug!(?offer, "offering groups");
         self.in_progress.push(offer.clone());
         let cluster = Rc::clone(&node.cluster);

@@ -210,7 +210,8 @@ impl Receivers {
         }
         let groups = request.select_batch(receiver, smallest);
         let change = ReplicaSetChange { leaving, joining: receiver.member };
-        let mut offer = Offer { change, reason: goal.reason, groups, max_fill: 0.0 };
+        let mut offer =
+            Offer { change, reason: goal.reason, groups, max_fill: 0.0, is_deferrable: false };
         offer.max_fill = request.get_max_fill(offer.count_slots());
         if let Some(Receiver { space, .. }) = self.find_receiver(change.joining) {
             let offered_bytes = convert_slots_to_bytes(offer.count_slots());
