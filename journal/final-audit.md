@@ -47,7 +47,7 @@ the gateway and another node were killed. A new gateway then read 32 ranges of 1
 | The node has returned | 32 | 0 |
 
 So starting the controllers can make a block unreadable. It is not fixed: the full member needs state for
-each key ([why](write-back-space.md#what-remains)), and the only small change would give up R5.
+each key ([why](row-grants.md)), and the only small change would give up R5.
 
 ### An overwrite can be refused
 

@@ -133,16 +133,7 @@ Retention is not the only cause:
 Not tried: asking a running client to return its credits before closing its connection. Returned credits
 need no retention, so that would remove step 1. It needs a new message.
 
-## What remains
+## What remained
 
-**Rows.** If C can store nothing for a key, a reader of A and C and a reader of B and C share no state
-for it. Both must answer, and A and B cannot change at the same instant, so some order of the two reads
-returns the new version and then the old one. C therefore needs a row, and its table is finite. Only
-refusing new keys while C is away would bound their number, and one absent node would then stop writes.
-
-A sixteenth of the table is kept for such records instead. Dropping the rows that repair installed would
-raise that to about half, but needs a flag per row and leaves the limit in place.
-
-**R5** needs a row even for a committed record, for the same reason. It is defined for attachments, so a
-gateway that cannot attach falls back to R4, for block status too. After `detach --force`, such a gateway
-can see a dead writer's block appear later. A snapshot from before the unclean attachment needs no R5.
+C also needs a *row* for the key, and its table is finite. We first kept a sixteenth of the table for such
+records, and let a gateway that could not attach read without R5. [Row grants](row-grants.md) replaced both.

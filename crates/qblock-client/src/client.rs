@@ -124,10 +124,6 @@ impl Client {
         volumes.get(&volume_id).is_some_and(|volume| volume.get_held_epoch().is_some())
     }
 
-    pub(crate) fn is_leader_silent(&self) -> bool {
-        self.session.is_leader_silent()
-    }
-
     /// Finishes the earlier writes and ends all attachments, for use before the process exits.
     pub async fn detach_volumes(&self) {
         let volumes: Vec<_> = self.session.volumes.borrow().values().cloned().collect();

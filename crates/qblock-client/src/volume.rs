@@ -164,14 +164,8 @@ impl Volume {
         }
         Ok(Reader {
             is_parent_expected: Some(&self.is_parent_expected),
-            handle: Some(self),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
         })
-    }
-
-    /// Returns whether this client has no attachment and cannot reach the controllers to take one.
-    pub(crate) fn is_unable_to_attach(&self) -> bool {
-        self.state.get_held_epoch().is_none() && self.client.is_leader_silent()
     }
 
     fn get_current_size(&self) -> Option<u64> {

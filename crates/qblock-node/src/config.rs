@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub stage_timeout: Duration,
     /// Age at which unspent credits are revoked if the client ignores their recall.
     pub credit_timeout: Duration,
+    /// Fraction of the limit on absence floors above which the node merges them by volume.
+    pub floor_merge_fraction: f64,
     /// A patch with more pages is merged with its base and written to a new slot. That saves log
     /// bytes but adds a read on every member, so it is off; lower it only where write endurance
     /// matters more than latency. See `journal/patches-or-whole-blocks.md`.
@@ -51,6 +53,7 @@ impl NodeConfig {
             pending_timeout: Duration::from_secs(2),
             stage_timeout: Duration::from_secs(10),
             credit_timeout: Duration::from_secs(2),
+            floor_merge_fraction: 0.5,
             max_logged_patch_pages: PAGES_PER_BLOCK,
             foreground_latency_target: Duration::from_millis(3),
             min_transfer_bytes_per_second: 16 << 20,

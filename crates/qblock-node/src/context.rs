@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::inspect::VolumeActivity;
-use qblock_protocol::{AttachEpoch, GroupId, StateUpdate, VolumeId};
+use qblock_protocol::{AttachEpoch, StateUpdate, VolumeId};
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use rustc_hash::FxHashMap;
@@ -23,6 +23,7 @@ use crate::pacer::Pacer;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
 use crate::report::SpaceRefusal;
+use crate::rows::Rows;
 use crate::service::{CopyFetches, Retention, SessionRegistry};
 use crate::ticket_lock::TicketLock;
 use crate::{NodeConfig, NodeCounters};
@@ -39,10 +40,12 @@ pub(crate) struct NodeContext {
     pub pacer: Pacer,
     pub sessions: SessionRegistry,
     pub retention: Retention,
+    pub rows: Rows,
     pub reclamation: Reclamation,
     pub copy_fetches: CopyFetches,
     pub repair: Repair,
     pub resolution_needed: Notify,
+    pub floors_added: Notify,
     /// Clear only if no volume has an unclean mark, so an idle node need not search the catalog.
     pub may_have_unclean_volume: Cell<bool>,
     pub counters: RefCell<NodeCounters>,
@@ -71,11 +74,13 @@ impl NodeContext {
             cluster,
             journal,
             retention: Retention::default(),
+            rows: Rows::default(),
             sessions: SessionRegistry::default(),
             reclamation: Reclamation::default(),
             copy_fetches: CopyFetches::default(),
             repair: Repair::default(),
             resolution_needed: Notify::new(),
+            floors_added: Notify::new(),
             may_have_unclean_volume: Cell::new(true),
             counters: RefCell::default(),
             space_refusal: Cell::default(),
@@ -102,6 +107,7 @@ impl NodeContext {
         if let Some(deleted) = &update.deleted_volumes {
             let mut activity = self.volume_activity.borrow_mut();
             activity.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+            self.refund_rows(&deleted.value);
         }
         if update.deleted_volumes.is_some()
             || update.volumes.iter().any(|volume| self.needs_layer_sweep(volume))
@@ -125,27 +131,6 @@ impl NodeContext {
     /// Applies `change` in memory and queues it for the journal.
     pub fn append_metadata(&self, change: MetadataChange) {
         self.journal.append(Change::Membership(change));
-    }
-
-    /// Returns the group's absence floors in ascending order of their volumes.
-    pub fn list_floors(&self, group_id: GroupId) -> Vec<(VolumeId, AttachEpoch)> {
-        self.journal.list_floors(group_id)
-    }
-
-    /// Replaces the absence floors of a group in which this node does not vote (R8).
-    pub fn replace_floors(
-        &self,
-        group_id: GroupId,
-        floors: impl IntoIterator<Item = (VolumeId, AttachEpoch)>,
-    ) {
-        for (volume_id, _) in self.list_floors(group_id) {
-            self.journal.append(Change::Floor { volume_id, group_id, floor: AttachEpoch::ZERO });
-        }
-        for (volume_id, floor) in floors {
-            if self.get_unclean_epoch(volume_id).is_some() {
-                self.journal.append(Change::Floor { volume_id, group_id, floor });
-            }
-        }
     }
 
     pub fn get_unclean_epoch(&self, volume_id: VolumeId) -> Option<AttachEpoch> {

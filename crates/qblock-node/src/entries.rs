@@ -34,6 +34,11 @@ impl NodeContext {
         })
     }
 
+    /// Returns whether this node needs a row before it can vote on a key that a partner holds.
+    pub fn lacks_entry(&self, key: BlockKey) -> bool {
+        self.store.get_state(key).is_none() && self.is_reachable(key)
+    }
+
     pub fn create_entry(&self, key: BlockKey, state: BlockState) -> Entry {
         let predecessor =
             if state.is_committed { None } else { self.store.get_committed_record(key) };
@@ -94,9 +99,7 @@ impl NodeContext {
 
     /// Applies `entry` if there is space for it. Otherwise the next digest comparison finds it.
     pub fn repair_entry(&self, entry: &Entry) {
-        if !self.is_record_repair_deferred(entry) {
-            self.apply_partner_entry(entry).ok();
-        }
+        self.apply_partner_entry(entry).ok();
     }
 
     /// Reads pages for a client, and queues a damaged copy for repair.

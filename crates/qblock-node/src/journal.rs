@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::NodeError;
+use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
+use crate::rows::{LedgerChange, RowLedger};
 
 const JOURNAL_FORMAT_VERSION: u32 = 1;
 
@@ -34,7 +36,6 @@ type BorrowedItem<'a> = Item<&'a StateUpdate, &'a Contents, &'a Change>;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Change {
     Membership(MetadataChange),
-    /// A floor of zero removes the floor.
     Floor {
         volume_id: VolumeId,
         group_id: GroupId,
@@ -48,27 +49,44 @@ pub(crate) enum Change {
     /// Upper bound of the slots that are retained, or reserved for writes (R15).
     ReservationBound(u32),
     ReservationFence(FenceReservations),
+    Rows(LedgerChange),
+    /// See [`Floors::set_default`].
+    DefaultFloor {
+        volume_id: VolumeId,
+        floor: AttachEpoch,
+        exceptions: Option<GroupFloors>,
+    },
 }
 
 /// Everything in the journal except the cluster state.
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
-    floors: BTreeMap<VolumeId, BTreeMap<GroupId, AttachEpoch>>,
+    floors: Floors,
     swept_layer_counts: BTreeMap<VolumeId, u32>,
     membership: Metadata,
     reservation_bound: u32,
     reservation_fences: BTreeMap<NodeId, FenceReservations>,
+    /// A snapshot has it as the changes that follow the contents.
+    #[serde(skip)]
+    row_ledger: RowLedger,
 }
 
 impl Contents {
+    /// Iterates over the changes that restore the fields which `Item::Contents` omits.
+    fn iter_trailing_changes(&self) -> impl Iterator<Item = Change> {
+        (self.floors.iter_defaults())
+            .map(|(volume_id, floor)| Change::DefaultFloor { volume_id, floor, exceptions: None })
+            .chain(self.row_ledger.iter_changes().map(Change::Rows))
+    }
+
     fn apply_change(&mut self, change: Change) {
         match change {
             Change::Membership(change) => self.membership.apply(change),
-            Change::Floor { volume_id, group_id, floor: AttachEpoch::ZERO } => {
-                self.floors.get_mut(&volume_id).and_then(|floors| floors.remove(&group_id));
-            }
             Change::Floor { volume_id, group_id, floor } => {
-                self.floors.entry(volume_id).or_default().insert(group_id, floor);
+                self.floors.set_floor(volume_id, group_id, floor);
+            }
+            Change::DefaultFloor { volume_id, floor, exceptions } => {
+                self.floors.set_default(volume_id, floor, exceptions);
             }
             Change::SweptLayers { volume_id, merged_layer_count } => {
                 self.swept_layer_counts.insert(volume_id, merged_layer_count);
@@ -77,6 +95,7 @@ impl Contents {
             Change::ReservationFence(fence) => {
                 self.reservation_fences.insert(fence.member.node_id, fence);
             }
+            Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
 
@@ -84,10 +103,10 @@ impl Contents {
     /// resolved with entries on a majority (R5), so its floors are then redundant.
     fn apply_state(&mut self, update: &StateUpdate) {
         for volume in update.volumes.iter().filter(|volume| volume.unclean_epoch.is_none()) {
-            self.floors.remove(&volume.volume_id);
+            self.floors.remove_volume(volume.volume_id);
         }
         if let Some(deleted) = &update.deleted_volumes {
-            self.floors.retain(|&volume_id, _| !deleted.value.contains(volume_id));
+            self.floors.retain_volumes(|volume_id| !deleted.value.contains(volume_id));
             self.swept_layer_counts.retain(|&volume_id, _| !deleted.value.contains(volume_id));
         }
     }
@@ -139,20 +158,16 @@ impl Journal {
         Ref::map(self.contents.borrow(), |contents| &contents.membership)
     }
 
+    pub fn row_ledger(&self) -> Ref<'_, RowLedger> {
+        Ref::map(self.contents.borrow(), |contents| &contents.row_ledger)
+    }
+
+    pub fn floors(&self) -> Ref<'_, Floors> {
+        Ref::map(self.contents.borrow(), |contents| &contents.floors)
+    }
+
     pub fn get_floor(&self, volume_id: VolumeId, group_id: GroupId) -> AttachEpoch {
-        let contents = self.contents.borrow();
-        let floor = contents.floors.get(&volume_id).and_then(|floors| floors.get(&group_id));
-        floor.copied().unwrap_or_default()
-    }
-
-    pub fn list_floors(&self, group_id: GroupId) -> Vec<(VolumeId, AttachEpoch)> {
-        (self.contents.borrow().floors.iter())
-            .filter_map(|(&volume_id, floors)| Some((volume_id, *floors.get(&group_id)?)))
-            .collect()
-    }
-
-    pub fn count_floors(&self) -> usize {
-        self.contents.borrow().floors.values().map(BTreeMap::len).sum()
+        self.floors().get_floor(volume_id, group_id)
     }
 
     pub fn get_swept_layer_count(&self, volume_id: VolumeId) -> u32 {
@@ -213,6 +228,9 @@ impl Journal {
         let mut snapshot = Vec::new();
         encode_item(&mut snapshot, &Item::State(&state.create_update(Revision::ZERO)));
         encode_item(&mut snapshot, &Item::Contents(&self.contents.borrow()));
+        for change in self.contents.borrow().iter_trailing_changes() {
+            encode_item(&mut snapshot, &Item::Change(&change));
+        }
         snapshot.into()
     }
 
@@ -233,13 +251,15 @@ fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
 
 #[cfg(test)]
 mod tests {
+    use qblock_protocol::message::rows::{RowAccount, RowGrant};
     use qblock_protocol::message::session::LogPosition;
     use qblock_protocol::{Incarnation, Member, ReservationEpoch};
     use qblock_store::RecoveryOutcome;
 
     use super::{
-        AttachEpoch, Bytes, Change, ClusterState, FenceReservations, GroupId, Journal, LogSequence,
-        MetadataChange, NodeError, NodeId, Recovery, Revision, StateUpdate, VolumeId,
+        AttachEpoch, Bytes, Change, ClusterState, FenceReservations, GroupId, Journal,
+        LedgerChange, LogSequence, MetadataChange, NodeError, NodeId, Recovery, Revision,
+        StateUpdate, VolumeId,
     };
 
     const VOLUME_ID: VolumeId = VolumeId::new(7);
@@ -254,6 +274,11 @@ mod tests {
         2, 0, 1, 4, 5, 6,          // boot
         2, 3, 40,                  // reservation bound
         2, 4, 2, 3, 11,            // reservation fence
+        2, 6, 7, 10, 1, 1, 8, 9,   // default floor with one exception
+        2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
+        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, // held rows
+        2, 5, 1, 2,                // removal of the issued rows
+        2, 5, 3, 15,               // unconfirmed rows
     ];
     #[rustfmt::skip]
     const GOLDEN_SNAPSHOT: &[u8] = &[
@@ -266,6 +291,9 @@ mod tests {
         1, 7, 3,                   // swept layers
         0, 1, 4, 5, 6, 0, 0,       // membership
         40, 1, 2, 2, 3, 11,        // reservation bound and fences
+        2, 6, 7, 10, 0,            // default floor
+        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, // held rows
+        2, 5, 3, 15,               // unconfirmed rows
     ];
 
     fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
@@ -291,6 +319,14 @@ mod tests {
         let member = Member { node_id: NodeId::new(2), incarnation: Incarnation::new(3) };
         let epoch = ReservationEpoch::new(11);
         journal.append(Change::ReservationFence(FenceReservations { member, epoch }));
+        let (floor, exceptions) = (FLOOR.next(), Some([(GROUP_ID, FLOOR)].into()));
+        journal.append(Change::DefaultFloor { volume_id: VOLUME_ID, floor, exceptions });
+        let account = RowAccount { grantor: member, holder: member, account_id: 12 };
+        let grant = RowGrant { account, spent_total: 13, limit: 14 };
+        journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
+        journal.append(Change::Rows(LedgerChange::SetHeld(grant)));
+        journal.append(Change::Rows(LedgerChange::RemoveIssued(member.node_id)));
+        journal.append(Change::Rows(LedgerChange::SetUnconfirmedCount(15)));
 
         assert_eq!(*journal.queue.borrow(), GOLDEN_RECORD);
     }

@@ -1,12 +1,13 @@
 //! Storage node: request handling, reclamation, repair and relocation. See [`Node`].
 //!
-//! `service` answers clients. `reclamation`, `resolution`, `repair` and `membership` run in the
-//! background. All of them share one `NodeContext` on one thread.
+//! `service` answers clients. `reclamation`, `resolution`, `repair`, `rows` and `membership` run
+//! in the background. All of them share one `NodeContext` on one thread.
 
 mod config;
 mod context;
 mod entries;
 mod error;
+mod floors;
 mod journal;
 mod membership;
 mod node;
@@ -15,6 +16,7 @@ mod reclamation;
 mod repair;
 mod report;
 mod resolution;
+mod rows;
 mod service;
 mod ticket_lock;
 mod voting;

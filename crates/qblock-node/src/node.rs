@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use qblock_disk::Disk;
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::{AttachEpoch, GroupId, Member, VolumeId};
+use qblock_protocol::message::rows::RowGrant;
+use qblock_protocol::{AttachEpoch, GroupId, Member, NodeId, VolumeId};
 use qblock_quorum::Cluster;
 use qblock_rpc::{Listener, Network};
 use qblock_store::Store;
@@ -13,7 +14,7 @@ use tokio::task::JoinSet;
 use crate::context::NodeContext;
 use crate::journal::Journal;
 use crate::{
-    NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, service,
+    NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, rows, service,
 };
 
 /// A node frees its caches after this multiple of `maintenance_interval` without a read or write.
@@ -37,6 +38,7 @@ impl Node {
             cluster.merge_state(update);
         })?;
         let node = NodeContext::new(config, store, cluster, journal);
+        node.restore_row_ledger();
         membership::start(&node, &recovery).await?;
         node.restore_retained_slots();
         Ok(Self(node))
@@ -50,6 +52,10 @@ impl Node {
         tasks.spawn_local(service::create_router(node).serve(listener));
         tasks.spawn_local(service::run_session_expiry(node.clone()));
         tasks.spawn_local(service::run_retention(node.clone()));
+        tasks.spawn_local(service::run_floor_merging(node.clone()));
+        tasks.spawn_local(rows::run_row_grants(node.clone()));
+        tasks.spawn_local(rows::run_row_requests(node.clone()));
+        tasks.spawn_local(rows::run_row_confirmation(node.clone()));
         tasks.spawn_local(reclamation::run_demotion(node.clone()));
         tasks.spawn_local(reclamation::run_garbage_collection(node.clone()));
         tasks.spawn_local(resolution::run_resolution(node.clone()));
@@ -104,6 +110,11 @@ impl Node {
     /// Returns the number of reserved slots that back the unspent credits of open connections.
     pub fn count_credits(&self) -> u32 {
         self.0.sessions.count_credits()
+    }
+
+    /// Returns the rows that a partner has granted to this node, and how many of them it has spent.
+    pub fn get_held_grant(&self, grantor_id: NodeId) -> Option<RowGrant> {
+        self.0.get_held_grant(grantor_id)
     }
 
     pub fn get_counters(&self) -> NodeCounters {

@@ -51,6 +51,14 @@ pub struct NodeCounters {
     /// Connections that were closed to revoke their credits.
     pub credit_revocation_count: u64,
     pub raised_floor_count: u64,
+    /// Times that the floors of a volume were raised in all groups and stored as one.
+    pub merged_floor_count: u64,
+    /// Grants of rows that partners have confirmed.
+    pub row_grant_count: u64,
+    /// Comparisons with all partners that freed unconfirmed rows.
+    pub row_confirmation_count: u64,
+    /// New keys for which another member's grant had no row.
+    pub refused_row_claim_count: u64,
     /// Pending records that a partner's entry proved to be committed.
     pub recovered_commit_mark_count: u64,
     /// Pending records that needed both Paxos phases.
@@ -127,6 +135,7 @@ impl NodeContext {
             is_out_of_space: self.is_out_of_space(),
             wait_reasons: (self.describe_repair_wait().into_iter())
                 .chain(self.describe_retention_wait())
+                .chain(self.describe_depleted_grant())
                 .collect(),
             needs_map: self.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.

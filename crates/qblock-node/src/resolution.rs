@@ -144,7 +144,8 @@ async fn resolve_entries(
 
 /// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
 async fn resolve_entry(node: &NodeContext, key: BlockKey, state: &BlockState) -> bool {
-    match node.cluster.resolve_block(key, get_highest_ballot(state), !state.is_committed).await {
+    let stored_epoch = node.get_voting_group(node.compute_group_id(key)).map(|group| group.epoch);
+    match node.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await {
         Ok(resolution) => {
             node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
             node.apply_commit_mark(key, resolution.ballot);

@@ -49,13 +49,3 @@ pub enum QuorumError {
     #[error("the controllers have not yet placed the groups")]
     NotInitialized,
 }
-
-impl QuorumError {
-    pub(crate) fn is_out_of_space(&self) -> bool {
-        matches!(
-            self,
-            Self::Refused { source: BlockError::OutOfSpace { .. }, .. }
-                | Self::NoQuorum { source: CallError::Refused(VoteError::FloorOutOfSpace), .. }
-        )
-    }
-}

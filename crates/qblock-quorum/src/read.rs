@@ -84,27 +84,20 @@ struct ReadRound<'a> {
 impl Cluster {
     /// Reads blocks of one stripe, retrying for up to `quorum_timeout`. Does not read the parent.
     ///
-    /// If a member has no space for the entries that R5 requires and `may_skip_r5` returns true, the
-    /// read follows only R4. It is then linearizable, but a dead writer's write can appear later.
-    ///
     /// Panics if `queries` is empty.
     pub async fn read_blocks(
         self: &Rc<Self>,
         volume_id: VolumeId,
         target: ReadTarget,
         queries: &[BlockQuery],
-        may_skip_r5: impl Fn() -> bool,
     ) -> Result<StripeValue, QuorumError> {
         let stripe_index = queries[0].block_index.to_stripe_index();
         let mut backoff = None;
-        let mut is_out_of_space = false;
         loop {
             let mut context = self.create_vote_context(volume_id, stripe_index)?;
             let top_layer_id = target.find_top_layer(&context.volume)?;
-            // A snapshot must never change, so its readers never skip R5.
             if context.volume.unclean_epoch.is_some()
-                && (!context.volume.is_chain_unclean(top_layer_id)
-                    || (is_out_of_space && target == ReadTarget::Head && may_skip_r5()))
+                && !context.volume.is_chain_unclean(top_layer_id)
             {
                 Arc::make_mut(&mut context.volume).unclean_epoch = None;
             }
@@ -112,7 +105,6 @@ impl Cluster {
                 Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
                 Err(QuorumError::StateChanged) => {}
                 Err(error) => {
-                    is_out_of_space |= error.is_out_of_space();
                     let backoff = backoff
                         .get_or_insert_with(|| self.create_backoff(self.config.quorum_timeout));
                     if !backoff.wait_for_retry().await {
@@ -362,8 +354,12 @@ impl ReadRound<'_> {
             }
             ReadStep::Resolve(layer_id, tally) => {
                 let key = self.get_key(index, layer_id);
-                let resolution =
-                    cluster.resolve_in_context(context, key, tally.promise, !tally.is_committed);
+                let resolution = cluster.resolve_in_context(
+                    context,
+                    key,
+                    tally.promise,
+                    Some(context.group.epoch),
+                );
                 (layer_id, resolution.await?)
             }
         };

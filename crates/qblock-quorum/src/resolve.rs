@@ -10,8 +10,8 @@ use qblock_protocol::message::block::{
 };
 use qblock_protocol::proposer::Tally;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, Content, Member, NodeId, PageMask, Pages, PayloadStatus,
-    QUORUM_SIZE, Record, RecordKind,
+    Ballot, BlockKey, BlockState, Content, GroupEpoch, Member, NodeId, PageMask, Pages,
+    PayloadStatus, QUORUM_SIZE, Record, RecordKind,
 };
 use tokio::time::timeout;
 
@@ -36,18 +36,18 @@ fn has_payload(state: &BlockState, record: Record) -> bool {
 impl Cluster {
     /// Makes one attempt to commit the highest accepted record of `key` under a new ballot above
     /// `lower_bound`. No proposal at or below `lower_bound` can commit another record afterwards.
-    /// `is_write_back` states that the record may be uncommitted; see [`Prepare`].
+    /// For `stored_epoch`, see [`Proposal::stored_epoch`].
     pub async fn resolve_block(
         self: &Rc<Self>,
         key: BlockKey,
         lower_bound: Ballot,
-        is_write_back: bool,
+        stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
-        match self.resolve_in_context(&context, key, lower_bound, is_write_back).await {
+        match self.resolve_in_context(&context, key, lower_bound, stored_epoch).await {
             // The caller did not know the members' promises, so this is not yet contention.
             Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) => {
-                self.resolve_in_context(&context, key, rejected.promise, is_write_back).await
+                self.resolve_in_context(&context, key, rejected.promise, stored_epoch).await
             }
             result => result,
         }
@@ -59,7 +59,7 @@ impl Cluster {
         context: &VoteContext,
         key: BlockKey,
         lower_bound: Ballot,
-        is_write_back: bool,
+        stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let ballot = lower_bound
@@ -67,7 +67,7 @@ impl Cluster {
             .to_next_round(self.generate_random());
         let mut votes = Votes::new(self, header);
         for voter in context.group.iter_voters() {
-            votes.add_request(voter, Prepare { header, key, ballot, is_write_back });
+            votes.add_request(voter, Prepare { header, key, ballot, stored_epoch });
         }
         let mut states = votes.collect_majority(key, |result| result).await?;
         let result = self.commit_highest_record(context, key, ballot, &states).await;
@@ -117,8 +117,9 @@ impl Cluster {
                     .clone()
                     .filter(|_| !is_holder(voter))
                     .map_or(Content::Omitted, Content::Block);
+                let (committed_ballot, stored_epoch) = (None, Some(header.group_epoch));
                 let proposals =
-                    vec![Proposal { key, ballot, record, content, committed_ballot: None }];
+                    vec![Proposal { key, ballot, record, content, committed_ballot, stored_epoch }];
                 let request = Accept { header, admission, mode, credits: None, proposals };
                 votes.add_request(voter, request);
             }

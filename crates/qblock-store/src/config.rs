@@ -26,6 +26,9 @@ pub struct StoreConfig {
     pub reserve_share_slots: u32,
     /// Number of slots by which the data file grows at once.
     pub growth_step_slots: u32,
+    /// Rows that an empty store allocates if its quota has them. Only allocated rows can be promised
+    /// to partners, because another program may fill the filesystem.
+    pub preallocated_rows: u32,
     /// Length of a key's chain of pending versions at which only resolution is still accepted.
     pub max_pending_versions: usize,
     /// Memory for staged content.
@@ -56,6 +59,8 @@ impl StoreConfig {
                 * MIB,
             reserve_share_slots: 32,
             growth_step_slots: (quota_bytes / 128 / BLOCK_BYTES as u64).clamp(16, 1024) as u32,
+            // 128 MiB, of which each partner can fill a third with the keys of 16 GiB.
+            preallocated_rows: 3 << 18,
             max_pending_versions: 16,
             max_staged_bytes: 256 * MIB,
             table_cache_bytes: (quota_bytes / 256).min(32 * MIB),
@@ -77,6 +82,7 @@ impl StoreConfig {
             snapshot_area_bytes: 64 * KIB,
             reserve_share_slots: 4,
             growth_step_slots: 8,
+            preallocated_rows: 12_000,
             table_cache_bytes: 8 * KIB,
             payload_cache_bytes: 64 * KIB,
             ..Self::new(cluster_id, group_count, 0, seed)

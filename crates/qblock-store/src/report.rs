@@ -69,8 +69,12 @@ pub struct SpaceUsage {
     pub retained_slots: u32,
     /// Dropped slots that become reusable when the drop is durable.
     pub unreferenced_slots: u32,
-    /// Keys in the record table, with or without payload, and their limit.
+    /// Keys in the record table, with or without payload.
     pub row_count: u32,
+    /// Free rows that only the keys of partners may take.
+    pub promised_row_count: u32,
+    /// The table's present length, and its limit.
+    pub allocated_row_count: u32,
     pub max_row_count: u32,
     /// Whether the filesystem, rather than the quota, limits `capacity_slots`.
     pub is_filesystem_full: bool,
@@ -80,6 +84,11 @@ impl SpaceUsage {
     /// Returns the slots of all copies, which the water marks apply to.
     pub fn count_copies(&self) -> u32 {
         self.required_slots + self.surplus_slots + self.cached_slots
+    }
+
+    /// Returns the allocated rows that hold no key, promised or not.
+    pub fn count_free_rows(&self) -> u32 {
+        self.allocated_row_count - self.row_count
     }
 }
 

@@ -27,6 +27,13 @@ pub enum SpaceClass {
     WriteBack,
 }
 
+impl SpaceClass {
+    /// The other classes serve keys that a member holds already, whose rows R16 provides.
+    pub(crate) fn needs_rows(self) -> bool {
+        !matches!(self, Self::LastCopyRepair | Self::Overwrite | Self::WriteBack)
+    }
+}
+
 /// Totals that the handles update. They are cells, so a handle can be dropped at any time.
 #[derive(Debug, Default)]
 pub(crate) struct ReservationTotals {

@@ -32,13 +32,11 @@ pub fn compute_bucket_index(volume_id: VolumeId, stripe_index: StripeIndex) -> u
     xxh3_64(words.as_bytes()) as usize % DIGEST_BUCKET_COUNT
 }
 
-/// Returns an entry's contribution to its digest bucket. An entry that only holds a promise
-/// contributes nothing, like a key without an entry.
+/// Returns an entry's contribution to its digest bucket. Entries that only hold a promise or the
+/// state of an absence floor are equal, but differ from a missing one (R16).
 pub(crate) fn compute_entry_digest(key: BlockKey, state: &BlockState) -> u64 {
-    let ballot = state.ballot;
-    if state.record.kind == RecordKind::Absent && ballot.round == 0 {
-        return 0;
-    }
+    let is_unwritten = state.record.kind == RecordKind::Absent && state.ballot.round == 0;
+    let ballot = if is_unwritten { BlockState::UNWRITTEN.ballot } else { state.ballot };
     let words = [
         u64::from(key.volume_id.get()) << 32 | u64::from(key.block_index.get()),
         u64::from(key.layer_id.get()),

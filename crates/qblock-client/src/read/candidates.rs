@@ -11,7 +11,7 @@ use std::ops::Range;
 use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteError, VoteHeader};
+use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
     StripeIndex, compute_group_id,
@@ -54,8 +54,6 @@ struct Listing<'a> {
     candidates: Candidates,
     /// Groups for which no attempt has had enough replies.
     remaining_group_ids: BTreeSet<GroupId>,
-    /// Whether a member has had no space for an absence floor.
-    is_out_of_space: bool,
 }
 
 impl Reader<'_> {
@@ -84,7 +82,6 @@ impl Reader<'_> {
         let mut listing = Listing {
             reader: self,
             start_index: stripe_indexes.start,
-            is_out_of_space: false,
             candidates: Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end },
             remaining_group_ids: if stripe_indexes.len() > 4 * group_count as usize {
                 (0..group_count).map(GroupId::new).collect()
@@ -114,8 +111,7 @@ impl Listing<'_> {
         let cluster = &reader.context.cluster;
         let volume = reader.context.get_volume(reader.volume_id)?;
         let top_layer_id = reader.target.find_top_layer(&volume)?;
-        let is_unclean = volume.is_chain_unclean(top_layer_id)
-            && !(self.is_out_of_space && reader.may_skip_r5());
+        let is_unclean = volume.is_chain_unclean(top_layer_id);
         let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
         let requests = self.create_requests(top_layer_id)?;
         let mut calls: FuturesUnordered<_> = (requests.iter())
@@ -132,9 +128,6 @@ impl Listing<'_> {
             let Ok(Some((request, result))) = timeout_at(deadline, calls.next()).await else {
                 return Err(QuorumError::NoQuorum { group_id, source: last_error });
             };
-            let is_out_of_space =
-                matches!(result, Err(CallError::Refused(VoteError::FloorOutOfSpace)));
-            self.is_out_of_space |= is_out_of_space;
             let is_refused = matches!(result, Err(CallError::Refused(_)));
             match result {
                 Ok(StripeList { block_masks, end_index }) => {
@@ -151,9 +144,7 @@ impl Listing<'_> {
                 Err(error) => last_error = error,
             }
             // A retry may succeed without the members that are still silent.
-            if (!is_retry && (minority_count == 0 || is_refused))
-                || (is_out_of_space && reader.may_skip_r5())
-            {
+            if !is_retry && (minority_count == 0 || is_refused) {
                 deadline = deadline.min(Instant::now() + cluster.get_hedge_delay());
             }
         }

@@ -137,9 +137,8 @@ impl Reader<'_> {
         if queries.is_empty() {
             return Ok(Vec::new());
         }
-        let may_skip_r5 = || self.may_skip_r5();
         let cluster = &self.context.cluster;
-        Ok(cluster.read_blocks(self.volume_id, self.target, queries, may_skip_r5).await?.blocks)
+        Ok(cluster.read_blocks(self.volume_id, self.target, queries).await?.blocks)
     }
 
     async fn read_copies(self, reads: &mut [BlockRead]) {

@@ -22,7 +22,6 @@ pub(crate) use self::cache::ReadCache;
 pub use self::extents::Extent;
 pub use self::segments::Segment;
 pub(crate) use self::segments::concatenate_segments;
-use crate::Volume;
 use crate::context::ClientContext;
 
 /// Reads the head or one snapshot of a volume.
@@ -33,18 +32,11 @@ pub(crate) struct Reader<'a> {
     pub target: ReadTarget,
     /// Predicts whether a block falls through to the parent. Each read updates it.
     pub is_parent_expected: Option<&'a Cell<bool>>,
-    /// The handle whose caller gets the data. `None` for the reads of a write or discard.
-    pub handle: Option<&'a Volume>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(context: &'a Rc<ClientContext>, volume_id: VolumeId, target: ReadTarget) -> Self {
-        Self { context, volume_id, target, is_parent_expected: None, handle: None }
-    }
-
-    /// Returns whether a read follows only R4 if a member has no space for what R5 requires.
-    fn may_skip_r5(self) -> bool {
-        self.target == ReadTarget::Head && self.handle.is_some_and(Volume::is_unable_to_attach)
+        Self { context, volume_id, target, is_parent_expected: None }
     }
 }
 

@@ -170,6 +170,11 @@ impl Round {
             if self.voters.iter().any(has_rejected) {
                 block.proposal.ballot = attachment.allocate_version().to_ballot();
             }
+            // A reader can commit a tombstone for this client, and a later epoch can purge it.
+            if block.proposal.record.kind != RecordKind::Payload {
+                block.proposal.stored_epoch =
+                    block.proposal.stored_epoch.min(Some(self.group.epoch));
+            }
             block
         });
         blocks.collect()

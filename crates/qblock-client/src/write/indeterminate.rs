@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use qblock_protocol::message::block::BlockError;
 use qblock_protocol::{BLOCK_BYTES, Ballot, BlockIndex, BlockKey};
 use qblock_quorum::QuorumError;
 
 use super::plan::BlockWrite;
 use super::version_cache::StripeKey;
+use crate::attachment::DetachMode;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
 
@@ -44,8 +46,14 @@ impl VolumeState {
         // A later attach epoch follows an unclean detach, after which every read is stable.
         while is_unresolved()
             && self.is_epoch_current(ballot.attach_epoch)
-            && let Err(error) = self.context.cluster.resolve_block(key, ballot, true).await
+            && let Err(error) = self.context.cluster.resolve_block(key, ballot, None).await
         {
+            // No member may hold the key, and an absence floor then replaces its rows (R16).
+            if let QuorumError::Refused { source, .. } = error
+                && matches!(source, BlockError::OutOfSpace { is_reclamation_expected: false, .. })
+            {
+                self.end_attachment(ballot.attach_epoch, DetachMode::RenewIfOpen).await.ok();
+            }
             if !backoff.wait_for_retry().await {
                 return Err(error);
             }

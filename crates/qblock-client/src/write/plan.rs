@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use qblock_protocol::message::block::{BlockQuery, Proposal};
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockKey, Content, PageMask, Pages, Record, RecordKind, Version,
+    BLOCKS_PER_STRIPE, BlockKey, Content, GroupEpoch, PageMask, Pages, Record, RecordKind, Version,
 };
 use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
 use smallvec::SmallVec;
@@ -136,7 +136,7 @@ impl VolumeState {
             .collect();
         self.context.counters.borrow_mut().version_read_count += 1;
         let cluster = &self.context.cluster;
-        let read = cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries, || false);
+        let read = cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
         for value in read.await?.blocks {
             let BlockValue { key, ballot, record: Record { version, kind }, .. } = value;
             entry.bases[key.block_index.to_stripe_offset()] = Some(match kind {
@@ -216,6 +216,8 @@ impl BlockPlan<'_> {
             record: Record { version, kind },
             content,
             committed_ballot: base_version.filter(|_| is_ballot_known).map(Version::to_ballot),
+            // No purge removes a key whose record has a payload.
+            stored_epoch: base_version.map(|_| GroupEpoch::MAX),
         };
         Some(BlockWrite { proposal, is_overwrite: base_version.is_some() })
     }

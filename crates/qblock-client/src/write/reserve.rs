@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::{BlockError, Release};
-use qblock_protocol::{NodeId, QUORUM_SIZE, REPLICA_COUNT, ReservationEpoch};
+use qblock_protocol::{NodeId, QUORUM_SIZE, REPLICA_COUNT, RecordKind, ReservationEpoch};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::task::spawn_local;
@@ -107,6 +107,41 @@ impl Round {
         };
         self.voters.iter().filter(|voter| voter.credit_use.is_covered).count() >= QUORUM_SIZE
             && !self.voters.iter().any(|voter| is_idle(voter) || self.needs_space_check(voter))
+            && !self.needs_granted_rows()
+    }
+
+    /// Returns whether a key may be new, and lacks a row that each member has reserved itself (R16).
+    /// Only staging claims the granted rows, and credits do not.
+    fn needs_granted_rows(&self) -> bool {
+        let mut proposals = self.blocks.iter().map(|block| &block.proposal);
+        proposals.any(|proposal| {
+            proposal.stored_epoch.is_none()
+                && (proposal.record.kind != RecordKind::Payload
+                    || self.list_reservation_epochs().is_none())
+        })
+    }
+
+    /// Checks that a majority has staged the blocks together with the granted rows that they need.
+    fn check_granted_rows(&self) -> Result<(), AttemptError> {
+        let get_refusal = |voter: &Voter| match &voter.status {
+            VoterStatus::Replied(reply) => reply.row_refusal,
+            _ => None,
+        };
+        let has_claims = |index| {
+            let has_claim =
+                |voter: &&Voter| voter.has_granted(index) && get_refusal(voter).is_none();
+            self.voters.iter().filter(has_claim).count() >= QUORUM_SIZE
+        };
+        match self.voters.iter().filter_map(get_refusal).min() {
+            Some(refusal)
+                if self.needs_granted_rows() && !(0..self.blocks.len()).all(has_claims) =>
+            {
+                let retry =
+                    if refusal.is_grant_expected { Retry::AfterRecovery } else { Retry::Never };
+                Err(AttemptError { error: self.create_space_error(refusal.node_id), retry })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// New blocks may do without a third member only while the cluster has free space for their
@@ -133,7 +168,9 @@ impl Round {
             self.wait_for_third_reservation(start_time.elapsed()).await;
         }
         match (result, self.find_space_refusal()) {
-            (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => Ok(()),
+            (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => {
+                self.check_granted_rows()
+            }
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })
             }

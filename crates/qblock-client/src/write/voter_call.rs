@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, Stage, UpdateCredits, VoteHeader,
+    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, RowRefusal, Stage,
+    UpdateCredits, VoteHeader,
 };
 use qblock_protocol::{Content, GroupEntry, Member, Pages, ReservationEpoch};
 use qblock_quorum::{CallError, NodeConnection};
@@ -30,6 +31,7 @@ pub(super) struct VoterReply {
     pub results: Vec<Result<(), BlockError>>,
     /// The epoch of the staged blocks, if a one-phase write may rely on them.
     pub epoch: Option<ReservationEpoch>,
+    pub row_refusal: Option<RowRefusal>,
 }
 
 pub(super) struct VoterCall {
@@ -93,7 +95,8 @@ impl VoterCall {
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }
-        Ok(VoterReply { results: reply.results, epoch: reply.credits.get_epoch(&self.group) })
+        let epoch = reply.credits.get_epoch(&self.group);
+        Ok(VoterReply { results: reply.results, epoch, row_refusal: reply.row_refusal })
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.

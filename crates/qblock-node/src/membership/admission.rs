@@ -4,7 +4,7 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferReply, OfferStatus};
-use qblock_protocol::{GroupId, NodeMode};
+use qblock_protocol::{GroupId, NodeMode, ReplicaSetChange};
 use qblock_store::{Reservation, SpaceClass, WriteError};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
@@ -29,6 +29,12 @@ impl Joins {
     pub fn contains_group(&self, group_id: GroupId) -> bool {
         let joins = self.0.borrow();
         joins.iter().any(|join| join.offer.iter_group_ids().any(|other| other == group_id))
+    }
+
+    pub fn list_changes(&self) -> Vec<(GroupId, ReplicaSetChange)> {
+        (self.0.borrow().iter())
+            .flat_map(|join| join.offer.iter_group_ids().map(|id| (id, join.offer.change)))
+            .collect()
     }
 
     pub fn count_groups(&self) -> usize {

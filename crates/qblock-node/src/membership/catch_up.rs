@@ -102,6 +102,9 @@ impl<'a> CatchUp<'a> {
                 let highest = highest_floors.entry(volume_id).or_default();
                 *highest = floor.max(*highest);
             }
+            if !highest_floors.is_empty() && !self.node.has_floor_space() {
+                return Err(JoinError::FloorOutOfSpace);
+            }
             self.node.replace_floors(self.header.group_id, highest_floors);
         }
         Ok(copied_count)

@@ -21,6 +21,7 @@ pub(super) type ReplicaSet = [Member; REPLICA_COUNT];
 pub(super) struct LocalGroups {
     entries: BTreeMap<GroupId, GroupEntry>,
     pub replica_sets: BTreeMap<ReplicaSet, BTreeSet<GroupId>>,
+    changing_ids: BTreeSet<GroupId>,
     /// Groups whose copies may have become surplus.
     release_queue: BTreeSet<GroupId>,
 }
@@ -36,13 +37,20 @@ impl LocalGroups {
         self.entries.iter().map(|(&group_id, &group)| (group_id, group))
     }
 
+    /// Iterates over the groups with a change in progress.
+    pub fn iter_changing(&self) -> impl Iterator<Item = GroupEntry> {
+        self.changing_ids.iter().map(|group_id| self.entries[group_id])
+    }
+
     fn insert(&mut self, group_id: GroupId, group: GroupEntry) {
         self.entries.insert(group_id, group);
+        self.changing_ids.extend(group.change.map(|_| group_id));
         self.replica_sets.entry(to_replica_set(&group)).or_default().insert(group_id);
     }
 
     fn remove(&mut self, group_id: GroupId) -> Option<GroupEntry> {
         let group = self.entries.remove(&group_id)?;
+        self.changing_ids.remove(&group_id);
         let replica_set = to_replica_set(&group);
         let group_ids = self.replica_sets.get_mut(&replica_set)?;
         group_ids.remove(&group_id);
@@ -95,6 +103,7 @@ fn apply_group(node: &NodeContext, group_id: GroupId, group: GroupEntry) -> bool
             membership.restart_abort_timer((group_id, group.epoch));
         }
         membership.wakeups.rollback_check.notify_one();
+        node.request_grant_review();
     } else if previous.is_some() {
         schedule_release(node, [group_id]);
     }
@@ -110,6 +119,7 @@ fn apply_nodes_and_settings(node: &NodeContext) {
         }
         check_incarnation(node, entry.to_member());
     }
+    node.request_grant_review();
     membership.planner.is_topology_changed.set(true);
     membership.wakeups.planner.notify_one();
     membership.wakeups.rollback_check.notify_one();
@@ -142,7 +152,7 @@ pub(super) async fn release_groups(node: &NodeContext) {
             && !membership.joins.contains_group(group_id)
         {
             node.store.set_group_surplus(group_id, true);
-            node.replace_floors(group_id, []);
+            node.drop_floors(group_id);
             node.check_high_water();
         }
     }

@@ -41,6 +41,8 @@ const SLOW_MEMBER_TIMEOUT_DIVISOR: u32 = 64;
 pub(super) enum JoinError {
     #[error("the receiver would exceed its limit")]
     NotAdmitted,
+    #[error("the receiver has yet to merge its absence floors")]
+    FloorOutOfSpace,
     #[error("the replica set or epoch of group_id={0} changed")]
     GroupChanged(GroupId),
     #[error("the remaining member node_id={0} does not reply or does not vote")]
@@ -160,6 +162,12 @@ impl<'a> Join<'a> {
                 break;
             }
         }
+        // From step 2 on, the remaining members spend this node's rows on new keys (R16).
+        for source in catch_up.sources {
+            if !node.grant_rows(source).await {
+                return Err(JoinError::MemberUnavailable(source.node_id));
+            }
+        }
         node.wait_until_all_durable().await;
         Ok(ChangeRequest { group_id, expected_epoch: group.epoch, change })
     }
@@ -212,8 +220,11 @@ impl<'a> Join<'a> {
                 self.record_result(self.run_last_pass(change_id).await).map(|()| change_id)
             });
             let ready_ids: Vec<_> = join_all(passes).await.into_iter().flatten().collect();
-            node.wait_until_all_durable().await;
-            if node.membership.get_member() == Some(self.offer.change.joining) {
+            let (grants, ()) =
+                join(self.obtain_row_grants(&ready_ids), node.wait_until_all_durable()).await;
+            if self.record_result(grants).is_some()
+                && node.membership.get_member() == Some(self.offer.change.joining)
+            {
                 propose_activation(node, &ready_ids).await;
             }
         };
@@ -234,15 +245,28 @@ impl<'a> Join<'a> {
         CatchUp::new(self, group_id, group).run_pass().await.map(drop)
     }
 
+    /// Replaces any grant from an earlier partnership, whose rows are no longer kept free (R16).
+    async fn obtain_row_grants(&self, change_ids: &[ChangeId]) -> Result<(), JoinError> {
+        let requests = self.list_voters(change_ids).into_iter().map(async |voter| {
+            let is_granted = self.node.obtain_row_grant(voter.node_id).await;
+            is_granted.then_some(()).ok_or(JoinError::MemberUnavailable(voter.node_id))
+        });
+        join_all(requests).await.into_iter().collect()
+    }
+
+    fn list_voters(&self, change_ids: &[ChangeId]) -> BTreeSet<Member> {
+        (change_ids.iter().filter_map(|&change_id| get_undecided_group(self.node, change_id)))
+            .flat_map(|group| group.iter_voters())
+            .collect()
+    }
+
     /// Restarts the members' abort timers. Fails when a remaining member is silent, because its
     /// groups have no majority until the change ends.
     async fn extend_changes(&self, change_ids: &[ChangeId]) -> Result<Infallible, JoinError> {
         let node = self.node;
         let config = &node.membership.config;
         let request = ExtendChanges { changes: change_ids.to_vec() };
-        let groups =
-            change_ids.iter().filter_map(|&change_id| get_undecided_group(node, change_id));
-        let voters: BTreeSet<_> = groups.flat_map(|group| group.iter_voters()).collect();
+        let voters = self.list_voters(change_ids);
         let interval = config.change_timeout / 4;
         loop {
             sleep(interval).await;

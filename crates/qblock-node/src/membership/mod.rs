@@ -15,6 +15,7 @@ mod identity;
 mod join;
 mod metadata;
 mod outcome;
+mod partners;
 mod planner;
 mod purge;
 mod rebuild;
@@ -99,6 +100,20 @@ impl Membership {
     /// Returns `None` while the node needs a new incarnation.
     pub fn get_member(&self) -> Option<Member> {
         self.identity.member.get()
+    }
+
+    /// Returns `None` until the rollback check is over.
+    pub fn get_checked_member(&self) -> Option<Member> {
+        self.identity.get_checked_member()
+    }
+
+    /// Extends a count since this start to a number above those of all earlier starts.
+    pub fn add_boot_prefix(&self, count: u64) -> u64 {
+        (u64::from(self.identity.boot.get().boot_count) << u32::BITS) + count
+    }
+
+    pub fn wake_planner(&self) {
+        self.wakeups.planner.notify_one();
     }
 
     /// Returns the durable end of the log, which includes the journal.

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
 use qblock_protocol::message::control::RaiseEpochs;
-use qblock_protocol::message::repair::{Entry, GroupHeader};
+use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     BlockKey, BlockState, GroupEntry, GroupId, LayerId, REPLICA_COUNT, RecordKind, VolumeEntry,
@@ -91,7 +91,10 @@ pub(super) async fn handle_confirm_purge(node: &NodeContext, request: &ConfirmPu
 
 pub(super) async fn handle_purge_records(node: &NodeContext, request: &PurgeRecords) {
     let PurgeRecords(batch) = request;
-    for candidates in batch.candidates.chunks(MUTATION_BATCH_SIZE) {
+    let purgeable = batch.candidates.iter().filter(|&&other| is_purgeable(node, batch, other));
+    let candidates = Vec::from_iter(purgeable.copied());
+    let _guard = node.withhold_purged_rows(candidates.len() as u32).await;
+    for candidates in candidates.chunks(MUTATION_BATCH_SIZE) {
         node.wait_for_log_space(candidates.len(), 0).await;
         for &candidate in candidates {
             if is_purgeable(node, batch, candidate)
@@ -114,32 +117,12 @@ impl Membership {
     /// Returns whether records without payload threaten to take the table rows that slots need.
     pub(super) fn is_purge_urgent(&self) -> bool {
         let usage = self.store.get_usage();
-        let spare_row_count = usage.max_row_count.saturating_sub(usage.capacity_slots);
+        let spare_row_count =
+            usage.max_row_count.saturating_sub(usage.capacity_slots).min(usage.capacity_slots);
         let record_count = count_records_without_payload(self.store.get_required_counts());
         self.unpurgeable_count.update(|count| count.min(record_count));
         record_count > spare_row_count / 2
             && record_count - self.unpurgeable_count.get() > spare_row_count / 8
-    }
-}
-
-impl NodeContext {
-    /// Returns whether repair leaves out `entry` for now: a new record without payload that would
-    /// take a row that a slot needs, in a group that cannot purge it.
-    pub fn is_record_repair_deferred(&self, entry: &Entry) -> bool {
-        if entry.state.record.kind == RecordKind::Payload
-            || self.store.get_state(entry.key).is_some()
-        {
-            return false;
-        }
-        let (usage, state) = (self.store.get_usage(), self.cluster.state());
-        let is_absent = |member| {
-            get_member_health(&state, member) != MemberHealth::Up
-                || self.cluster.is_node_suspected(member.node_id)
-        };
-        count_records_without_payload(self.store.get_required_counts()) + usage.capacity_slots
-            >= usage.max_row_count
-            && (state.get_group(self.compute_group_id(entry.key)))
-                .is_some_and(|group| group.members.into_iter().any(is_absent))
     }
 }
 

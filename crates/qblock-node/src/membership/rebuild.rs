@@ -3,7 +3,7 @@
 //! No set of survivors is known to hold every committed record, so the node takes the highest one
 //! that any remaining disk has, whichever incarnation wrote it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::ReadCopy;
@@ -72,7 +72,7 @@ async fn collect_copies(node: &NodeContext, header: GroupHeader) -> Result<(), J
         drop_entry(node, header, key).await?;
     }
     check_epoch(node, header)?;
-    node.replace_floors(group_id, []);
+    node.replace_floors(group_id, BTreeMap::new());
     Ok(())
 }
 

@@ -12,13 +12,19 @@ fn count_excess_copies(usage: &SpaceUsage, water_mark: f64) -> usize {
     let count_excess =
         |count: u32, capacity: u32| count.saturating_sub((f64::from(capacity) * water_mark) as u32);
     let excess_slots = count_excess(usage.count_copies(), usage.capacity_slots);
-    excess_slots.max(count_excess(usage.row_count, usage.max_row_count)) as usize
+    // Promised rows count only once they leave no other, because grants take most free rows.
+    let promised_excess_count = (usage.row_count + 1)
+        .saturating_add(usage.promised_row_count)
+        .saturating_sub(usage.max_row_count);
+    let excess_rows = count_excess(usage.row_count, usage.max_row_count).max(promised_excess_count);
+    excess_slots.max(excess_rows) as usize
 }
 
 impl NodeContext {
-    /// Starts demotion if it is due. Call it after storing a copy.
+    /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
     pub fn check_high_water(&self) {
         let usage = self.store.get_usage();
+        self.check_grant_drift(&usage);
         if usage.surplus_slots + usage.cached_slots > 0 && self.is_above_high_water(&usage) {
             self.reclamation.demotion_needed.notify_one();
         }

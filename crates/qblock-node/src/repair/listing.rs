@@ -60,7 +60,7 @@ pub(crate) async fn apply_partner_listing(
     partner_id: NodeId,
     group: GroupHeader,
     selection: Selection,
-    apply: fn(&NodeContext, &Entry) -> Result<(), WriteError>,
+    apply: impl Fn(&NodeContext, &Entry) -> Result<(), WriteError>,
 ) -> Result<(), RepairError> {
     let mut pager = EntryPager::new(node, partner_id, group, selection);
     while let Some(page) = pager.fetch_page().await? {

@@ -62,7 +62,7 @@ pub(super) async fn handle_list_entries(
     let has_floors = selection == Selection::Unsettled && after.is_none();
     let page = EntryPage {
         update: create_update(node, known_revision, BTreeSet::new()),
-        floors: if has_floors { node.list_floors(group_id) } else { Vec::new() },
+        floors: if has_floors { node.journal.floors().list_floors(group_id) } else { Vec::new() },
         next: listed.get(LISTING_PAGE_SIZE - 1).map(|&(key, _)| key),
         entries: (listed.into_iter())
             .filter(|&(key, _)| node.compute_group_id(key) == group_id)

@@ -7,31 +7,34 @@ use qblock_protocol::message::block::{
     WriteReply,
 };
 use qblock_protocol::{BlockState, Content, RecordKind};
-use qblock_store::{AcceptKind, LogSequence, Reservation, Store, WriteError};
+use qblock_store::{AcceptKind, LogSequence, Reservation, WriteError};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::Session;
-use super::admission::verify_content;
+use super::admission::{ClaimResult, verify_content};
 use super::validation::{validate_ballot, validate_blocks, validate_proposals};
 use crate::context::NodeContext;
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
+use crate::rows::RowClaim;
 
 pub(super) async fn handle_prepare(
     session: Rc<Session>,
     request: Prepare,
 ) -> VoteResult<Result<BlockState, BlockError>> {
     let node = &session.node;
-    let Prepare { header, key, ballot, is_write_back } = request;
+    let Prepare { header, key, ballot, stored_epoch } = request;
     validate_blocks(header, node.config.store.group_count, [key.block_index].into_iter())?;
+    node.check_header(header)?;
+    let claim = node.claim_rows_if_new(header, key, stored_epoch);
     node.wait_for_log_space(1, 0).await;
     let volume = node.check_header(header)?;
     validate_ballot(&volume, key, ballot)?;
     node.counters.borrow_mut().prepare_count += 1;
     let result = node.check_ballot(&volume, key, ballot).and_then(|state| {
-        let prepare = if is_write_back { Store::prepare_write_back } else { Store::prepare };
-        prepare(&node.store, key, ballot, state)
-            .map_err(|error| node.convert_write_error(error))?;
+        let claim = node.check_new_key(header, key, stored_epoch, claim, || false)?;
+        node.store.prepare(key, ballot, state).map_err(|error| node.convert_write_error(error))?;
+        claim.spend_rows(key.volume_id);
         Ok(node.get_block_state(key))
     });
     Ok(node.cast_vote(node.store.get_block_sequence(key), result).await)
@@ -69,6 +72,10 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         reservations.push(reservation);
         patch_bytes += session.get_patch_bytes(proposal);
     }
+    let claims: SmallVec<[_; 1]> = proposals
+        .iter()
+        .map(|proposal| session.claim_accept_rows(header, mode, proposal))
+        .collect();
     node.wait_for_log_space(proposals.len(), patch_bytes).await;
 
     let volume = node.check_header(header).inspect_err(|_| {
@@ -87,15 +94,23 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let mut sequence = LogSequence::default();
     let mut written_bytes = 0;
     let mut results = Vec::with_capacity(proposals.len());
-    for (proposal, reservation) in proposals.into_iter().zip(reservations) {
-        let result =
-            match fence_result.and(node.check_ballot(&volume, proposal.key, proposal.ballot)) {
-                Ok(_) => session.accept_proposal(proposal, admission, kind, reservation),
-                Err(error) => {
-                    session.hold_refused_slot(&proposal, reservation.unwrap_or_default());
-                    Err(error)
-                }
+    for ((proposal, reservation), claim) in proposals.into_iter().zip(reservations).zip(claims) {
+        let Proposal { key, ballot, record, stored_epoch, .. } = proposal;
+        let claim = fence_result.and(node.check_ballot(&volume, key, ballot)).and_then(|_| {
+            let has_slot = || {
+                reservation.as_ref().is_ok_and(|slots| slots.slot_count() > 0)
+                    || session.has_staged_slot(key, record.version)
             };
+            node.check_new_key(header, key, stored_epoch, claim, has_slot)
+        });
+        let result = match claim {
+            Ok(claim) => (session.accept_proposal(proposal, admission, kind, reservation))
+                .inspect(|_| claim.spend_rows(key.volume_id)),
+            Err(error) => {
+                session.hold_refused_slot(&proposal, reservation.unwrap_or_default());
+                Err(error)
+            }
+        };
         results.push(result.map(|(proposal_sequence, content_bytes)| {
             sequence = sequence.max(proposal_sequence);
             written_bytes += content_bytes;
@@ -109,7 +124,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
 
     drop((credit_slots, write_guard));
     let credits = session.refill_credits(Instant::now());
-    let vote = node.cast_vote(sequence, WriteReply { credits, results }).await;
+    let vote = node.cast_vote(sequence, WriteReply { credits, results, row_refusal: None }).await;
     node.pacer.record_foreground_latency(start_time.elapsed());
     Ok(vote)
 }
@@ -171,9 +186,6 @@ impl Session {
             && !matches!(admission, Admission::WriteBack | Admission::Repair)
         {
             reservation = node.take_credit_slot(proposal, credit_slots);
-            if admission == Admission::Unreserved && reservation.slot_count() == 0 {
-                node.admit_record(key)?;
-            }
         }
         if reservation.slot_count() == 0
             && matches!(proposal.content, Content::Block(_))
@@ -183,6 +195,24 @@ impl Session {
             return self.reserve_slot(key, admission).await;
         }
         Ok(reservation)
+    }
+
+    /// Renews the claim of a staged key, because the group's members can have changed since.
+    fn claim_accept_rows(
+        &self,
+        header: VoteHeader,
+        mode: AcceptMode,
+        proposal: &Proposal,
+    ) -> ClaimResult {
+        let Proposal { key, record, stored_epoch, .. } = *proposal;
+        if let Some(block) = self.space.borrow_mut().staged.get_mut(&(key, record.version)) {
+            block.claim = None;
+        }
+        // Every member has reserved a row together with the slot.
+        if matches!(mode, AcceptMode::OnePhase(_)) && record.kind == RecordKind::Payload {
+            return Ok(Some(RowClaim::default()));
+        }
+        self.node.claim_rows_if_new(header, key, stored_epoch)
     }
 
     /// Returns the size of the pages that accepting `proposal` writes to the log.

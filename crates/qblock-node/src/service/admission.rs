@@ -1,12 +1,22 @@
 //! Decides whether a proposal may be stored, and from which space (R2, R3, R14).
 
-use qblock_protocol::message::block::{Admission, BlockError, Proposal};
-use qblock_protocol::{Ballot, BallotRejected, BlockKey, BlockState, RecordKind, VolumeEntry};
+use qblock_protocol::message::block::{Admission, BlockError, Proposal, RowRefusal, VoteHeader};
+use qblock_protocol::{
+    Ballot, BallotRejected, BlockKey, BlockState, GroupEpoch, RecordKind, VolumeEntry,
+};
 use qblock_store::{Reservation, SpaceClass, WriteError};
 
 use super::Session;
 use crate::context::NodeContext;
 use crate::membership::ReclamationForecast;
+use crate::rows::RowClaim;
+
+/// The sender retries, or completes the write on the other members.
+const BUSY: BlockError =
+    BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true };
+
+/// `None` if the key was not new.
+pub(super) type ClaimResult = Result<Option<RowClaim>, RowRefusal>;
 
 pub(super) fn verify_content(proposal: &Proposal) -> Result<(), BlockError> {
     (proposal.content.get_pages())
@@ -48,12 +58,50 @@ impl NodeContext {
         credit_slots.split_off(1)
     }
 
-    /// Admits the record of a write that has no reservation.
-    pub(super) fn admit_record(&self, key: BlockKey) -> Result<(), BlockError> {
-        if self.store.has_free_rows() || self.store.get_state(key).is_some() {
-            return Ok(());
+    /// Returns whether storing `key` may add a key to the group, which needs a row on every member.
+    pub(super) fn is_new_key(
+        &self,
+        header: VoteHeader,
+        key: BlockKey,
+        stored_epoch: Option<GroupEpoch>,
+    ) -> bool {
+        stored_epoch < Some(header.group_epoch) && self.store.get_state(key).is_none()
+    }
+
+    /// Admits a new key that has no reservation.
+    pub(super) fn check_spare_row(&self) -> Result<(), BlockError> {
+        if self.store.count_spare_rows() > 0 { Ok(()) } else { Err(self.refuse_for_space(false)) }
+    }
+
+    /// Claims the other members' rows if `key` is new (R16).
+    pub(super) fn claim_rows_if_new(
+        &self,
+        header: VoteHeader,
+        key: BlockKey,
+        stored_epoch: Option<GroupEpoch>,
+    ) -> ClaimResult {
+        let is_new = self.is_new_key(header, key, stored_epoch);
+        is_new.then(|| self.claim_rows(header.group_id)).transpose()
+    }
+
+    /// Checks that every member has a row for `key`, in the step that stores it. Returns the rows
+    /// that storing it spends.
+    pub(super) fn check_new_key(
+        &self,
+        header: VoteHeader,
+        key: BlockKey,
+        stored_epoch: Option<GroupEpoch>,
+        claim: ClaimResult,
+        has_reservation: impl FnOnce() -> bool,
+    ) -> Result<RowClaim, BlockError> {
+        if !self.is_new_key(header, key, stored_epoch) {
+            return Ok(RowClaim::default());
         }
-        Err(self.refuse_for_space(false))
+        if !has_reservation() {
+            self.check_spare_row()?;
+        }
+        // Without a claim, the key was purged while the request waited.
+        claim?.ok_or(BUSY)
     }
 
     async fn reserve_in_class(&self, class: SpaceClass) -> Result<Reservation, WriteError> {
@@ -75,10 +123,7 @@ impl NodeContext {
             WriteError::BlockRequired { .. } | WriteError::NotReserved { .. } => {
                 BlockError::BlockRequired
             }
-            // The sender retries, or completes the write on the other members.
-            WriteError::Busy { .. } | WriteError::Failed(_) => {
-                BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true }
-            }
+            WriteError::Busy { .. } | WriteError::Failed(_) => BUSY,
         }
     }
 

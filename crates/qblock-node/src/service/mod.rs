@@ -22,10 +22,11 @@ use std::rc::Rc;
 use qblock_rpc::Router;
 
 pub(crate) use self::copies::CopyFetches;
+pub(crate) use self::floor::run_floor_merging;
 pub(crate) use self::retention::{Retention, run_retention};
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;
-use crate::{membership, repair};
+use crate::{membership, repair, rows};
 
 pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
     let (node, cluster) = (node.clone(), node.cluster.clone());
@@ -54,5 +55,5 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(inspect::handle_locate_block)
         .route(inspect::handle_get_node_report)
         .route(inspect::handle_get_volume_usage);
-    membership::add_routes(repair::add_routes(router))
+    membership::add_routes(repair::add_routes(rows::add_routes(router)))
 }

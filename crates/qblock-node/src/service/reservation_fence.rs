@@ -39,10 +39,10 @@ impl NodeContext {
     /// Returns whether `partner` is a member of the group, and this node is one or is joining it.
     fn is_group_shared(&self, group_id: GroupId, partner: Member) -> bool {
         self.cluster.state().get_group(group_id).is_some_and(|group| {
-            let joining = group.change.map(|change| change.joining);
-            let mut members = group.members.into_iter().chain(joining);
             group.members.contains(&partner)
-                && members.any(|member| Some(member) == self.membership.get_member())
+                && group
+                    .iter_participants()
+                    .any(|member| Some(member) == self.membership.get_member())
         })
     }
 

@@ -59,8 +59,7 @@ impl Session {
 
 impl NodeContext {
     pub(super) fn get_reservation_epoch(&self) -> ReservationEpoch {
-        let boot_count = u64::from(self.membership.get_position().boot_count);
-        ReservationEpoch::new((boot_count << u32::BITS) + self.retention.epoch_count.get())
+        ReservationEpoch::new(self.membership.add_boot_prefix(self.retention.epoch_count.get()))
     }
 
     fn raise_reservation_epoch(&self) -> ReservationEpoch {
@@ -139,9 +138,7 @@ impl NodeContext {
     fn list_fence_recipients(&self) -> BTreeSet<NodeId> {
         let (state, own_member) = (self.cluster.state(), self.membership.get_member());
         (self.membership.list_local_groups().into_iter())
-            .flat_map(|(_, group)| {
-                group.members.into_iter().chain(group.change.map(|change| change.joining))
-            })
+            .flat_map(|(_, group)| group.iter_participants())
             .filter(|&member| Some(member) != own_member && !state.is_member_lost(member))
             .map(|member| member.node_id)
             .collect()
@@ -159,7 +156,10 @@ impl NodeContext {
         let mut batches = self.retention.batches.borrow_mut();
         batches
             .retain(|batch| batch.end_epoch > fenced_epoch || batch.first_epoch < exclusion_epoch);
-        self.set_retained_slots(batches.iter().map(|batch| batch.slot_count).sum());
+        let slot_count = batches.iter().map(|batch| batch.slot_count).sum();
+        // A write that relied on a released slot is committed, but this node may lack its key (R16).
+        self.add_unconfirmed_rows(self.retention.slot_count.get() - slot_count);
+        self.set_retained_slots(slot_count);
     }
 }
 

@@ -15,6 +15,7 @@ use super::Session;
 use super::admission::verify_content;
 use super::validation::validate_proposals;
 use crate::context::NodeContext;
+use crate::rows::RowClaim;
 
 pub(super) struct StagedBlock {
     pub content: StagedContent,
@@ -22,6 +23,8 @@ pub(super) struct StagedBlock {
     /// Size of the pages if the content is a patch.
     pub patch_bytes: usize,
     pub stage_time: Instant,
+    /// The other members' rows for a new key.
+    pub claim: Option<RowClaim>,
 }
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
@@ -45,13 +48,21 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     }
     let earlier_demand = node.sum_earlier_demand(age);
     let mut results = Vec::with_capacity(proposals.len());
+    let mut row_refusal = None;
     for proposal in proposals {
+        let Proposal { key, record, stored_epoch, .. } = proposal;
         let mut result = session
-            .stage_proposal(&volume, proposal, earlier_demand.slot_count, &mut credit_slots)
+            .stage_proposal(header, &volume, proposal, earlier_demand.slot_count, &mut credit_slots)
             .await;
         // The repair of a write that proceeds without this node would take freed space too.
         if let Err(BlockError::OutOfSpace { is_repair_expected, .. }) = &mut result {
             *is_repair_expected &= !earlier_demand.is_blocked;
+        }
+        if let Some(block) = session.space.borrow_mut().staged.get_mut(&(key, record.version)) {
+            match node.claim_rows_if_new(header, key, stored_epoch) {
+                Ok(claim) => block.claim = claim,
+                Err(refusal) => row_refusal = Some(refusal),
+            }
         }
         results.push(result);
     }
@@ -62,7 +73,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     session.retain_slots(refused_count.min(credit_slots.slot_count()));
     drop((credit_slots, write_guard));
     let credits = CreditGrant { epoch, ..session.refill_credits(Instant::now()) };
-    Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results }).await)
+    Ok(node.cast_vote(LogSequence::default(), WriteReply { credits, results, row_refusal }).await)
 }
 
 pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
@@ -123,6 +134,7 @@ impl Session {
     /// A new block leaves `awaited_slots` to earlier writes.
     async fn stage_proposal(
         &self,
+        header: VoteHeader,
         volume: &VolumeEntry,
         proposal: Proposal,
         awaited_slots: u32,
@@ -140,7 +152,12 @@ impl Session {
             None => node.take_credit_slot(&proposal, credit_slots),
         };
         if reservation.slot_count() == 0 {
-            node.admit_record(key)?;
+            if !node.lacks_payload(&proposal) && node.is_new_key(header, key, proposal.stored_epoch)
+            {
+                // This also waits until the table has grown.
+                node.wait_for_log_space(1, 0).await;
+                node.check_spare_row()?;
+            }
             if node.lacks_payload(&proposal) && !has_base {
                 let available_slots = node.store.count_available_slots(SpaceClass::NewBlock);
                 if (1..=awaited_slots).contains(&available_slots) && !node.store.has_slot(key) {
@@ -168,7 +185,8 @@ impl Session {
             Content::Omitted | Content::Block(_) => 0,
         };
         let content = self.node.store.stage(content, reservation)?;
-        let block = StagedBlock { content, has_slot, patch_bytes, stage_time: Instant::now() };
+        let block =
+            StagedBlock { content, has_slot, patch_bytes, stage_time: Instant::now(), claim: None };
         self.space.borrow_mut().staged.insert((key, version), block);
         Ok(())
     }

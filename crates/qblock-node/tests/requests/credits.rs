@@ -82,7 +82,10 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
     const SLOT_COUNT: u32 = 3936;
     run_test(SLOT_COUNT, async |cluster| {
         // Only one node holds the data, which keeps the test small.
-        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        for index in [1, 2] {
+            wait_until(|| cluster.count_granted_rows(0, index) >= SLOT_COUNT * 94 / 100).await;
+            cluster.stop_node(index);
+        }
         cluster.write_blocks(&[0], 0..SLOT_COUNT * 94 / 100, 1).await;
         let mut granted_total = request_credits(cluster.connection(0), 32).await;
 

@@ -87,7 +87,8 @@ fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
         detach_uncleanly(cluster).await;
         let (key, ballot) = (create_key(0, 0), Ballot::from_fence(NEXT_EPOCH));
         let (record, content) = (Record::ABSENT, Content::Omitted);
-        let proposal = Proposal { key, ballot, record, content, committed_ballot: None };
+        let proposal =
+            Proposal { key, ballot, record, content, committed_ballot: None, stored_epoch: None };
         let admission = Admission::WriteBack;
         cluster.send_accept(0, admission, &proposal).await.unwrap();
 

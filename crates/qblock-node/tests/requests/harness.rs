@@ -105,6 +105,9 @@ impl TestCluster {
         let mut cluster =
             Self { network, nodes, disks, servers, connections: Vec::new(), volume, slot_count };
         cluster.connections = ALL_NODES.map(|index| cluster.open_connection(index)).into();
+        for (holder, grantor) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+            wait_until(|| cluster.count_granted_rows(holder, grantor) > 0).await;
+        }
         cluster
     }
 
@@ -128,6 +131,11 @@ impl TestCluster {
 
     pub fn get_usage(&self, index: usize) -> SpaceUsage {
         self.nodes[index].store().get_usage()
+    }
+
+    pub fn count_granted_rows(&self, holder_index: usize, grantor_index: usize) -> u32 {
+        let grantor_id = self.nodes[grantor_index].get_member().unwrap().node_id;
+        self.nodes[holder_index].get_held_grant(grantor_id).map_or(0, |grant| grant.count_unspent())
     }
 
     pub fn stop_node(&self, index: usize) {
@@ -177,6 +185,7 @@ impl TestCluster {
             record: Record { version, kind: RecordKind::Payload },
             content: Content::Block(create_pages(key)),
             committed_ballot: None,
+            stored_epoch: None,
         }
     }
 
@@ -225,7 +234,7 @@ impl TestCluster {
         let header = self.create_header();
         let ballot = Ballot::from_fence(header.attach_epoch).to_next_round(1);
         self.connections[index]
-            .call(&Prepare { header, key, ballot, is_write_back: false })
+            .call(&Prepare { header, key, ballot, stored_epoch: None })
             .await
             .unwrap()
             .unwrap()

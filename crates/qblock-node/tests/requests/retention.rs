@@ -159,7 +159,7 @@ fn retains_only_reserved_slots_of_refused_one_phase_writes() {
         let (key, ballot) = (rejected.key, rejected.ballot.to_next_round(1));
         cluster
             .connection(0)
-            .call(&Prepare { header, key, ballot, is_write_back: false })
+            .call(&Prepare { header, key, ballot, stored_epoch: None })
             .await
             .unwrap()
             .unwrap();

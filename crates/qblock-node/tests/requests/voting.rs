@@ -147,7 +147,7 @@ fn rejects_accept_below_prepared_ballot() {
             header,
             key: proposal.key,
             ballot: proposal.ballot.to_next_round(1),
-            is_write_back: false,
+            stored_epoch: None,
         };
         cluster.connection(0).call(&prepare).await.unwrap().unwrap().value.unwrap();
 
@@ -178,5 +178,29 @@ fn rejects_write_back_below_fence() {
         let result = cluster.send_accept(0, admission, &proposal).await;
 
         assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");
+    });
+}
+
+#[test]
+fn refuses_new_tombstone_when_all_free_rows_are_promised() {
+    run_test(32, async |cluster| {
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        let usage = cluster.get_usage(0);
+        let spare_count = usage.max_row_count - usage.promised_row_count;
+        let send_tombstone = async |block_index, stored_epoch| {
+            let mut proposal = cluster.create_proposal(block_index, 1);
+            proposal.record.kind = RecordKind::Tombstone;
+            (proposal.content, proposal.stored_epoch) = (Content::Omitted, stored_epoch);
+            cluster.send_accept(0, Admission::Unreserved, &proposal).await
+        };
+        let current_epoch = Some(cluster.create_header().group_epoch);
+        for block_index in 0..spare_count {
+            send_tombstone(block_index, current_epoch).await.unwrap();
+        }
+
+        let result = send_tombstone(spare_count, None).await;
+
+        assert!(matches!(result, Err(BlockError::OutOfSpace { .. })), "result={result:?}");
+        assert_eq!(send_tombstone(spare_count, current_epoch).await, Ok(()));
     });
 }

@@ -111,7 +111,7 @@ pub enum VoteError {
     Abstained,
     #[error("invalid request: {0}")]
     Invalid(String),
-    #[error("the node has no space for an absence floor or for its entries")]
+    #[error("the node has no space for an absence floor until it has merged others")]
     FloorOutOfSpace,
 }
 
@@ -180,8 +180,8 @@ pub struct Prepare {
     pub header: VoteHeader,
     pub key: BlockKey,
     pub ballot: Ballot,
-    /// Whether the key's record may be uncommitted, so that the node may use its write-back rows.
-    pub is_write_back: bool,
+    /// See [`Proposal::stored_epoch`].
+    pub stored_epoch: Option<GroupEpoch>,
 }
 
 /// A record proposed for one block.
@@ -193,6 +193,9 @@ pub struct Proposal {
     pub content: Content,
     /// A ballot of this key that is known committed. The node applies this commit mark first.
     pub committed_ballot: Option<Ballot>,
+    /// The latest group epoch in which a member is known to hold the key. In any other the key may
+    /// be new, and then needs a row on every member (R16).
+    pub stored_epoch: Option<GroupEpoch>,
 }
 
 /// Reserves space for proposals of one stripe and holds their content, without accepting them (R2).
@@ -254,6 +257,23 @@ pub struct WriteReply {
     pub credits: CreditGrant,
     /// One result for each proposal, in order.
     pub results: Vec<Result<(), BlockError>>,
+    /// Set if a staged key lacks another member's row, so that only a one-phase accept can succeed.
+    pub row_refusal: Option<RowRefusal>,
+}
+
+/// A member whose grant has no row for a new key (R16).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowRefusal {
+    /// Whether the member may soon grant more rows, or be replaced.
+    pub is_grant_expected: bool,
+    pub node_id: NodeId,
+}
+
+impl From<RowRefusal> for BlockError {
+    fn from(refusal: RowRefusal) -> Self {
+        let is_reclamation_expected = refusal.is_grant_expected;
+        Self::OutOfSpace { is_reclamation_expected, is_repair_expected: false }
+    }
 }
 
 /// A connection's use of credits. One credit reserves the space for one block.

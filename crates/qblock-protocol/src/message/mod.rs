@@ -6,4 +6,5 @@ pub mod change;
 pub mod control;
 pub mod inspect;
 pub mod repair;
+pub mod rows;
 pub mod session;

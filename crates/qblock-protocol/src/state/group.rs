@@ -49,10 +49,14 @@ impl GroupEntry {
         self.iter_voters().any(|voter| voter == member)
     }
 
+    /// Iterates over the members and the joining member.
+    pub fn iter_participants(&self) -> impl Iterator<Item = Member> + use<> {
+        self.members.into_iter().chain(self.change.map(|change| change.joining))
+    }
+
     /// Returns whether any incarnation of `node_id` is a member or is joining.
     pub fn involves_node(&self, node_id: NodeId) -> bool {
-        let joining = self.change.map(|change| change.joining);
-        self.members.into_iter().chain(joining).any(|member| member.node_id == node_id)
+        self.iter_participants().any(|member| member.node_id == node_id)
     }
 
     /// Returns the entry that follows from the decided `outcome`, or `None` without a change.

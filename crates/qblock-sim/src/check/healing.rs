@@ -76,6 +76,15 @@ impl Cluster {
                     "{name} has an old epoch of group_id={group_id}"
                 );
                 require!(node.is_voting(group_id), "{name} abstains in group_id={group_id}");
+                for grantor in group.members.iter().filter(|&grantor| grantor != member) {
+                    let account = node.get_held_grant(grantor.node_id).map(|grant| grant.account);
+                    require!(
+                        account.is_some_and(
+                            |account| (account.grantor, account.holder) == (*grantor, *member)
+                        ),
+                        "{name} has no rows of grantor={grantor:?}"
+                    );
+                }
                 let entry =
                     state.get_node(member.node_id).filter(|entry| entry.to_member() == *member);
                 require!(

@@ -27,6 +27,7 @@ pub use self::options::ClusterOptions;
 use crate::check::copies::CopyMonitor;
 use crate::check::groups::GroupLog;
 use crate::check::history::Recorder;
+use crate::check::rows::check_rows;
 use crate::check::votes::VoteLog;
 use crate::logging::initialize_logging;
 use crate::runtime::run_on_virtual_clock;
@@ -166,6 +167,7 @@ impl Cluster {
         loop {
             sleep(CHECK_INTERVAL).await;
             self.copies.borrow_mut().check_cluster(self);
+            check_rows(self);
         }
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use qblock_protocol::Method;
-use qblock_protocol::message::{block, change, control, repair, session};
+use qblock_protocol::message::{block, change, control, repair, rows, session};
 use qblock_rpc::{Frame, FrameKind};
 use serde::de::DeserializeOwned;
 
@@ -84,6 +84,7 @@ impl fmt::Display for Message {
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+            rows: GrantRows, RequestRows;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
                 ConfirmPurge, PurgeRecords;
         }

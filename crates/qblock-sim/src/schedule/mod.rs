@@ -151,6 +151,7 @@ fn configure_node(config: &mut NodeConfig, rng: &mut SmallRng) {
     config.membership.rebalance_delay = Duration::from_secs(pick_item(rng, &[0, 10]));
     config.store.max_pending_versions = pick_item(rng, &[2, 16]);
     config.store.payload_cache_bytes = pick_item(rng, &[0, 256 << 10]);
+    config.floor_merge_fraction = pick_item(rng, &[0.0, 0.5]);
 }
 
 fn pick_item<T: Clone>(rng: &mut SmallRng, items: &[T]) -> T {

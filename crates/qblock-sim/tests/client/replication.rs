@@ -41,7 +41,8 @@ fn acknowledges_without_waiting_for_paused_or_killed_member() {
             write_data(&volume, 0, BLOCK, 0).await;
             inject_fault(cluster, "node-1");
 
-            for index in 1..40 {
+            // New blocks are staged to claim the absent member's rows, and overwrites are not.
+            for index in (1..40).chain(1..40) {
                 let duration =
                     measure_duration(write_data(&volume, index * BLOCK, BLOCK, index)).await;
                 assert!(duration < create_config("").third_reservation_timeout, "{duration:?}");
@@ -150,7 +151,7 @@ fn completes_write_after_higher_promise_to_reader() {
         let version =
             cluster.get_node("node-0").unwrap().store().get_state(key).unwrap().record.version;
         let next_ballot: Ballot = Version { sequence: version.sequence + 1, ..version }.to_ballot();
-        client.cluster().resolve_block(key, next_ballot, true).await.unwrap();
+        client.cluster().resolve_block(key, next_ballot, None).await.unwrap();
 
         let patch = write_data(&volume, 0, PAGE, 2).await;
 
@@ -240,7 +241,7 @@ fn reads_parent_after_resolution_of_unwritten_block_of_clone() {
 
         client
             .cluster()
-            .resolve_block(get_head_key(cluster, &clone, 0), Ballot::ZERO, true)
+            .resolve_block(get_head_key(cluster, &clone, 0), Ballot::ZERO, None)
             .await
             .unwrap();
 

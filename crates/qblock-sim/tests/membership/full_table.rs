@@ -2,17 +2,15 @@
 
 use std::rc::Rc;
 
-use futures::future::join_all;
 use qblock_client::ErrorKind;
 use qblock_protocol::PAGES_PER_BLOCK;
-use qblock_protocol::message::block::{Commit, Prepare};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::support::{
     OBSERVATION_PERIOD, READER, VOLUME, WRITER, discard_block, get_first_page, get_usage,
-    kill_controllers, read_block, wait_until_true, write_block,
+    kill_controllers, read_block, sum_counters, wait_until_true, write_block,
 };
 
 /// These blocks hold data. They follow the tombstones in every listing.
@@ -82,7 +80,7 @@ fn frees_rows_by_volume_deletion_during_outage() {
 }
 
 #[test]
-fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows() {
+fn reads_live_blocks_through_small_member_that_missed_all_tombstones() {
     let options =
         ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
     Cluster::run(options, async |cluster| {
@@ -92,7 +90,7 @@ fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows
         cluster.kill_process("node-0");
         cluster.start_process("node-2");
         sleep(OBSERVATION_PERIOD).await;
-        // With controllers the reader must follow R5, which needs a row on node-2 for each block.
+        // R5 needs a row on node-2 for each block.
         assert_live_values(&cluster, &values).await;
         kill_controllers(&cluster);
 
@@ -104,7 +102,7 @@ fn reads_live_blocks_through_member_that_missed_more_tombstones_than_it_has_rows
 }
 
 #[test]
-fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_without_rows() {
+fn reads_discarded_and_unwritten_blocks_without_controllers_through_small_member() {
     let options =
         ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
     Cluster::run(options, async |cluster| {
@@ -114,8 +112,6 @@ fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_witho
         cluster.start_process("node-2");
         sleep(OBSERVATION_PERIOD).await;
         let pages = 0..200 * PAGES_PER_BLOCK as u64;
-        // R5 applies while the controllers are reachable, and needs more rows than node-2 has.
-        cluster.read(READER, VOLUME, pages.clone()).await.unwrap_err();
 
         kill_controllers(&cluster);
         let gateway = cluster.add_gateway();
@@ -133,39 +129,7 @@ fn reads_discarded_and_unwritten_blocks_without_controllers_through_member_witho
 }
 
 #[test]
-fn reads_blocks_without_commit_marks_through_member_whose_table_repair_has_filled() {
-    let options =
-        ClusterOptions { node_slot_counts: vec![200, 200, 32], ..ClusterOptions::default() };
-    Cluster::run(options, async |cluster| {
-        cluster.create_volume(VOLUME, false).await.unwrap();
-        cluster.kill_process("node-2");
-        let mut values = Vec::new();
-        for block_index in 0..100 {
-            values.push(write_block(&cluster, block_index).await);
-        }
-        sleep(OBSERVATION_PERIOD).await;
-        let network = cluster.network();
-        network.add_rule(RuleAction::Drop, Message::is_request::<Commit>);
-        values.extend(join_all((100..104).map(|index| write_block(&cluster, index))).await);
-        cluster.kill_process(WRITER);
-        cluster.kill_process("node-0");
-        kill_controllers(&cluster);
-
-        // Repair wins its race with the resolution of the pending blocks.
-        network.add_rule(RuleAction::Hold, Message::is_request::<Prepare>);
-        cluster.start_process("node-2");
-        sleep(OBSERVATION_PERIOD).await;
-        network.remove_faults();
-
-        let gateway = cluster.add_gateway();
-        for (block_index, value) in (0..).zip(values) {
-            assert_eq!(read_block(&cluster, &gateway, block_index).await, value);
-        }
-    });
-}
-
-#[test]
-fn reads_snapshot_from_before_unclean_attachment_through_member_without_rows() {
+fn reads_snapshot_from_before_unclean_attachment_without_resolution() {
     let options =
         ClusterOptions { node_slot_counts: vec![100, 100, 32], ..ClusterOptions::default() };
     Cluster::run(options, async |cluster| {
@@ -184,5 +148,6 @@ fn reads_snapshot_from_before_unclean_attachment_through_member_without_rows() {
 
         assert!(discarded.unwrap().iter().all(|&value| value == 0));
         assert!(cluster.is_hole(READER, &export, 0).await.unwrap());
+        assert_eq!(sum_counters(&cluster, "prepare_count"), 0);
     });
 }

@@ -8,5 +8,6 @@ mod planner;
 mod priority;
 mod purge;
 mod rejoin;
+mod row_grants;
 mod slow_member;
 mod support;

@@ -1,5 +1,6 @@
 //! Directed tests of a node's background work: repair, resolution and reclamation.
 
+mod floors;
 mod reclamation;
 mod repair;
 mod resolution;

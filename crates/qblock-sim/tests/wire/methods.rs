@@ -1,6 +1,6 @@
 //! The methods of `qblock-protocol`, without their types.
 
-use qblock_protocol::message::{authority, block, change, control, inspect, repair, session};
+use qblock_protocol::message::{authority, block, change, control, inspect, repair, rows, session};
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -54,6 +54,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, PrepareRebuild, RestoreState, RemoveController;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+    rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies;

@@ -8,8 +8,10 @@ use crate::StoreConfig;
 
 /// Length of the start of the data file, which holds the two copies of the superblock.
 pub const SUPERBLOCK_AREA_BYTES: u64 = 64 << 10;
-/// The second row is for keys without payload, mostly tombstones.
+/// The second row is for keys without payload: tombstones, and keys that the node has missed.
 const ROWS_PER_SLOT: u32 = 2;
+/// The first 1 GiB of slots has a third row, so that partners can fill them all during an outage.
+const MAX_THIRD_ROWS: u32 = 1 << 14;
 /// Part of the quota that is left for the data directory itself and the process's lock file.
 const DIRECTORY_BYTES: u64 = 2 * PAGE_BYTES as u64;
 /// 64 TiB, which keeps sums of row and slot counts within `u32`.
@@ -82,7 +84,8 @@ impl Layout {
 
     /// Returns the number of rows that the quota provides for `slot_count` slots.
     pub fn compute_row_count(slot_count: u32) -> u32 {
-        (slot_count * ROWS_PER_SLOT).next_multiple_of(ROWS_PER_PAGE)
+        (slot_count * ROWS_PER_SLOT + slot_count.min(MAX_THIRD_ROWS))
+            .next_multiple_of(ROWS_PER_PAGE)
     }
 
     pub fn compute_quota_bytes(self, slot_count: u32) -> u64 {

@@ -41,18 +41,13 @@ impl Edit {
 }
 
 impl State {
-    /// Checks the log and table space for a mutation. A new key must leave `spare_row_count` rows.
-    pub(super) fn start_edit(
-        &self,
-        copy_key: CopyKey,
-        spare_row_count: u32,
-    ) -> Result<Edit, WriteError> {
+    /// Checks the log and table space for a mutation.
+    pub(super) fn start_edit(&self, copy_key: CopyKey) -> Result<Edit, WriteError> {
         self.log.check_space(0)?;
         if let Some(entry) = self.index.get_copy(copy_key) {
             return Ok(Edit::from_entry(copy_key, entry));
         }
         let row_index = (self.rows.find_lowest_free())
-            .filter(|_| self.rows.count_free() > spare_row_count)
             .ok_or(WriteError::TableFull { row_count: self.rows.used_count() })?;
         let new = Entry::new(RowIndex(row_index), BlockState::UNWRITTEN);
         Ok(Edit { copy_key, old: None, new, successor: None })

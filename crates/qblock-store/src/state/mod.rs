@@ -12,6 +12,7 @@ mod mutation;
 mod overlay;
 mod read;
 mod row_map;
+mod rows;
 mod slots;
 mod space;
 

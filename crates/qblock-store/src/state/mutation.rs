@@ -24,11 +24,8 @@ impl State {
         key: BlockKey,
         ballot: Ballot,
         initial_state: BlockState,
-        is_write_back: bool,
     ) -> Result<(), WriteError> {
-        let spare_row_count =
-            if is_write_back { self.count_reserved_rows() } else { self.count_withheld_rows() };
-        let mut edit = self.start_edit(CopyKey::for_entry(key), spare_row_count)?;
+        let mut edit = self.start_edit(CopyKey::for_entry(key))?;
         if edit.old.is_none() {
             assert_eq!(initial_state.record, Record::ABSENT, "{key}");
             edit.new.base = initial_state;
@@ -48,12 +45,7 @@ impl State {
         kind: AcceptKind,
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
-        let spare_row_count = match (record.kind, content) {
-            (RecordKind::Payload, Some(_)) => 0,
-            (RecordKind::Tombstone, Some(_)) if ballot.round == 0 => self.count_protected_rows(),
-            _ => self.count_reserved_rows(),
-        };
-        let mut edit = self.start_edit(CopyKey::for_entry(key), spare_row_count)?;
+        let mut edit = self.start_edit(CopyKey::for_entry(key))?;
         if let (None, AcceptKind::PersistOnly { floor }) = (&edit.old, kind) {
             edit.new.base = BlockState::from_floor(floor);
         }
@@ -136,7 +128,7 @@ impl State {
         block: Option<&Pages>,
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
-        let mut edit = self.start_install(key, block)?;
+        let mut edit = self.start_edit(CopyKey::for_entry(key))?;
         let base = edit.new.base;
         let later = (edit.new.pending.iter())
             .find(|pending| pending.record == record && pending.ballot > ballot)
@@ -170,7 +162,10 @@ impl State {
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
         let BlockState { prepared, ballot, record, is_committed, is_replicated, .. } = new_state;
-        let mut edit = self.start_install(key, block)?;
+        let mut edit = self.start_edit(CopyKey::for_entry(key))?;
+        if edit.old.is_none() && reservation.slot_count() == 0 && self.count_spare_rows() == 0 {
+            return Err(WriteError::TableFull { row_count: self.rows.used_count() });
+        }
         let payload = self.reuse_or_store_payload(key, &edit.new, record, block, reservation)?;
         edit.new.pending.clear();
         edit.new.base.prepared = prepared;
@@ -189,7 +184,7 @@ impl State {
         block: &Pages,
         reservation: &mut Reservation,
     ) -> Result<bool, WriteError> {
-        let mut edit = self.start_edit(CopyKey::for_cached_copy(key), 0)?;
+        let mut edit = self.start_edit(CopyKey::for_cached_copy(key))?;
         if edit.new.base.record.version > version {
             return Ok(false);
         }
@@ -210,7 +205,7 @@ impl State {
         block: &Pages,
         reservation: &mut Reservation,
     ) -> Result<(), WriteError> {
-        let mut edit = self.start_edit(copy_key, 0)?;
+        let mut edit = self.start_edit(copy_key)?;
         if edit.new.find_slot_version(slot_index) != Some(version)
             || self.slots.allocator.find_lowest_free() > Some(slot_index.0)
         {
@@ -231,7 +226,7 @@ impl State {
         key: BlockKey,
         slot_index: SlotIndex,
     ) -> Result<(), WriteError> {
-        let mut edit = self.start_edit(CopyKey::for_entry(key), 0)?;
+        let mut edit = self.start_edit(CopyKey::for_entry(key))?;
         if let Some(mut pending) = edit.new.find_pending_by_slot(slot_index).cloned()
             && let PendingPayload::Slot { is_damaged, .. } = &mut pending.payload
         {
@@ -242,11 +237,6 @@ impl State {
         }
         self.apply_edit(edit);
         Ok(())
-    }
-
-    fn start_install(&self, key: BlockKey, block: Option<&Pages>) -> Result<Edit, WriteError> {
-        let spare_row_count = if block.is_some() { 0 } else { self.count_withheld_rows() };
-        self.start_edit(CopyKey::for_entry(key), spare_row_count)
     }
 
     fn reuse_or_store_payload(

@@ -5,23 +5,16 @@ use std::rc::Rc;
 use qblock_protocol::{Content, Settings};
 
 use super::State;
-use crate::format::{Layout, ROWS_PER_PAGE};
+use crate::format::Layout;
 use crate::reservation::ReservationTotals;
 use crate::{DropEvidence, Reservation, SpaceClass, SpaceUsage, StagedContent, WriteError};
 
 /// Each share of the recovery reserve is at least this fraction of the capacity.
 const SLOTS_PER_SHARE_SLOT: u32 = 200;
-/// This fraction of the rows is kept for the write-back of uncommitted records.
-const ROWS_PER_WRITE_BACK_ROW: u32 = 16;
 /// Copies that one attempt to reserve demotes at most.
 const MAX_DEMOTION_BATCH: u32 = 256;
 /// Growth steps by which the files stay ahead of their use.
-const HEADROOM_STEPS: u32 = 2;
-/// Rows by which the table grows at most at once: 1 MiB.
-const MAX_TABLE_GROWTH_ROWS: u32 = 256 * ROWS_PER_PAGE;
-/// Rows that an empty store allocates if its quota has them. Should the filesystem fill up, the node
-/// still needs a row for each write that it misses.
-const MIN_TABLE_ROWS: u32 = MAX_TABLE_GROWTH_ROWS;
+pub(super) const HEADROOM_STEPS: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct Space {
@@ -30,8 +23,10 @@ pub(crate) struct Space {
     pub is_filesystem_full: bool,
     /// Slots that stay free for write-back. Its share counts toward them.
     pub retained_slots: u32,
+    /// Rows that stay free for keys that partners hold or may create.
+    pub promised_rows: u32,
     quota_bytes: u64,
-    quota_slots: u32,
+    pub(super) quota_slots: u32,
     /// Largest numbers of slots and rows for which a caller waits until the files have grown.
     pub awaited_slots: u32,
     pub awaited_rows: u32,
@@ -65,6 +60,8 @@ impl State {
             retained_slots: self.space.retained_slots,
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
+            promised_row_count: self.space.promised_rows,
+            allocated_row_count: self.rows.capacity(),
             max_row_count: self.get_max_row_count(),
             is_filesystem_full: self.space.is_filesystem_full,
         }
@@ -77,9 +74,7 @@ impl State {
             admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
         }
         let slot_count = self.get_slot_limit(class).saturating_sub(admitted_slots);
-        let free_rows = self.get_max_row_count() - self.rows.used_count();
-        self.count_spare_rows(class)
-            .map_or(slot_count, |spare_rows| slot_count.min(free_rows.saturating_sub(spare_rows)))
+        if class.needs_rows() { slot_count.min(self.count_available_rows()) } else { slot_count }
     }
 
     pub fn count_transient_slots(&self) -> u32 {
@@ -137,7 +132,7 @@ impl State {
         if slot_count == 0 {
             return Ok(Reservation::default());
         }
-        let has_rows = self.count_spare_rows(class).is_none() || self.request_rows(slot_count);
+        let has_rows = !class.needs_rows() || self.request_rows(slot_count);
         if !(self.request_slots(class, slot_count) && has_rows) {
             return Err(WriteError::Busy { resource: "free slots" });
         }
@@ -151,16 +146,6 @@ impl State {
     ) -> Result<StagedContent, WriteError> {
         StagedContent::new(&self.space.totals, self.config.max_staged_bytes, content, reservation)
             .ok_or(WriteError::Busy { resource: "staged bytes" })
-    }
-
-    /// Returns `false`, and has the table grow, if it lacks `row_count` rows and can still grow.
-    pub fn request_rows(&mut self, row_count: u32) -> bool {
-        let is_ready = self.rows.count_free() >= self.count_protected_rows() + row_count
-            || self.rows.capacity() == self.get_max_row_count();
-        if !is_ready {
-            self.space.awaited_rows = self.space.awaited_rows.max(row_count);
-        }
-        is_ready
     }
 
     pub fn plan_growth(&self) -> Option<Growth> {
@@ -179,18 +164,14 @@ impl State {
             slot_count = (file_slots + step_slots).min(self.get_capacity_slots());
         }
         // The table grows first, so that a full filesystem leaves every slot its rows.
-        let demanded_rows =
-            self.rows.used_count() + self.count_protected_rows() + self.space.awaited_rows;
-        let row_count = (demanded_rows + HEADROOM_STEPS * step_slots)
-            .next_multiple_of(Layout::compute_row_count(step_slots))
-            .max(Layout::compute_row_count(slot_count))
-            .max(MIN_TABLE_ROWS)
-            .min(self.rows.capacity() + MAX_TABLE_GROWTH_ROWS)
-            .min(self.get_max_row_count());
-        if row_count > self.rows.capacity() {
+        if let Some(row_count) = self.plan_table_growth(self.count_required_rows(slot_count)) {
             return Some(Growth::Table { row_count });
         }
-        (slot_count > file_slots).then_some(Growth::Data { slot_count })
+        if slot_count > file_slots {
+            return Some(Growth::Data { slot_count });
+        }
+        let row_count = self.plan_table_growth(self.count_preallocated_rows())?;
+        Some(Growth::Table { row_count })
     }
 
     /// Records that a file has durably grown.
@@ -217,35 +198,6 @@ impl State {
             needed_slots += (needed_slots / 64).min(needed_slots - quota_slots);
         }
         quota_slots.max(needed_slots).max(self.count_copy_slots() + self.get_reserved_slots())
-    }
-
-    /// Returns the rows that reserved slots may need. Overwrites have their rows already.
-    pub(super) fn count_reserved_rows(&self) -> u32 {
-        self.get_reserved_slots() - self.space.totals.overwrite_slots.get()
-    }
-
-    /// Returns the rows that committed records leave free, for reservations and for write-back.
-    pub(super) fn count_withheld_rows(&self) -> u32 {
-        self.count_reserved_rows() + self.rows.capacity() / ROWS_PER_WRITE_BACK_ROW
-    }
-
-    /// Returns the rows that new writes leave free, which include some for resolution (R5).
-    pub(super) fn count_protected_rows(&self) -> u32 {
-        self.count_withheld_rows() + 2 * self.config.reserve_share_slots
-    }
-
-    pub fn has_free_rows(&self) -> bool {
-        self.rows.used_count() + self.count_protected_rows() < self.get_max_row_count()
-    }
-
-    /// Returns the rows that `class` leaves free, or `None` if it is admitted without rows.
-    fn count_spare_rows(&self, class: SpaceClass) -> Option<u32> {
-        match class {
-            SpaceClass::Overwrite | SpaceClass::WriteBack => None,
-            SpaceClass::LastCopyRepair => Some(self.count_reserved_rows()),
-            SpaceClass::AdmittedWrite => Some(self.count_withheld_rows()),
-            _ => Some(self.count_protected_rows()),
-        }
     }
 
     /// Returns whether `slot_count` admitted slots are free. Otherwise starts to free or add them.
@@ -336,13 +288,6 @@ impl State {
             return self.space.quota_slots.min(self.slots.allocator.capacity());
         }
         self.space.quota_slots
-    }
-
-    fn get_max_row_count(&self) -> u32 {
-        if self.space.is_filesystem_full {
-            return self.rows.capacity();
-        }
-        Layout::compute_row_count(self.space.quota_slots).max(self.rows.capacity())
     }
 
     fn get_reserved_slots(&self) -> u32 {

@@ -1,7 +1,8 @@
 //! Operations on one block.
 //!
 //! The caller checks epochs, fences and ballots, and verifies the checksums of `Pages`, first.
-//! A mutation takes a slot from its `reservation` only if it stores a whole block.
+//! A mutation takes a slot from its `reservation` only if it stores a whole block. A new key
+//! takes any free row, so the caller checks [`Store::count_spare_rows`] unless a partner holds it.
 
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, Content, PageMask, Pages, Record, Version,
@@ -33,17 +34,7 @@ impl Store {
         ballot: Ballot,
         initial_state: BlockState,
     ) -> Result<LogSequence, WriteError> {
-        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state, false))
-    }
-
-    /// Like [`Self::prepare`], but may take one of the rows that are kept for write-back.
-    pub fn prepare_write_back(
-        &self,
-        key: BlockKey,
-        ballot: Ballot,
-        initial_state: BlockState,
-    ) -> Result<LogSequence, WriteError> {
-        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state, true))
+        self.engine.update_block(key, |state| state.prepare(key, ballot, initial_state))
     }
 
     /// Accepts `record` under `ballot` as pending. Earlier versions stay until a commit (R11).
@@ -157,6 +148,7 @@ impl Store {
     /// and drops its other versions. Only for a node that does not vote in the group (R8).
     ///
     /// Payload is handled as in [`Self::install_committed`]; `new_state.payload_status` is ignored.
+    /// A new key needs a reservation or a spare row.
     pub fn replace_state(
         &self,
         key: BlockKey,

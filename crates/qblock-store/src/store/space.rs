@@ -69,9 +69,14 @@ impl Store {
         totals.new_block_slots.get() + totals.overwrite_slots.get()
     }
 
-    /// Returns whether the record table admits the new key of a write without a reservation.
-    pub fn has_free_rows(&self) -> bool {
-        self.engine.state().has_free_rows()
+    /// Keeps `row_count` rows from reservations and joins, for the keys of partners (R16).
+    pub fn set_promised_rows(&self, row_count: u32) {
+        self.engine.update_state(|state| state.space.promised_rows = row_count);
+    }
+
+    /// Returns the allocated rows that are free, and neither promised nor reserved.
+    pub fn count_spare_rows(&self) -> u32 {
+        self.engine.state().count_spare_rows()
     }
 
     /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.

@@ -94,6 +94,7 @@ fn changes_only_bucket_digest_of_differing_ballot() {
         let group_id = key.compute_group_id(GROUP_COUNT);
         right.commit(key, ballot).unwrap();
         right.prepare(create_key(1), ballot, BlockState::UNWRITTEN).unwrap();
+        left.prepare(create_key(1), ballot.to_next_round(1), BlockState::UNWRITTEN).unwrap();
         right.flush().await.unwrap();
         let (right, _) = restart_store(right, &disk).await;
         assert_eq!(left.get_group_digest(group_id), right.get_group_digest(group_id));

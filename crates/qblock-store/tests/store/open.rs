@@ -34,7 +34,7 @@ fn refuses_quota_without_space_for_a_block() {
 }
 
 #[test]
-fn allocates_only_recovery_reserve_and_first_rows_for_empty_store() {
+fn allocates_only_recovery_reserve_and_rows_for_empty_store() {
     run_test(async {
         let disk = MemoryDisk::new(1);
         let config = StoreConfig::new(ClusterId::ZERO, 1, 256 << 20, 1);
@@ -46,7 +46,7 @@ fn allocates_only_recovery_reserve_and_first_rows_for_empty_store() {
         assert!(disk.get_allocated_bytes() < 14 << 20);
         assert!(store.reserve(qblock_store::SpaceClass::WriteBack, 32).await.is_ok());
         store.reserve(qblock_store::SpaceClass::NewBlock, 1).await.unwrap_err();
-        assert_eq!(store.get_usage().max_row_count, 6144);
+        assert_eq!(store.get_usage().max_row_count, 3 * 3936);
     });
 }
 

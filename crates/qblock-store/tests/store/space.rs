@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::FutureExt;
 use qblock_protocol::{BLOCK_BYTES, BlockState, ClusterId, PageMask, Settings};
-use qblock_store::{DropEvidence, SpaceClass, Store, StoreConfig, WriteError};
+use qblock_store::{DropEvidence, Reservation, SpaceClass, Store, StoreConfig, WriteError};
 
 use crate::support::{
     accept_content, cache_block, create_block, create_config, create_key, create_patch,
@@ -177,8 +177,7 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
         while write_content(&store, create_key(key_count), 1, None).await.is_ok() {
             key_count += 1;
         }
-        // The other rows are for write-back and for resolution.
-        assert_eq!(key_count, 2400 - 150 - 8);
+        assert_eq!(key_count, 3600);
         let result = write_block(&store, create_key(key_count), 1).await;
         assert!(matches!(result, Err(WriteError::OutOfSpace { .. })), "result={result:?}");
 
@@ -198,10 +197,24 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
 }
 
 #[test]
+fn keeps_promised_rows_from_reservations_and_joins_but_not_from_partner_keys() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        let (state, reservation) = (BlockState::UNWRITTEN, &mut Reservation::default());
+
+        store.set_promised_rows(store.get_usage().max_row_count);
+
+        store.reserve(SpaceClass::NewBlock, 1).await.unwrap_err();
+        store.replace_state(create_key(0), state, None, reservation).unwrap_err();
+        store.prepare(create_key(0), state.ballot, state).unwrap();
+    });
+}
+
+#[test]
 fn keeps_default_metadata_within_its_budget() {
     for (quota_bytes, budget_bytes) in [
         (256 << 20, 10 << 20),
-        (4 << 30, 58 << 20),
+        (4 << 30, 60 << 20),
         (8 << 30, (8 << 30) / 100),
         (4 << 40, (4 << 40) / 100),
     ] {

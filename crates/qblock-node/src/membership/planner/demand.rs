@@ -1,8 +1,10 @@
 //! Decides from local state which members should leave which replica sets, and why.
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::change::ChangeReason;
 use qblock_protocol::message::control::SpaceSummary;
-use qblock_protocol::{ClusterState, FailureDomains, Member, NodeMode, Settings};
+use qblock_protocol::{ClusterState, FailureDomains, Member, NodeId, NodeMode, Settings};
 
 use crate::membership::groups::ReplicaSet;
 use crate::membership::health::{MemberHealth, get_member_health};
@@ -131,6 +133,8 @@ pub(super) struct NodeCondition<'a> {
     pub domains: FailureDomains<'a>,
     pub member: Member,
     pub is_full: bool,
+    /// Partners whose rows for new keys are running out (R16).
+    pub depleted_grantor_ids: BTreeSet<NodeId>,
     pub relocation_goals: Vec<Goal>,
 }
 
@@ -146,7 +150,11 @@ impl NodeCondition<'_> {
             MemberHealth::Dead | MemberHealth::Lost if self.is_coordinator(partner) => {
                 replace_other(ChangeReason::Replacement)
             }
-            MemberHealth::Down if self.is_full => replace_other(ChangeReason::EarlyReplacement),
+            MemberHealth::Down
+                if self.is_full || self.depleted_grantor_ids.contains(&other.node_id) =>
+            {
+                replace_other(ChangeReason::EarlyReplacement)
+            }
             // A voluntary change needs both other members (R7).
             MemberHealth::Up => (self.list_voluntary_goals([partner, other]).into_iter())
                 .map(|goal| create_demand(self.member, goal))

@@ -45,6 +45,8 @@ pub(super) struct PlannerSignals {
     /// Time at which this node last learned of a change of any group.
     pub change_time: Cell<Option<Instant>>,
     pub backlog: RefCell<Backlog>,
+    /// Whether a member should be replaced, and no receiver or no controller is available.
+    pub is_replacement_blocked: Cell<bool>,
     refusal_time: Cell<Option<Instant>>,
     /// The latest finding about a full node, and the end of its validity.
     forecast: Cell<Option<(ReclamationForecast, Instant)>>,
@@ -113,6 +115,7 @@ impl Planner {
             }
         }
         self.publish_reclamation_forecast(&obstacles);
+        self.publish_replacement_forecast(&obstacles);
         self.publish_backlog(&demands, &obstacles);
         if obstacles
             .get(&ChangeReason::HighWater)
@@ -180,7 +183,14 @@ impl Planner {
             || (usage.reserved_slots == 0
                 && self.node.store.count_available_slots(SpaceClass::NewBlock) == 0);
         let domains = FailureDomains::new(&state);
-        let condition = NodeCondition { state: &state, domains, member, is_full, relocation_goals };
+        let condition = NodeCondition {
+            state: &state,
+            domains,
+            member,
+            is_full,
+            depleted_grantor_ids: self.node.list_depleted_grantors(),
+            relocation_goals,
+        };
         let mut demands: Vec<_> = (membership.groups.borrow().replica_sets.keys())
             .filter(|members| membership.identity.is_trusted_member(members))
             .flat_map(|&members| condition.list_demands(members))

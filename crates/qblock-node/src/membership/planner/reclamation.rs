@@ -45,6 +45,7 @@ impl NodeContext {
             Some((ReclamationForecast::None, _))
                 if !is_local_reclamation_expected
                     && !self.membership.is_purge_urgent()
+                    && !self.is_row_release_expected()
                     && !self.repair.may_have_missed_discards.get() =>
             {
                 ReclamationForecast::None
@@ -79,6 +80,16 @@ impl Planner {
             (self.forecast_reclamation(obstacles), Instant::now() + validity)
         });
         self.node.membership.planner.forecast.set(forecast);
+    }
+
+    pub(super) fn publish_replacement_forecast(&self, obstacles: &Obstacles) {
+        let is_blocked = [ChangeReason::Replacement, ChangeReason::EarlyReplacement]
+            .iter()
+            .any(|reason| obstacles.get(reason).is_some_and(|&other| other != Obstacle::Busy));
+        self.node.membership.planner.is_replacement_blocked.set(
+            (is_blocked || self.candidates.is_unavailable())
+                && self.offers.in_progress().is_empty(),
+        );
     }
 
     fn forecast_reclamation(&self, obstacles: &Obstacles) -> ReclamationForecast {

@@ -1,0 +1,54 @@
+//! The grants of rows that a node keeps in its journal.
+
+use std::collections::BTreeMap;
+
+use qblock_protocol::NodeId;
+use qblock_protocol::message::rows::RowGrant;
+use serde::{Deserialize, Serialize};
+
+#[derive(Default)]
+pub(crate) struct RowLedger {
+    /// By holder. The limit is at least the holder's, and the spent total at most the holder's.
+    pub(super) issued: BTreeMap<NodeId, RowGrant>,
+    /// By grantor. The spent total is an upper bound.
+    pub(super) held: BTreeMap<NodeId, RowGrant>,
+    /// Upper bound of the missing keys that no issued grant and no retained slot covers.
+    pub(super) unconfirmed_count: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum LedgerChange {
+    SetIssued(RowGrant),
+    RemoveIssued(NodeId),
+    SetHeld(RowGrant),
+    SetUnconfirmedCount(u32),
+}
+
+impl RowLedger {
+    pub fn apply_change(&mut self, change: LedgerChange) {
+        match change {
+            LedgerChange::SetIssued(grant) => {
+                self.issued.insert(grant.account.holder.node_id, grant);
+            }
+            LedgerChange::RemoveIssued(node_id) => {
+                self.issued.remove(&node_id);
+            }
+            LedgerChange::SetHeld(grant) => {
+                self.held.insert(grant.account.grantor.node_id, grant);
+            }
+            LedgerChange::SetUnconfirmedCount(row_count) => self.unconfirmed_count = row_count,
+        }
+    }
+
+    /// Iterates over the changes that build this ledger from an empty one.
+    pub fn iter_changes(&self) -> impl Iterator<Item = LedgerChange> {
+        (self.issued.values().copied().map(LedgerChange::SetIssued))
+            .chain(self.held.values().copied().map(LedgerChange::SetHeld))
+            .chain([LedgerChange::SetUnconfirmedCount(self.unconfirmed_count)])
+    }
+
+    pub(super) fn count_promised_rows(&self) -> u32 {
+        let unspent_counts = self.issued.values().map(RowGrant::count_unspent);
+        unspent_counts.fold(self.unconfirmed_count, u32::saturating_add)
+    }
+}

@@ -1,0 +1,53 @@
+//! Messages with which a node promises rows of its record table to its partners (R16).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Member, define_methods};
+
+define_methods! {
+    210: GrantRows => Option<RowGrant>, [Node];
+    211: RequestRows => bool, [Node];
+}
+
+/// Identifies a series of grants whose totals count from the same start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowAccount {
+    pub grantor: Member,
+    pub holder: Member,
+    /// Distinguishes the accounts of one grantor, across its restarts too.
+    pub account_id: u64,
+}
+
+/// The holder may create `limit` keys for which the grantor has no reservation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowGrant {
+    pub account: RowAccount,
+    /// The part of `limit` that the holder has used up.
+    pub spent_total: u64,
+    pub limit: u64,
+}
+
+impl RowGrant {
+    pub fn count_unspent(&self) -> u32 {
+        self.limit.saturating_sub(self.spent_total).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// Raises or lowers the holder's limit.
+///
+/// The reply is the holder's durable grant, whose limit still covers the writes in progress. It is
+/// `None` if the holder has another incarnation, or has seen a higher `sequence` of the grantor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GrantRows {
+    pub sequence: u64,
+    pub grant: RowGrant,
+}
+
+/// Asks the receiver for a [`GrantRows`], unless `account` is its current one for `holder`.
+///
+/// The reply is `true` if the receiver regards `holder` as a partner and both use the same account.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RequestRows {
+    pub holder: Member,
+    pub account: Option<RowAccount>,
+}

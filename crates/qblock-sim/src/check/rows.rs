@@ -1,0 +1,64 @@
+//! R16: each member keeps a free row for every key that it lacks, or that a partner may create.
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::{BlockKey, ClusterState, GroupId, RecordKind};
+
+use crate::{Cluster, RunningNode};
+
+pub(crate) fn check_rows(cluster: &Cluster) {
+    // A rolled-back node can have forgotten a grant that it issued, or rows that it spent.
+    if cluster.count_damaged_nodes() > 0 {
+        return;
+    }
+    let (nodes, catalog) = (cluster.list_running_nodes(), cluster.borrow_state());
+    let groups = Vec::from_iter(
+        (0..catalog.group_count())
+            .map(GroupId::new)
+            .map(|group_id| (group_id, *cluster.groups.borrow().get_latest_entry(group_id))),
+    );
+    let get_member =
+        |node: &RunningNode| node.get_member().filter(|&member| !catalog.is_member_lost(member));
+    for node in &nodes {
+        let Some(member) = get_member(node) else { continue };
+        let (mut missing_keys, mut unspent_count) = (BTreeSet::new(), 0);
+        for partner in nodes.iter().filter(|partner| partner.name != node.name) {
+            let Some(holder) = get_member(partner) else { continue };
+            let mut shared_groups = (groups.iter())
+                .filter(|(_, group)| group.members.contains(&member) && group.is_voter(holder))
+                .peekable();
+            if shared_groups.peek().is_some()
+                && let Some(grant) = partner.get_held_grant(member.node_id)
+                && (grant.account.grantor, grant.account.holder) == (member, holder)
+            {
+                unspent_count += grant.count_unspent();
+            }
+            let entries = shared_groups.flat_map(|&(group_id, _)| partner.list_entries(group_id));
+            missing_keys.extend(
+                entries.map(|(key, _)| key).filter(|&key| is_key_missing(node, &catalog, key)),
+            );
+        }
+        let usage = node.store().get_usage();
+        let kept_count = usage.promised_row_count + usage.retained_slots + usage.reserved_slots;
+        assert!(
+            missing_keys.len() as u32 + unspent_count <= kept_count.min(usage.count_free_rows()),
+            "R16: {} has too few rows for unspent_count={unspent_count} and \
+             missing_keys={missing_keys:?}; {usage:?}",
+            node.name
+        );
+    }
+}
+
+fn is_key_missing(node: &RunningNode, catalog: &ClusterState, key: BlockKey) -> bool {
+    let store = node.store();
+    if store.get_state(key).is_some() {
+        return false;
+    }
+    let layer_ids = store.get_layers(key.volume_id, key.block_index).into_iter().map(|(id, _)| id);
+    let hiding_layer_ids = Vec::from_iter(layer_ids.filter(|&layer_id| {
+        (store.get_committed_record(BlockKey { layer_id, ..key }))
+            .is_some_and(|(_, record)| record.kind != RecordKind::Absent)
+    }));
+    (catalog.get_volume(key.volume_id))
+        .is_some_and(|volume| volume.is_reachable(key.layer_id, &hiding_layer_ids))
+}

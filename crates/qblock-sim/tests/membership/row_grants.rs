@@ -1,0 +1,241 @@
+//! The rows that each node keeps free for the keys that it lacks (R16).
+//!
+//! The cluster's periodic check compares those rows with the missing keys throughout each test.
+
+use std::rc::Rc;
+
+use qblock_client::ErrorKind;
+use qblock_protocol::PAGES_PER_BLOCK;
+use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
+use qblock_protocol::message::change::PurgeRecords;
+use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::repair::{ListEntries, ReadEntries};
+use qblock_protocol::message::rows::GrantRows;
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use tokio::time::{sleep, timeout};
+
+use crate::support::{
+    GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
+    discard_block, drain_node, drop_requests, get_first_page, get_usage, kill_controllers,
+    read_block, sum_counters, wait_for_reason, wait_until_member, wait_until_true, write_block,
+};
+
+const SMALL_SLOT_COUNT: u32 = 32;
+
+/// Runs `scenario` on three nodes, of which node-2 has fewer rows than the others have slots.
+fn run_with_small_member(scenario: impl AsyncFnOnce(Rc<Cluster>) + 'static) {
+    let node_slot_counts = vec![400, 400, SMALL_SLOT_COUNT];
+    Cluster::run(ClusterOptions { node_slot_counts, ..Default::default() }, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        scenario(cluster).await;
+    });
+}
+
+async fn write_until_refused(cluster: &Cluster, values: &mut Vec<u64>) {
+    loop {
+        match cluster.write(WRITER, VOLUME, get_first_page(values.len() as u64)).await {
+            Ok(value) => values.push(value),
+            Err(error) => return assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace)),
+        }
+    }
+}
+
+async fn assert_values(cluster: &Cluster, gateway: &str, values: &[u64]) {
+    for (block_index, &value) in (0..).zip(values) {
+        assert_eq!(read_block(cluster, gateway, block_index).await, value);
+    }
+}
+
+fn prevent_repair(cluster: &Cluster) {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.is_request::<ListEntries>() || message.is_request::<ReadEntries>()
+    });
+}
+
+#[test]
+fn reads_every_block_of_failed_gateway_through_small_member_that_missed_them_all() {
+    for has_controllers in [true, false] {
+        run_with_small_member(async move |cluster| {
+            cluster.kill_process("node-2");
+            cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+            let mut values = Vec::new();
+            write_until_refused(&cluster, &mut values).await;
+            assert!(values.len() as u32 >= SMALL_SLOT_COUNT * 7 / 8, "count={}", values.len());
+
+            cluster.kill_process("node-0");
+            cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+            cluster.kill_process(WRITER);
+            cluster.fill_filesystem("node-2", 0);
+            cluster.start_process("node-2");
+            if !has_controllers {
+                kill_controllers(&cluster);
+            }
+
+            values.push(0);
+            assert_values(&cluster, &cluster.add_gateway(), &values).await;
+        });
+    }
+}
+
+#[test]
+fn changes_nothing_for_request_that_exceeds_rows_of_absent_member() {
+    run_with_small_member(async |cluster| {
+        cluster.kill_process("node-2");
+        let pages = |blocks: std::ops::Range<u64>| {
+            blocks.start * PAGES_PER_BLOCK as u64..blocks.end * PAGES_PER_BLOCK as u64
+        };
+        // This also obtains credits for the next request.
+        cluster.write(WRITER, VOLUME, pages(0..12)).await.unwrap();
+
+        let error = cluster.write(WRITER, VOLUME, pages(12..36)).await.unwrap_err();
+
+        assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
+        let values = cluster.read(READER, VOLUME, pages(12..36)).await.unwrap();
+        assert!(values.iter().all(|&value| value == 0));
+        wait_for_reason(&cluster, "few or no rows of node-2 remain").await;
+        cluster.write(WRITER, VOLUME, pages(0..24)).await.unwrap();
+    });
+}
+
+#[test]
+fn spends_no_row_twice_after_power_loss() {
+    run_with_small_member(async |cluster| {
+        cluster.kill_process("node-2");
+        let mut values = Vec::new();
+        write_until_refused(&cluster, &mut values).await;
+        let block_count = values.len();
+
+        for name in ["node-0", "node-1"] {
+            cluster.cut_power(name);
+            cluster.start_process(name);
+        }
+        write_until_refused(&cluster, &mut values).await;
+
+        assert_eq!(values.len(), block_count);
+    });
+}
+
+#[test]
+fn replaces_absent_member_before_grace_period_when_its_rows_run_out() {
+    run_with_small_member(async |cluster| {
+        cluster.kill_process("node-2");
+        let spare_name = cluster.add_node(400);
+
+        for block_index in 0..200 {
+            write_block(&cluster, block_index).await;
+        }
+
+        assert!(cluster.list_member_names(GROUP_ID).contains(&spare_name));
+    });
+}
+
+#[test]
+fn renews_grants_until_hiding_discards_have_filled_table() {
+    let options = ClusterOptions { node_slot_counts: vec![48; 3], ..Default::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.write(WRITER, VOLUME, 0..30 * PAGES_PER_BLOCK as u64).await.unwrap();
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "golden".into() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+
+        'clones: for clone_index in 0.. {
+            let clone_name = format!("clone-{clone_index}");
+            let command = VolumeCommand::Clone {
+                snapshot_name: "golden".into(),
+                clone_name: clone_name.clone(),
+                is_multi_attach: false,
+            };
+            cluster.administer_volume(VOLUME, command).await.unwrap();
+            for page_index in (0..30).map(|block_index| get_first_page(block_index).start) {
+                let pages = page_index..page_index + PAGES_PER_BLOCK as u64;
+                if let Err(error) = cluster.discard(WRITER, &clone_name, pages).await {
+                    assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
+                    break 'clones;
+                }
+            }
+        }
+
+        let usage = get_usage(&cluster, "node-0");
+        assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
+    });
+}
+
+#[test]
+fn keeps_rows_of_released_slots_until_missed_keys_are_repaired() {
+    run_with_small_member(async |cluster| {
+        write_block(&cluster, 0).await;
+        prevent_repair(&cluster);
+        drop_requests::<Accept>(&cluster, "node-2");
+        for block_index in 1..4 {
+            write_block(&cluster, block_index).await;
+        }
+        cluster.kill_process(WRITER);
+
+        wait_until_true(|| get_usage(&cluster, "node-2").retained_slots > 0).await;
+        wait_until_true(|| get_usage(&cluster, "node-2").retained_slots == 0).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(get_usage(&cluster, "node-2").row_count, 1);
+    });
+}
+
+#[test]
+fn keeps_rows_of_purged_keys_that_partner_still_holds() {
+    run_with_small_member(async |cluster| {
+        prevent_repair(&cluster);
+        drop_requests::<PurgeRecords>(&cluster, "node-0");
+
+        for block_index in 0..20 {
+            write_block(&cluster, block_index).await;
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
+        wait_until_true(|| sum_counters(&cluster, "drops_purged") > 0).await;
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(get_usage(&cluster, "node-0").row_count, 20);
+    });
+}
+
+#[test]
+fn keeps_rows_of_keys_that_partners_have_only_persisted() {
+    run_with_small_member(async |cluster| {
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            let accept = message.decode_request::<Accept>();
+            accept.is_some_and(|accept| accept.mode != AcceptMode::PersistOnly)
+                || message.is_request::<Prepare>()
+                || (message.is_from(WRITER) && message.is_to("node-2"))
+        });
+
+        let write = cluster.write(WRITER, VOLUME, 0..16 * PAGES_PER_BLOCK as u64);
+        timeout(OBSERVATION_PERIOD, write).await.unwrap_err();
+
+        assert_eq!(get_usage(&cluster, "node-0").row_count, 16);
+        assert!(cluster.get_node("node-2").unwrap().get_counters().row_confirmation_count > 0);
+    });
+}
+
+#[test]
+fn activates_no_change_without_grants_in_both_directions() {
+    for is_joining_node_grantor in [true, false] {
+        Cluster::run(ClusterOptions::default(), async move |cluster| {
+            let roles = create_volume_and_assign_roles(&cluster).await;
+            drain_node(&cluster, &roles.leaving).await;
+            wait_until_member(&cluster, &roles.joining).await;
+            cluster.administer_node(&roles.leaving, NodeCommand::CancelDrain).await.unwrap();
+            sleep(OBSERVATION_PERIOD).await;
+            let former_name = roles.leaving.clone();
+            cluster.network().add_rule(RuleAction::Drop, move |message| {
+                let name =
+                    if is_joining_node_grantor { &message.sender } else { &message.receiver };
+                message.is_request::<GrantRows>() && **name == former_name
+            });
+
+            drain_node(&cluster, &roles.joining).await;
+            sleep(OBSERVATION_PERIOD).await;
+
+            assert!(!cluster.list_member_names(GROUP_ID).contains(&roles.leaving));
+            cluster.network().remove_faults();
+            wait_until_member(&cluster, &roles.leaving).await;
+        });
+    }
+}

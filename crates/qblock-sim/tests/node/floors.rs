@@ -1,0 +1,85 @@
+use std::time::Duration;
+
+use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::message::repair::{ListEntries, ReadEntries};
+use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use tokio::time::sleep;
+
+use crate::{
+    READER, VOLUME, WRITER, convert_to_pages, create_options, get_counters, wait_until_equal,
+};
+
+/// Reads the second block of 200 stripes, which no test has written.
+async fn read_unwritten_blocks(cluster: &Cluster, volume_name: &str) {
+    for stripe_index in 0..200 {
+        let block_index = stripe_index * BLOCKS_PER_STRIPE as u64 + 1;
+        let pages = convert_to_pages(block_index..block_index + 1);
+        assert_eq!(cluster.read(READER, volume_name, pages).await.unwrap(), [0; 16]);
+    }
+}
+
+#[test]
+fn reads_more_unclean_volumes_and_groups_than_journal_has_floors() {
+    Cluster::run(create_options(100, 64), async |cluster| {
+        cluster.kill_process("node-2");
+        let mut values = Vec::new();
+        for name in (0..24).map(|index| format!("volume-{index}")) {
+            cluster.create_volume(&name, false).await.unwrap();
+            values.push((name.clone(), cluster.write(WRITER, &name, 0..1).await.unwrap()));
+            cluster.administer_volume(&name, VolumeCommand::ForceDetach).await.unwrap();
+        }
+
+        // The limit is 1,024 floors.
+        for (name, value) in values {
+            read_unwritten_blocks(&cluster, &name).await;
+            assert_eq!(cluster.read(READER, &name, 0..1).await.unwrap(), [value]);
+        }
+
+        cluster.start_process("node-2");
+        cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.floor_merge_fraction = 0.0,
+        ..create_options(100, 8)
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+        let key = BlockKey { volume_id, block_index: BlockIndex::ZERO, layer_id: LayerId::ZERO };
+        let group_id = key.compute_group_id(8);
+        cluster.kill_process("node-0");
+        let value = cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        cluster.kill_process("node-2");
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            let listing = message.decode_request::<ListEntries>();
+            listing.is_some_and(|listing| listing.group.group_id == group_id)
+                || message.is_request::<ReadEntries>()
+        });
+        cluster.start_process("node-0");
+
+        let other_indexes =
+            (1..40).map(|index| index * BLOCKS_PER_STRIPE as u32).filter(|&index| {
+                BlockKey { block_index: BlockIndex::new(index), ..key }.compute_group_id(8)
+                    != group_id
+            });
+        for block_index in other_indexes.map(u64::from) {
+            let pages = convert_to_pages(block_index..block_index + 1);
+            cluster.read(READER, VOLUME, pages).await.unwrap();
+        }
+        wait_until_equal(|| get_counters(&cluster, "node-0").merged_floor_count > 0, true).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.cut_power("node-0");
+        cluster.start_process("node-0");
+
+        let get_floor = || Some(cluster.get_node("node-0")?.get_floor(volume_id, group_id));
+        wait_until_equal(get_floor, Some(AttachEpoch::ZERO)).await;
+        cluster.network().remove_faults();
+        assert_eq!(cluster.read(READER, VOLUME, 0..1).await.unwrap(), [value]);
+    });
+}

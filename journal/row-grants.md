@@ -1,0 +1,71 @@
+# Bounding the keys that a member can miss
+
+## Problem
+
+After [R15](write-back-space.md), one exception to promise 3 remained. A and B store keys while C is away, until
+there are more than C's record table has rows. Then a gateway and B fail, and C returns. A reader needs C's
+vote on each key, to write back a pending record (R4) or to outrank a dead write that B may hold (R5), and C
+cannot store one. On real processes, with C's quota lowered to 32 MiB and 480 MiB written, such reads got `EIO`.
+
+C cannot do without state per key. If it has none, a reader of A and C and a reader of B and C share nothing.
+A and B cannot change at the same instant, so some order of the two reads returns the new version and then the
+old one. More phases between A and B only postpone that by a few alternations. So either the number of keys
+is bounded in advance, or C's votes are summarized.
+
+Verdicts are reasoning unless they give a measurement.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A larger reserve; rows carved out of free slots; repair leaves rows free | Each moves the limit. We had already done the first |
+| C stores one sequence per volume and group, below which every persisted version is chosen | Constant space, but a write must then wait for all earlier ones of its group, and it changes which value Paxos selects. An error would be a wrong answer |
+| Bound only the records whose fate is open, and let floors cover committed keys | No `ENOSPC`. But B must revert a pending record to a predecessor that it may lack, and C must forget votes. The same risk |
+| Each member limits its keys to a fixed share of C's table, computed from the map | Not sound: the members hold different keys, so their union is up to three times the limit, and the shares shrink when C joins a group |
+| An allowance per group | A 256 MiB node has about two stripes per group, so chance alone would exceed it |
+| **C grants rows to each partner in advance** | Chosen (R16). An error can only refuse a write, or bring the old exception back |
+
+The earlier entry rejected this because "one absent node would stop writes". That was a wrong guess: the table has
+a spare row per slot, so the grant is comparable to C's capacity, and C can be replaced before it runs out.
+
+## Decisions within the design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Which writes spend rows | Only those that C has not reserved | All new keys. A credit can be spent in any group, so every credit would need a row of *every* partner, and one small grant would limit all credits |
+| How R2 holds | Such a write is staged first, which claims the rows | Refusing in the first phase: other stripes of the request may have sent accepts by then |
+| Who is charged | Both A and B, in full | Half each, or only one of them: a key can stay on a single member |
+| How C regains rows | It counts the keys that it still lacks, with the digests of repair | A flag per row, which needs a write per key to clear |
+| A former partner's grant | C forgets it at once, and a later join replaces it before it can be used | Revoking it, which a dead node never confirms |
+| Rows that can be granted | Only allocated ones, so an empty store allocates up to 128 MiB | The whole table at once: 21 GiB for a trial node of 4 TiB |
+
+C keeps one row for each of its free slots, so that rows never limit a healthy cluster. With two rows per slot,
+each partner then gets half of C's capacity, and a three-node trial with one node down would stop at 50%. The first
+1 GiB therefore has a third row per slot. That costs up to 2.7 MiB, and raised the metadata of a 4 GiB node from
+57.1 to 59.8 MiB.
+
+The other cost is a third round trip, without a sync, for a two-phase write of a block that is not known to exist.
+
+## What failed
+
+The simulator now compares, ten times per virtual second, the rows that each node keeps with the keys that it
+lacks and the rows that its partners can still spend. That finds an accounting error long before a table is full.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| Digests ignored a key whose payload was only persisted, so a count missed it and freed its row | 7 of the first 12,000 schedules | Such a key now changes the digest |
+| A rejoining node's grant replaced that of its old incarnation, which a partner did not yet know to be lost | Seed 6479: `ENOSPC` with ample space | The later grant proves the loss |
+| Deleting a volume during the outage gave no rows back | An existing test | The holder takes back what it has not yet reported. For a reported key it cannot: if C holds it, both partners would take back one row |
+
+## Absence floors
+
+Floors were the other finite state: one per unclean volume and group, 32,768 on a small node. Six nodes with 4,096
+groups would reach that with about 40 volumes, after one host had failed with its node and its gateway.
+
+| Option | Verdict |
+| --- | --- |
+| Always one floor per volume | The first read would wait for a listing of the whole volume, and one unavailable group would block all others |
+| Use rows once the floors run out | Reads of unwritten blocks would consume rows without bound |
+| **Above half of the limit, raise one volume's floor in all groups, and store a default with exceptions** | Chosen. The exceptions are the groups with no reachable partner, so one absent node leaves none |
+
+With both changes, no read needs to choose between R5 and an error, so the fallback to R4 is gone.
