@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::Volume;
 use qblock_protocol::message::block::{Accept, Commit};
-use qblock_protocol::message::repair::ReportMissed;
+use qblock_protocol::message::repair::{ListEntries, ReportMissed};
 use qblock_sim::{Cluster, RuleAction};
 use tokio::time::sleep;
 
@@ -76,7 +76,9 @@ fn completes_write_of_another_client_after_return_of_member_that_missed_discard(
         volume.discard(0, DISCARDED_BYTES).await.unwrap();
         sleep(Duration::from_secs(5)).await;
         let network = cluster.network();
-        network.add_rule(RuleAction::Hold, |message| message.is_request::<ReportMissed>());
+        network.add_rule(RuleAction::Hold, |message| {
+            message.is_request::<ReportMissed>() || message.is_request::<ListEntries>()
+        });
         cluster.start_process("node-2");
         sleep(Duration::from_millis(500)).await;
 

@@ -62,6 +62,7 @@ fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge()
         wait_until_true(|| get_usage(&cluster, "node-0").required_slots == 0).await;
         cluster.start_process("node-2");
         write_block(&cluster, LIVE_BLOCK_INDEXES.end).await;
+        wait_until_true(|| get_usage(&cluster, "node-0").row_count == 1).await;
         cluster.wait_until_healed().await;
     });
 }

@@ -88,6 +88,7 @@ fn keeps_tombstone_until_all_three_members_confirm_raised_epoch() {
 
         assert!(get_group(&cluster).epoch > epoch);
         assert_eq!(count_tombstones(&cluster), 3);
+        assert_eq!(sum_counters(&cluster, "drops_purged"), 0);
     });
 }
 
