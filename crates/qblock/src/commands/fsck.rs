@@ -21,7 +21,7 @@ pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
     ensure!(
         report.counts.below_quorum_count == 0 && report.unchecked_group_count == 0,
         "{} blocks have fewer than two current copies on reachable nodes, and {} groups have no \
-         reachable member; start the nodes that `qblock status` shows as down",
+         reachable majority; start the nodes that `qblock status` shows as down",
         report.counts.below_quorum_count,
         report.unchecked_group_count,
     );

@@ -153,4 +153,5 @@ fn does_not_report_block_as_unwritten_while_its_holders_are_down() {
     cluster.start_process("node-0");
 
     cluster.assert_fails("block locate disk 0", "no majority");
+    cluster.assert_fails("fsck", "groups have no reachable majority");
 }

@@ -14,7 +14,9 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::inspect::LocateBlock;
 use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{GroupId, LayerId, NodeId, REPLICA_COUNT, Record, Revision, VolumeId};
+use qblock_protocol::{
+    GroupId, LayerId, NodeId, QUORUM_SIZE, REPLICA_COUNT, Record, Revision, VolumeId,
+};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -34,7 +36,7 @@ const MAX_CONCURRENT_GROUPS: usize = 512;
 pub struct FsckReport {
     #[serde(flatten)]
     pub counts: BlockCounts,
-    /// Groups with no reachable member. The other counts omit their blocks.
+    /// Groups without a reachable majority. The other counts can omit their blocks.
     pub unchecked_group_count: u64,
     pub unreachable_nodes: Vec<String>,
 }
@@ -57,11 +59,10 @@ impl Admin {
             .zip(stream::iter(1..));
         let mut report = FsckReport::default();
         while let Some((result, checked_count)) = results.next().await {
-            match result {
-                Some(check) => {
-                    check.volumes.into_values().for_each(|counts| report.counts += counts)
-                }
-                None => report.unchecked_group_count += 1,
+            let reachable_count = result.as_ref().map_or(0, |check| check.reachable_member_count);
+            report.unchecked_group_count += u64::from(reachable_count < QUORUM_SIZE);
+            for counts in result.into_iter().flat_map(|check| check.volumes.into_values()) {
+                report.counts += counts;
             }
             report_progress(checked_count, group_count);
         }
