@@ -221,6 +221,9 @@ fn get_snapshot<'a>(
 }
 
 fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), ControlError> {
+    if volume.is_incomplete {
+        return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
+    }
     validate_volume_size(size_bytes)?;
     ensure_argument!(
         size_bytes >= volume.size_bytes,

@@ -129,6 +129,7 @@ fn hides_volume_of_killed_import_and_replaces_it_on_retry() {
     fs::write(cluster.resolve_path("input.raw"), &image).unwrap();
     let import = start_stalled_import(&cluster, "disk");
     cluster.assert_fails("volume import disk input.raw", "another import");
+    cluster.assert_fails("volume resize disk --size 1GiB", "is unfinished");
 
     drop(import);
 
