@@ -117,6 +117,6 @@ async fn changes_contents_on_rollback_bit_flip_and_wipe() {
     assert_eq!(disk.list_nonzero_pages()["file"], [4096]);
     disk.flip_bit("file", 4097, 2);
     assert_eq!(disk.open_file("file").unwrap().read(4096, 4096).await.unwrap()[..3], [1, 5, 1]);
-    disk.wipe();
+    disk.roll_back(&Default::default());
     assert_eq!(disk.open_file("file").unwrap().get_length().unwrap(), 0);
 }

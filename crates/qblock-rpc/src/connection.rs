@@ -91,10 +91,6 @@ impl Connection {
         matches!(self.0.state.borrow().phase, Phase::Closed(_))
     }
 
-    pub fn is_connected(&self) -> bool {
-        matches!(self.0.state.borrow().phase, Phase::Connected(_))
-    }
-
     /// Returns the size of the requests that have not left this process.
     pub fn queued_bytes(&self) -> usize {
         match &self.0.state.borrow().phase {

@@ -137,11 +137,6 @@ impl MemoryDisk {
         device.files = snapshot.files.clone();
         device.lose_power();
     }
-
-    /// Crashes and deletes every file.
-    pub fn wipe(&self) {
-        self.roll_back(&DiskSnapshot::default());
-    }
 }
 
 impl Disk for MemoryDisk {

@@ -9,6 +9,7 @@ mod group;
 mod node;
 mod revocations;
 mod settings;
+mod update;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -25,58 +26,12 @@ pub use self::group::{
 pub use self::node::{Liveness, NodeEntry, NodeMode};
 pub use self::revocations::Revocations;
 pub use self::settings::Settings;
+pub use self::update::{Revised, StateUpdate};
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry};
 use crate::{GroupId, NodeId, Revision, VolumeId};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
 const GROUPS_PER_CHUNK: usize = 64;
-
-/// A value with the revision at which the controllers last changed it.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Revised<T> {
-    pub revision: Revision,
-    pub value: T,
-}
-
-/// A set of entries. It includes every entry changed after `base_revision` up to `revision`; both
-/// are zero in an update that carries only selected entries.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StateUpdate {
-    pub base_revision: Revision,
-    pub revision: Revision,
-    pub settings: Option<Revised<Settings>>,
-    pub nodes: Vec<NodeEntry>,
-    /// Number of groups in the cluster. Read only by a state that has no groups yet, which takes
-    /// `groups` only if it lists all of them in order.
-    pub group_count: u32,
-    pub groups: Vec<(GroupId, GroupEntry)>,
-    pub volumes: Vec<Arc<VolumeEntry>>,
-    pub deleted_volumes: Option<Revised<DeletedVolumes>>,
-    pub revocations: Option<Revised<Revocations>>,
-}
-
-impl StateUpdate {
-    /// Returns whether the update carries no entry and no revision.
-    pub fn is_empty(&self) -> bool {
-        self.revision <= self.base_revision
-            && self.settings.is_none()
-            && self.nodes.is_empty()
-            && self.groups.is_empty()
-            && self.volumes.is_empty()
-            && self.deleted_volumes.is_none()
-            && self.revocations.is_none()
-    }
-
-    fn find_highest_revision(&self) -> Revision {
-        (self.nodes.iter().map(|node| node.revision))
-            .chain(self.groups.iter().map(|(_, group)| group.revision))
-            .chain(self.volumes.iter().map(|volume| volume.revision))
-            .chain(self.settings.iter().map(|settings| settings.revision))
-            .chain(self.deleted_volumes.iter().map(|deleted| deleted.revision))
-            .chain(self.revocations.iter().map(|revocations| revocations.revision))
-            .fold(self.revision, Revision::max)
-    }
-}
 
 /// One process's copy of the cluster state. It changes only through [`Self::merge`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
