@@ -15,20 +15,19 @@ use qblock_protocol::{
     PayloadStatus, RecordKind, VolumeId,
 };
 use qblock_store::{
-    DIGEST_BUCKET_COUNT, DropEvidence, Reservation, Scope, SpaceClass, WriteError,
-    compute_bucket_index,
+    DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
 };
 
 use super::admission::get_space_class;
+use super::earlier_copies::drop_entry;
 use super::health::{MemberHealth, get_member_health};
-use super::join::{Join, JoinError};
+use super::join::{CONCURRENT_BLOCK_COUNT, Join, JoinError, check_epoch};
 use crate::context::NodeContext;
 use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::repair::{EntryPager, find_different_buckets};
 
 /// Approximate number of keys that are listed and held in memory at once.
 const KEYS_PER_CHUNK: usize = 4096;
-const CONCURRENT_BLOCK_COUNT: usize = 8;
 /// A replacement runs at this multiple of the paced rate. About 100 receivers at a time must
 /// replace 4 TB within 25 minutes, also while clients keep them at their minimum rate.
 const REPLACEMENT_RATE_FACTOR: usize = 4;
@@ -322,46 +321,6 @@ impl<'a> CatchUp<'a> {
             }
         }
     }
-}
-
-/// Removes an entry that no other member has, or that nothing can see. This node would otherwise
-/// vote with it after the activation.
-pub(super) async fn drop_entry(
-    node: &NodeContext,
-    header: GroupHeader,
-    key: BlockKey,
-) -> Result<(), JoinError> {
-    node.wait_for_log_space(1, 0).await;
-    check_epoch(node, header)?;
-    if let Some(candidate) = node.store.select_entry(key) {
-        node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
-    }
-    Ok(())
-}
-
-/// Guards each mutation: this node does not vote in `header`'s epoch, but could in a later one.
-pub(super) fn check_epoch(node: &NodeContext, header: GroupHeader) -> Result<(), JoinError> {
-    match node.cluster.state().get_group(header.group_id) {
-        Some(group) if group.epoch == header.group_epoch => Ok(()),
-        _ => Err(JoinError::GroupChanged(header.group_id)),
-    }
-}
-
-/// Reads the copies that this node holds from an earlier membership, which flags the damaged ones.
-pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
-    let mut versions = Vec::new();
-    let visit = |key, state: BlockState| {
-        if node.store.has_payload(key, state.record.version) {
-            versions.push((key, state.record.version));
-        }
-    };
-    node.visit_entries(&Scope::Group(group_id), visit).await;
-    stream::iter(versions)
-        .for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, version)| {
-            node.pace_transfer(BLOCK_BYTES, false).await;
-            node.store.read_block_uncached(key, version).await.ok();
-        })
-        .await;
 }
 
 #[cfg(test)]

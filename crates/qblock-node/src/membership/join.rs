@@ -8,14 +8,16 @@ use futures::future::{join, join_all, try_join};
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
 use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
+use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId};
 use qblock_quorum::{CallError, ControllersUnavailable};
 use qblock_store::{DropError, Reservation, WriteError};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::catch_up::{CatchUp, verify_local_copies};
+use super::catch_up::CatchUp;
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
+use super::earlier_copies::verify_local_copies;
 use super::outcome::{handle_extend_changes, record_outcomes};
 use super::witness::compare_with_partner;
 use crate::context::NodeContext;
@@ -28,6 +30,7 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 const MAX_BACKGROUND_PASS_COUNT: usize = 4;
 const MAX_BLOCKS_IN_LAST_PASS: usize = 256;
 const CONCURRENT_GROUP_COUNT: usize = 4;
+pub(super) const CONCURRENT_BLOCK_COUNT: usize = 8;
 /// Step 3 is abandoned after this multiple of `change_timeout`.
 const MAX_CHANGE_TIMEOUT_COUNT: u32 = 20;
 /// Consecutive calls that measure a member's latency.
@@ -282,5 +285,13 @@ impl<'a> Join<'a> {
             let (results, _) = join(join_all(voter_calls), timeout(interval, leaving_call)).await;
             results.into_iter().collect::<Result<(), _>>()?;
         }
+    }
+}
+
+/// Guards each mutation: this node does not vote in `header`'s epoch, but could in a later one.
+pub(super) fn check_epoch(node: &NodeContext, header: GroupHeader) -> Result<(), JoinError> {
+    match node.cluster.state().get_group(header.group_id) {
+        Some(group) if group.epoch == header.group_epoch => Ok(()),
+        _ => Err(JoinError::GroupChanged(header.group_id)),
     }
 }

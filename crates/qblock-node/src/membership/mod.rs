@@ -8,6 +8,7 @@ mod admission;
 mod catch_up;
 mod config;
 mod decision;
+mod earlier_copies;
 mod groups;
 mod health;
 mod heartbeat;

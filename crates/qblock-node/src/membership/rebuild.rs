@@ -14,13 +14,11 @@ use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{BlockState, NodeId, NodeMode, PageMask, RecordKind};
 use qblock_store::{Reservation, Scope, SpaceClass};
 
-use super::catch_up::{check_epoch, drop_entry, verify_local_copies};
 use super::decision::get_undecided_group;
-use super::join::JoinError;
+use super::earlier_copies::{drop_entry, verify_local_copies};
+use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::context::NodeContext;
 use crate::entries::MUTATIONS_PER_COMMIT;
-
-const CONCURRENT_BLOCK_COUNT: usize = 8;
 
 pub(super) async fn handle_collect_copies(
     node: &NodeContext,

@@ -165,8 +165,7 @@ impl ClusterState {
         for group_id in group_ids {
             let Some(&group) = self.get_group(group_id) else { continue };
             update.groups.push((group_id, group));
-            let members =
-                group.members.into_iter().chain(group.change.map(|change| change.joining));
+            let members = group.iter_participants();
             nodes.extend(members.filter_map(|member| self.nodes.get_key_value(&member.node_id)));
         }
         update.nodes = nodes.into_values().cloned().collect();

@@ -1,0 +1,41 @@
+//! The entries that a joining node still has from an earlier membership of the group (R8).
+
+use futures::{StreamExt, stream};
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::{BLOCK_BYTES, BlockKey, BlockState, GroupId};
+use qblock_store::{DropEvidence, Scope};
+
+use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
+use crate::context::NodeContext;
+
+/// Removes an entry that no other member has, or that nothing can see. This node would otherwise
+/// vote with it after the activation.
+pub(super) async fn drop_entry(
+    node: &NodeContext,
+    header: GroupHeader,
+    key: BlockKey,
+) -> Result<(), JoinError> {
+    node.wait_for_log_space(1, 0).await;
+    check_epoch(node, header)?;
+    if let Some(candidate) = node.store.select_entry(key) {
+        node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
+    }
+    Ok(())
+}
+
+/// Reads the copies that this node holds from an earlier membership, which flags the damaged ones.
+pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
+    let mut versions = Vec::new();
+    let visit = |key, state: BlockState| {
+        if node.store.has_payload(key, state.record.version) {
+            versions.push((key, state.record.version));
+        }
+    };
+    node.visit_entries(&Scope::Group(group_id), visit).await;
+    stream::iter(versions)
+        .for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, version)| {
+            node.pace_transfer(BLOCK_BYTES, false).await;
+            node.store.read_block_uncached(key, version).await.ok();
+        })
+        .await;
+}
