@@ -28,9 +28,9 @@ No run lost an acknowledged write or returned wrong data. **Promise 3 has one ex
 | Damaged data is never returned | Holds | Directed: 400 bit flips in one node's slots, then 800 anywhere in another's files |
 | Any byte offset; export and `nbdcopy` return the content | Holds | Directed |
 | Files fit the quota and are private | Holds | Directed, on a full cluster; logs and process identifiers were exempt |
-| Repair fills no receiver; reclamation stalls no write | Not checked | The scale and large-node benchmarks |
-| A resent write is not overtaken; restarts cause no guest error | Not checked | `reconnection`, `rolling_restart::`, `qemu_guest::` |
-| Import; roles and revocation; controller rebuild; old formats open | Not checked | `image::`, `access::`, `controllers::`, `stored_cluster::` |
+| Repair fills no receiver; reclamation stalls no write | [Checked later](operator-trial.md#directed-checks-on-one-machine) | The scale and large-node benchmarks |
+| A resent write is not overtaken; restarts cause no guest error | [Checked later](operator-trial.md#directed-checks-on-one-machine) | `reconnection`, `rolling_restart::`, `qemu_guest::` |
+| Import; roles and revocation; controller rebuild; old formats open | [Checked later](operator-trial.md#directed-checks-on-one-machine) | `image::`, `access::`, `controllers::`, `stored_cluster::` |
 
 ## Findings
 

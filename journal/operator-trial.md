@@ -45,3 +45,33 @@ with the controllers killed right after `snapshot create`: 0 of 3 snapshots surv
 **Smaller findings.** The first `qblock status` as root created `nodes.txt` so that the authority could not read
 it; `cluster init` now creates it. The procedure for new addresses restarted the gateways before the rebuild,
 which needlessly ends their attachments.
+
+## Directed checks on one machine
+
+A model that had written none of the product checked what [the final audit](final-audit.md) had left out. It used
+real processes and libnbd, and compared each volume with a copy in memory. The machine was shared and the data was
+on tmpfs, so the latencies only show that nothing stalled.
+
+| Subject | Commit | Check | Result |
+| --- | --- | --- | --- |
+| Repair | 161bf55 | One of six nodes killed at 87% fill | Receivers stopped at 97.7%. 880 blocks kept two copies until a discard freed space. No error in 2,708 overwrites |
+| Reclamation | b25b093 | Deleting a volume and a snapshot, cutting a quota to an eighth, and a discard; 1.5 GiB each | The longest of 9,167 concurrent writes took 23 ms, and 18 ms on the idle cluster |
+| Resent writes | 161bf55 | 120 closed or reset connections and killed gateways, with two nodes paused | No old request overwrote a newer one |
+| Import | 161bf55 | 42 images of 1 byte to 33 MiB; too little space; killed importers and nodes | Identical exports, and no leaked space |
+| Roles | 161bf55 | 24 commands with each of four certificates other than an admin's | No command changed anything |
+| Controller rebuild | b25b093 | Six in a row under load: wiped, rolled back, restored, with a node down, during a drain | All data intact. One `EIO` per rebuild, as documented |
+
+### A new volume returned another volume's data
+
+After all controllers were restored from an image that lacked only the latest volume, the next volume got the same
+`volume_id` and read its blocks. That happened in 2 of 4 attempts on 9ca45ab. Controllers detect their rollback from
+the nodes' revisions, but these nodes knew the volume only as a single entry from the gateway.
+[Heartbeats now report those too](controller-recovery.md).
+
+### Smaller findings
+
+| Finding | Now |
+| --- | --- |
+| With both holders of a block down, `block locate` called it unwritten, and `fsck` succeeded | Both fail without a majority |
+| Completing an import undid a `volume resize` | The resize is refused |
+| `~` and `$HOME` in a configured path became directory names | Such a path is refused |

@@ -16,10 +16,16 @@ acknowledged write inside the fault model. Unless a test is named, a statement h
 The first run after fix 1 still failed. The test moved existing files to btrfs, and the flag only takes
 effect on an empty file. It now creates the nodes there, and copied files are a documented limit.
 
+A second model read the same areas at 9ca45ab, above all the write arena, the four log frames in flight and the
+TLS sends on other threads. It found one more mismatch: Linux reports a bad sector as `EIO`, `ENODATA` or `EILSEQ`,
+and the store did not tell those from other errors ([the fix](unreadable-sectors.md)).
+
 ## Deviations that remain
 
 - `NO_HOLE` must provision the range, and does not. Withdrawing write-zeroes would not help, because
-  written zeros also become tombstones, and a snapshot would void any reservation.
+  written zeros also become tombstones, and a snapshot would void any reservation. Provisioning would also
+  do harm: a `qemu-storage-daemon` export without `discard=unmap` sent all 30 requests of an `fstrim` with
+  `NO_HOLE`, so trimming would fill the cluster. `qemu-img convert` and `nbdcopy` did not set the flag.
 - Requests before `CMD_DISC` must all be handled. If the client has also closed its socket, those that
   have not started at the first failed reply are dropped. Run later, they could overwrite what its next
   connection wrote.

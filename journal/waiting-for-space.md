@@ -49,3 +49,17 @@ would raise this limit. It was not built, because the table cannot shrink again.
 Replacement paced every block, including those of which one survivor held the last copy. These are now
 copied at once. The survivor that coordinates a replica set ranks it by its own missing copies only.
 Copies that the other survivor lacks rely on that node's own repair, which fetches last copies first.
+
+## Why missed discards have three checks
+
+A full member may only be full because it has not applied a discard. Three parties can know that, and no one of
+them knows all cases. Each check has a test in `discard_space::`.
+
+| Case | Who knows | Check |
+| --- | --- | --- |
+| The member failed the discard's accept | The gateway | `MissedDiscards` |
+| The member was down, and the gateway may be gone | The member, until its first digest comparison | `may_have_missed_discards` |
+| The discard waits for log space on the member | The member's log queue | `handle_stage` |
+
+One rule could replace them: compare digests before each final refusal, or always retry for a fixed time. Both
+would delay every true `ENOSPC`, so the three checks stay (reasoning).
