@@ -7,9 +7,10 @@ use serde::Serialize;
 use crate::{Pacing, Phase, PhaseReport, Workload};
 
 const BISECTION_STEP_COUNT: usize = 5;
-const MAX_CONFIRMATION_COUNT: usize = 4;
-/// Factor by which the rate is lowered after a failed confirmation.
-const CONFIRMATION_RATE_FACTOR: f64 = 0.85;
+/// A step is repeated if it fails, because one stall of the host would otherwise halve the result.
+const MAX_RUNS_PER_STEP: usize = 2;
+/// The rates of successive confirmations, as fractions of the bisection's result.
+const CONFIRMATION_RATE_FACTORS: [f64; 6] = [1.0, 0.94, 0.87, 0.78, 0.65, 0.5];
 
 #[derive(Clone, Copy, Debug)]
 pub struct RateSearch {
@@ -60,24 +61,28 @@ impl RateSearch {
         let (mut passed_rate, mut failed_rate) = (None, max_requests_per_second);
         for _ in 0..BISECTION_STEP_COUNT {
             let rate = f64::midpoint(passed_rate.unwrap_or(0.0), failed_rate);
-            let report = run_phase(create_phase(rate, self.step_duration))?;
-            if self.is_target_met(&report) {
-                passed_rate = Some(rate);
-            } else {
+            for _ in 0..MAX_RUNS_PER_STEP {
+                let report = run_phase(create_phase(rate, self.step_duration))?;
+                let is_target_met = self.is_target_met(&report);
+                steps.push(report);
+                if is_target_met {
+                    passed_rate = Some(rate);
+                    break;
+                }
+            }
+            if passed_rate != Some(rate) {
                 failed_rate = rate;
             }
-            steps.push(report);
         }
-        let mut rate = passed_rate.unwrap_or(failed_rate / 2.0);
-        loop {
-            let result = run_phase(create_phase(rate, self.confirmation_duration))?;
-            let is_target_met = self.is_target_met(&result);
-            if is_target_met || steps.len() + 1 == BISECTION_STEP_COUNT + MAX_CONFIRMATION_COUNT {
-                return Ok(RateSearchReport { steps, result, is_target_met });
+        let rate = passed_rate.unwrap_or(failed_rate / 2.0);
+        for factor in CONFIRMATION_RATE_FACTORS {
+            steps.push(run_phase(create_phase(rate * factor, self.confirmation_duration))?);
+            if steps.last().is_some_and(|report| self.is_target_met(report)) {
+                break;
             }
-            steps.push(result);
-            rate *= CONFIRMATION_RATE_FACTOR;
         }
+        let result = steps.pop().expect("a confirmation has run");
+        Ok(RateSearchReport { steps, is_target_met: self.is_target_met(&result), result })
     }
 }
 

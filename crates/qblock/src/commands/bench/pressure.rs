@@ -15,7 +15,7 @@ use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT, Role, Settings};
 use serde::Serialize;
 
 use super::counters::{compute_mean_fill, sum_nodes};
-use super::report::format_phases;
+use super::report::{ensure_no_errors, format_phases};
 use super::resources::ResourceUsage;
 use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
 use crate::commands::node::parse_quota;
@@ -31,6 +31,12 @@ const WARM_UP_PHASE: Phase = Phase {
     pacing: Pacing::ClosedLoop { depth: 256 },
     duration: Duration::from_secs(2),
 };
+const READ_COPY_PHASE: Phase = Phase {
+    workload: Workload::ReadOnly,
+    pacing: Pacing::ClosedLoop { depth: 64 },
+    duration: Duration::from_secs(1),
+};
+const MAX_READ_COPY_PHASE_COUNT: usize = 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Args, Clone)]
@@ -124,12 +130,15 @@ impl Arguments {
         let seed = self.seed.unwrap_or_else(rand::random);
         let mut generator = LoadGenerator::connect(&targets, self.threads, seed)?;
         generator.fill_volumes(1.0)?;
-        let high_water = lower_water_marks(testbed)?;
+        let (low_water, high_water) = lower_water_marks(testbed)?;
 
         spinner.set_message("Overwriting the live data size once");
         let saturation = warm_up(&mut generator, live_bytes)?;
         let status = testbed.wait_until_idle(IDLE_TIMEOUT)?;
         let fill = sum_nodes(&status, |node| node.space.required_bytes) / total_quota_bytes;
+
+        spinner.set_message("Creating read copies");
+        create_read_copies(testbed, &mut generator, low_water)?;
 
         spinner.set_message("Measuring");
         let mut cost = Cost::default();
@@ -164,17 +173,36 @@ impl Arguments {
 }
 
 /// Moves the water marks to just above the required copies, unless the defaults are lower.
-/// Returns high water.
-fn lower_water_marks(testbed: &Testbed) -> Result<f64> {
+/// Returns low water and high water.
+fn lower_water_marks(testbed: &Testbed) -> Result<(f64, f64)> {
     let status = testbed.wait_until_idle(IDLE_TIMEOUT)?;
     let mean_fill = compute_mean_fill(&status);
-    let high_water = mean_fill + 2.0 * WATER_MARK_STEP;
-    if high_water >= Settings::default().high_water {
-        return Ok(Settings::default().high_water);
+    let (low_water, high_water) = (mean_fill + WATER_MARK_STEP, mean_fill + 2.0 * WATER_MARK_STEP);
+    let defaults = Settings::default();
+    if high_water >= defaults.high_water {
+        return Ok((defaults.low_water, defaults.high_water));
     }
-    testbed.change_setting(Setting::LowWater(mean_fill + WATER_MARK_STEP))?;
+    testbed.change_setting(Setting::LowWater(low_water))?;
     testbed.change_setting(Setting::HighWater(high_water))?;
-    Ok(high_water)
+    Ok((low_water, high_water))
+}
+
+/// Reads until cached copies have filled every node to `low_water`. The measured workload creates
+/// them too slowly, so most nodes would otherwise demote nothing.
+fn create_read_copies(
+    testbed: &Testbed,
+    generator: &mut LoadGenerator,
+    low_water: f64,
+) -> Result<()> {
+    for _ in 0..MAX_READ_COPY_PHASE_COUNT {
+        ensure_no_errors([&generator.run_phase(READ_COPY_PHASE)?])?;
+        if (testbed.fetch_node_status()?.nodes.iter())
+            .all(|node| node.used_bytes as f64 >= node.space.capacity_bytes as f64 * low_water)
+        {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Writes `live_bytes` at full speed and returns the last phase.
