@@ -142,7 +142,7 @@ impl State {
             let page_rows = self.log.overlay.rows.range(first_row..next_row);
             let copy_rows = |before_position: u64| -> Vec<_> {
                 (page_rows.clone().filter(|(_, dirty)| dirty.position < before_position))
-                    .map(|(&row_index, dirty)| (row_index, dirty.row))
+                    .map(|(&row_index, dirty)| (row_index, *dirty.row))
                     .collect()
             };
             let (dirty_count, expiring) = (page_rows.clone().count(), copy_rows(tail.position));

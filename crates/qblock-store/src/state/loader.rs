@@ -112,7 +112,7 @@ impl StateLoader {
         is_log_incomplete: bool,
     ) -> LoadedState {
         let dirty_rows: Vec<_> =
-            self.overlay.rows.iter().map(|(&index, dirty)| (index, dirty.row)).collect();
+            self.overlay.rows.iter().map(|(&index, dirty)| (index, *dirty.row)).collect();
         for (row_index, Row { header, checksums, .. }) in dirty_rows {
             let Some(header) = header else { continue };
             // Checksums of a later version in the table would pass its pages off as this one's.

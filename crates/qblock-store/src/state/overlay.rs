@@ -12,7 +12,8 @@ use crate::format::{Checksums, LogEntry, PendingPayload, Row, RowHeader, RowInde
 
 /// A row that differs from the table. Only its changed checksums are known.
 pub(crate) struct DirtyRow {
-    pub row: Row,
+    /// Boxed, so that compaction scans the positions without loading the rows.
+    pub row: Box<Row>,
     /// Position of the oldest frame that recovery needs to rebuild `row`.
     pub position: u64,
 }
@@ -50,7 +51,7 @@ pub(crate) struct ResidentEntry {
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    pub rows: BTreeMap<RowIndex, Box<DirtyRow>>,
+    pub rows: BTreeMap<RowIndex, DirtyRow>,
     pub slots: BTreeMap<RowIndex, DirtySlot>,
     pub resident: BTreeMap<ResidentKey, ResidentEntry>,
     /// Encoded length of the resident pending versions.
@@ -117,10 +118,10 @@ impl Overlay {
         if self.slots.get(&row_index).is_some_and(|slot| Some(slot.slot_index) != slot_index) {
             self.slots.remove(&row_index);
         }
-        let create_row = || DirtyRow { row: Row::default(), position };
-        let dirty = self.rows.entry(row_index).or_insert_with(|| Box::new(create_row()));
+        let create_row = || DirtyRow { row: Box::default(), position };
+        let dirty = self.rows.entry(row_index).or_insert_with(create_row);
         if slot_index.is_none() || (dirty.row.checksums.known & !change.known).is_empty() {
-            **dirty = create_row();
+            (*dirty.row, dirty.position) = (Row::default(), position);
         }
         dirty.row.sequence = sequence;
         dirty.row.header = header;
