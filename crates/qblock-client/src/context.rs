@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
-use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache};
+use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache, WritePacer};
 use crate::{ClientConfig, ClientCounters};
 
 pub(crate) struct ClientContext {
@@ -19,6 +19,7 @@ pub(crate) struct ClientContext {
     pub holder: Holder,
     pub credits: Rc<CreditLedger>,
     pub shares: ReserveShares,
+    pub pacer: WritePacer,
     /// Size of the acknowledged writes that each node has yet to answer.
     pub backlog_bytes: RefCell<FxHashMap<NodeId, usize>>,
     pub missed_discards: MissedDiscards,
@@ -33,6 +34,7 @@ impl ClientContext {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             credits: CreditLedger::new(Rc::clone(&cluster), &config),
             shares: ReserveShares::new(&config),
+            pacer: WritePacer::default(),
             backlog_bytes: RefCell::default(),
             missed_discards: MissedDiscards::default(),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),

@@ -154,8 +154,9 @@ impl VolumeState {
         deadline: Instant,
     ) -> Result<(), AttemptError> {
         let (attachment, _drain_guard) = self.acquire_attachment(open_epoch, deadline).await?;
-        let stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
+        let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
+        let part_lock = self.context.pacer.pace_write(edits, &mut stripes);
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
-        Ok(self.commit_stripes(&attachment, rounds).await?)
+        Ok(self.commit_stripes(&attachment, rounds, part_lock).await?)
     }
 }

@@ -3,12 +3,14 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
+use futures::future::OptionFuture;
 use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, CommitMark, Proposal};
 use qblock_protocol::{Content, RecordKind};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
+use super::pacing::PartLock;
 use super::plan::{BlockWrite, StripeWrite};
 use super::round::{Round, Voter};
 use super::version_cache::{Base, StripeKey};
@@ -25,9 +27,12 @@ impl VolumeState {
         self: &Rc<Self>,
         attachment: &Attachment,
         rounds: SmallVec<[Round; 1]>,
+        part_lock: Option<PartLock>,
     ) -> Result<(), VolumeError> {
-        let commit_stripe =
-            async |round| Ok::<_, Infallible>(self.commit_stripe(attachment, round).await);
+        let commit_stripe = async |round| {
+            let _guard = OptionFuture::from(part_lock.as_ref().map(PartLock::lock_part)).await;
+            Ok::<_, Infallible>(self.commit_stripe(attachment, round).await)
+        };
         let Ok(results) = try_join_stripes(rounds, &commit_stripe).await;
         results.into_iter().collect()
     }

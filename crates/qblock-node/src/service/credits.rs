@@ -29,7 +29,7 @@ pub(super) struct Credits {
     /// Slots of spent credits whose proposals have not arrived. A client spends the credits for all
     /// stripes of a request before it sends the first.
     spent: Reservation,
-    /// Time since which `spent` has not been empty.
+    /// Time since which `spent` has been neither empty nor used.
     spend_time: Instant,
 }
 
@@ -93,6 +93,10 @@ impl Credits {
     }
 
     pub fn take_spent_slots(&mut self, slot_count: u32) -> Reservation {
+        // The overlapping paced writes of one connection can keep `spent` from ever being empty.
+        if slot_count > 0 {
+            self.spend_time = Instant::now();
+        }
         self.spent.split_off(slot_count)
     }
 
