@@ -7,7 +7,8 @@ use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 
 use qblock_nbd::{Address, Listener};
-use tokio::net::{TcpListener, UnixListener, UnixSocket, UnixStream};
+use qblock_rpc::bind_tcp_listener;
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
 use crate::GatewayError;
 
@@ -18,7 +19,7 @@ const SOCKET_BACKLOG: u32 = 1024;
 pub async fn bind_listener(address: &Address, has_tls: bool) -> Result<Listener, GatewayError> {
     let result = match address {
         Address::Tcp(tcp_address) if has_tls || tcp_address.ip().to_canonical().is_loopback() => {
-            TcpListener::bind(tcp_address).await.map(Listener::Tcp)
+            bind_tcp_listener(*tcp_address).map(Listener::Tcp)
         }
         Address::Tcp(_) => {
             return Err(GatewayError::UnauthenticatedListener { address: address.clone() });

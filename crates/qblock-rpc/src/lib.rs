@@ -23,4 +23,4 @@ pub use memory::MemoryNetwork;
 pub use network::{Link, Listener, Network, PeerIdentity};
 pub use router::{Router, ServerConnection};
 pub use segments::Segments;
-pub use tcp::TcpNetwork;
+pub use tcp::{TcpNetwork, bind_tcp_listener};

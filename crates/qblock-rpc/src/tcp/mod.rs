@@ -3,6 +3,7 @@
 mod handshake;
 mod link;
 mod send_queue;
+mod socket;
 mod tls;
 mod transport;
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use qblock_protocol::Role;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{AbortHandle, JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
@@ -25,13 +26,14 @@ use tokio_rustls::TlsStream;
 
 use self::handshake::{describe_error, exchange_preambles};
 use self::link::{LinkResources, TcpLink};
+pub use self::socket::bind_tcp_listener;
+use self::socket::connect_stream;
 use self::tls::TlsConfigurations;
 use crate::{CredentialsError, Link, Listener, Network, RpcError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory that unauthenticated peers can use.
 const MAX_CONCURRENT_HANDSHAKES: usize = 256;
-const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel detects a dead peer, so an idle connection never wakes the process.
 const KEEPALIVE: TcpKeepalive =
@@ -56,7 +58,7 @@ impl TcpNetwork {
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
-        let stream = configure_socket(TcpStream::connect(address).await?)?;
+        let stream = configure_socket(connect_stream(address).await?)?;
         let handshake = self.tls.borrow_mut().start_client_handshake(stream, expected_role);
         self.start_link(handshake.await?.into()).await
     }
@@ -156,11 +158,9 @@ async fn complete_handshake(
 
 fn bind_listener(address: &str) -> io::Result<(TcpListener, String)> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    let local_address = socket.local_addr()?.to_string();
-    Ok((socket.listen(LISTEN_BACKLOG)?, local_address))
+    let listener = bind_tcp_listener(address)?;
+    let local_address = listener.local_addr()?.to_string();
+    Ok((listener, local_address))
 }
 
 fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {

@@ -1,0 +1,59 @@
+//! Creation of TCP sockets, with the options that must be set before they connect.
+
+use std::io;
+use std::net::SocketAddr;
+
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Listens on `address`. Accepted connections send without pacing.
+pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Connects to the first IP address of `address` (`host:port`) that accepts.
+pub(super) async fn connect_stream(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host(address).await? {
+        result = async { create_socket(address)?.connect(address).await }.await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+/// Keeps the system's congestion control unless it is BBR. BBR paces a burst at its bandwidth
+/// estimate, which stays low on a connection that is mostly idle, so it delays every message of
+/// more than one segment. Reno is the only algorithm that Linux always permits. See
+/// `journal/write-latency.md`.
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let options = SockRef::from(&socket);
+    if options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        options.set_tcp_congestion(b"reno")?;
+    }
+    Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{SockRef, bind_tcp_listener, connect_stream};
+
+    #[tokio::test]
+    async fn uses_bbr_on_neither_end_of_connection() {
+        let listener = bind_tcp_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+
+        let client = connect_stream(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        let (server, _) = listener.accept().await.unwrap();
+
+        for stream in [client, server] {
+            assert!(!SockRef::from(&stream).tcp_congestion().unwrap().starts_with(b"bbr"));
+        }
+    }
+}
