@@ -57,11 +57,7 @@ pub fn release_unused_memory() {
     crate::write_arena::clear_write_arena();
     // mimalloc otherwise does this only after thousands of further allocations.
     #[cfg(feature = "mimalloc")]
-    #[allow(unsafe_code)]
-    // SAFETY: `mi_collect` has no preconditions and leaves live allocations unchanged.
-    unsafe {
-        libmimalloc_sys::mi_collect(true);
-    }
+    crate::allocator::release_free_blocks();
 }
 
 /// A mutable byte buffer whose address is a multiple of [`ALIGNMENT_BYTES`].

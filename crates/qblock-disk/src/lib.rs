@@ -3,6 +3,8 @@
 //! [`open_disk`] returns a real directory served by io_uring or a thread pool. The `memory` feature
 //! adds `MemoryDisk`, which injects faults from a seed.
 
+#[cfg(feature = "mimalloc")]
+mod allocator;
 mod buffer;
 mod descriptors;
 mod directory;
@@ -14,6 +16,8 @@ mod ring;
 mod thread_pool;
 mod write_arena;
 
+#[cfg(feature = "mimalloc")]
+pub use allocator::CachingAllocator;
 pub use buffer::{ALIGNMENT_BYTES, AlignedBuffer, release_unused_memory};
 pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};

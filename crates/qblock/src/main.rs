@@ -1,5 +1,5 @@
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: qblock_disk::CachingAllocator = qblock_disk::CachingAllocator;
 
 fn main() -> std::process::ExitCode {
     qblock::run_command_line()
