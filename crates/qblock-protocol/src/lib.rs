@@ -12,6 +12,7 @@ mod page_cache;
 mod pages;
 pub mod proposer;
 mod record;
+pub mod shared_payload;
 mod state;
 
 pub use acceptor::{BallotRejected, BlockState, PayloadStatus};

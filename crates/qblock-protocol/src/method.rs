@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
@@ -48,25 +47,25 @@ pub trait Method: Serialize + DeserializeOwned + 'static {
     const ROLES: &'static [Role];
     type Reply: Serialize + DeserializeOwned + 'static;
 
-    /// Returns the buffers that a frame may share instead of copying, in the order of encoding.
-    fn iter_payloads(&self) -> impl Iterator<Item = &Bytes> {
-        std::iter::empty()
+    /// Returns the most payload that the reply can carry. It counts as the request's memory.
+    fn count_requested_bytes(&self) -> usize {
+        0
     }
 }
 
 /// Implements [`Method`] for each line of the form `ID: Request => Reply, [Role, ...];`. A
-/// function after the roles implements [`Method::iter_payloads`].
+/// function after the roles implements [`Method::count_requested_bytes`].
 #[macro_export]
 macro_rules! define_methods {
-    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*] $(, $payloads:path)?;)*) => {$(
+    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*] $(, $count_bytes:path)?;)*) => {$(
         impl $crate::Method for $request {
             const ID: u16 = $id;
             const NAME: &'static str = stringify!($request);
             const ROLES: &'static [$crate::Role] = &[$($crate::Role::$role),*];
             type Reply = $reply;
 
-            $(fn iter_payloads(&self) -> impl Iterator<Item = &::bytes::Bytes> {
-                $payloads(self)
+            $(fn count_requested_bytes(&self) -> usize {
+                $count_bytes(self)
             })?
         }
     )*};

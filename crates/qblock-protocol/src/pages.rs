@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::shared_payload::{self, DecodedPayload};
 use crate::{BlockKey, PAGE_BYTES, PAGES_PER_BLOCK, PageMask};
 
 pub type PageChecksums = SmallVec<[u32; PAGES_PER_BLOCK]>;
@@ -47,10 +48,11 @@ pub struct Page<'a> {
 /// The writer computes the checksums, and they stay with the pages up to the reader. In a whole
 /// block or a read reply, a page that is left out is all zeros.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(PageMask, PageChecksums, Bytes)")]
+#[serde(try_from = "(PageMask, PageChecksums, DecodedPayload)")]
 pub struct Pages {
     mask: PageMask,
     checksums: PageChecksums,
+    #[serde(serialize_with = "shared_payload::serialize")]
     data: Bytes,
 }
 
@@ -162,11 +164,11 @@ impl Pages {
     }
 }
 
-impl TryFrom<(PageMask, PageChecksums, Bytes)> for Pages {
+impl TryFrom<(PageMask, PageChecksums, DecodedPayload)> for Pages {
     type Error = PagesError;
 
     fn try_from(
-        (mask, checksums, data): (PageMask, PageChecksums, Bytes),
+        (mask, checksums, DecodedPayload(data)): (PageMask, PageChecksums, DecodedPayload),
     ) -> Result<Self, PagesError> {
         Self::from_parts(mask, checksums, data)
     }

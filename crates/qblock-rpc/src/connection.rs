@@ -14,8 +14,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::{AbortHandle, spawn_local};
 
-use crate::frame::{HEADER_BYTES, decode_body};
-use crate::segments::{Segments, encode_segments};
+use crate::frame::HEADER_BYTES;
+use crate::segments::{Segments, count_body_bytes, decode_body, encode_body};
 use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcError};
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
@@ -47,7 +47,7 @@ enum Phase {
 
 enum CallState {
     Waiting(Waker),
-    Answered(Frame),
+    Answered(Frame<Segments>),
 }
 
 impl Connection {
@@ -129,17 +129,20 @@ impl Connection {
         let state = &mut *self.0.state.borrow_mut();
         state.last_call_id += 1;
         let call_id = state.last_call_id;
-        let frame = Frame { kind, method_id: M::ID, call_id, body: encode_segments(request) };
-        let body_bytes = frame.count_body_bytes();
-        match &mut state.phase {
-            _ if body_bytes > MAX_BODY_BYTES => {
-                return Err(RpcError::RequestTooLarge { body_bytes });
+        let encode_frame = || {
+            let frame = Frame { kind, method_id: M::ID, call_id, body: encode_body(request) };
+            match count_body_bytes(&frame.body) {
+                ..=MAX_BODY_BYTES => Ok(frame),
+                body_bytes => Err(RpcError::RequestTooLarge { body_bytes }),
             }
+        };
+        match &mut state.phase {
             Phase::Connecting { frames, queued_bytes } => {
-                *queued_bytes += HEADER_BYTES + body_bytes;
+                let frame = encode_frame()?;
+                *queued_bytes += HEADER_BYTES + count_body_bytes(&frame.body);
                 frames.push(frame);
             }
-            Phase::Connected(link) => link.send_segments(frame),
+            Phase::Connected(link) => link.send_segments(encode_frame()?),
             Phase::Closed(error) => return Err(error.clone()),
         }
         Ok(call_id)
@@ -172,7 +175,7 @@ impl Multiplexer {
     }
 
     /// Ignores a duplicate, and the reply to a call that was dropped.
-    fn deliver_reply(&self, frame: Frame) {
+    fn deliver_reply(&self, frame: Frame<Segments>) {
         if let Some(call @ CallState::Waiting(_)) =
             self.state.borrow_mut().calls.get_mut(&frame.call_id)
             && let CallState::Waiting(waker) = mem::replace(call, CallState::Answered(frame))
@@ -197,7 +200,7 @@ async fn receive_replies(
         Ok(link) => {
             multiplexer.upgrade()?.set_phase(Phase::Connected(link.clone()));
             loop {
-                match poll_fn(|context| link.poll_receive(context)).await {
+                match poll_fn(|context| link.poll_receive_segments(context)).await {
                     Ok(frame) => multiplexer.upgrade()?.deliver_reply(frame),
                     Err(error) => break error,
                 }
@@ -243,11 +246,11 @@ impl<M> Drop for Call<M> {
     }
 }
 
-fn decode_reply<M: Method>(frame: &Frame) -> Result<M::Reply, RpcError> {
+fn decode_reply<M: Method>(frame: &Frame<Segments>) -> Result<M::Reply, RpcError> {
     let outcome = match frame.kind {
         FrameKind::Reply => decode_body(&frame.body).map(Ok),
         FrameKind::Refusal => decode_body(&frame.body).map(RpcError::Refused).map(Err),
-        FrameKind::Request | FrameKind::Notification => None,
+        FrameKind::Request | FrameKind::Notification | FrameKind::Segment => None,
     };
     outcome.unwrap_or(Err(RpcError::MalformedReply { method: M::NAME }))
 }

@@ -1,18 +1,16 @@
-//! The unit that a network transfers, and the encoding of its body.
+//! The unit that a network transfers.
 //!
-//! On a byte stream, each body follows a 16-byte little-endian header:
+//! On a byte stream, each segment of a body follows a 16-byte little-endian header:
 //!
 //! | Offset | Size | Field |
 //! | --- | --- | --- |
-//! | 0 | 4 | Body length in bytes |
-//! | 4 | 2 | [`FrameKind`] |
+//! | 0 | 4 | Segment length in bytes |
+//! | 4 | 2 | [`FrameKind`], which is `Segment` for all but the last |
 //! | 6 | 2 | `method_id` |
 //! | 8 | 8 | `call_id` |
 
 use bytes::{Buf, BufMut, Bytes};
-use postcard::ser_flavors::Size;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use qblock_protocol::PAGE_BYTES;
 use smallvec::smallvec;
 
 use crate::Segments;
@@ -20,6 +18,8 @@ use crate::Segments;
 /// Largest frame body. It fits a 32 MiB write with its checksums, and the largest cluster state.
 pub const MAX_BODY_BYTES: usize = 48 << 20;
 
+/// A body has two segments for each payload, and one more.
+pub(crate) const MAX_SEGMENT_COUNT: usize = 2 * MAX_BODY_BYTES / PAGE_BYTES + 1;
 pub(crate) const HEADER_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,8 @@ pub enum FrameKind {
     Reply = 3,
     /// The body is a [`crate::Refusal`].
     Refusal = 4,
+    /// On a byte stream only: the body continues in the next frame.
+    Segment = 5,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -43,7 +45,13 @@ pub struct Frame<Body = Bytes> {
 
 impl Frame {
     pub fn encode_header(&self) -> [u8; HEADER_BYTES] {
-        self.encode_fields(self.body.len())
+        let mut header = [0; HEADER_BYTES];
+        let mut fields = header.as_mut_slice();
+        fields.put_u32_le(self.body.len() as u32);
+        fields.put_u16_le(self.kind as u16);
+        fields.put_u16_le(self.method_id);
+        fields.put_u64_le(self.call_id);
+        header
     }
 
     pub(crate) fn into_segments(self) -> Frame<Segments> {
@@ -52,14 +60,10 @@ impl Frame {
 }
 
 impl Frame<Segments> {
-    pub(crate) fn count_body_bytes(&self) -> usize {
-        self.body.iter().map(Bytes::len).sum()
-    }
-
     pub(crate) fn into_contiguous(self) -> Frame {
-        self.map_body(|segments| match segments.into_inner() {
-            Ok([body]) => body,
-            Err(segments) => segments.concat().into(),
+        self.map_body(|segments| match &segments[..] {
+            [body] => body.clone(),
+            segments => segments.concat().into(),
         })
     }
 }
@@ -69,22 +73,14 @@ impl<Body> Frame<Body> {
         let Self { kind, method_id, call_id, body } = self;
         Frame { kind, method_id, call_id, body: convert_body(body) }
     }
-
-    pub(crate) fn encode_fields(&self, body_bytes: usize) -> [u8; HEADER_BYTES] {
-        let mut header = [0; HEADER_BYTES];
-        let mut fields = header.as_mut_slice();
-        fields.put_u32_le(body_bytes as u32);
-        fields.put_u16_le(self.kind as u16);
-        fields.put_u16_le(self.method_id);
-        fields.put_u64_le(self.call_id);
-        header
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
     #[error("frame body of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
     TooLarge { body_bytes: usize },
+    #[error("frame body has more than {MAX_SEGMENT_COUNT} segments")]
+    TooManySegments,
     #[error("unknown frame kind {kind}")]
     UnknownKind { kind: u16 },
 }
@@ -116,6 +112,7 @@ impl FrameDecoder {
             2 => FrameKind::Notification,
             3 => FrameKind::Reply,
             4 => FrameKind::Refusal,
+            5 => FrameKind::Segment,
             kind => return Err(FrameError::UnknownKind { kind }),
         };
         let missing_bytes = body_bytes - self.body.len();
@@ -133,20 +130,6 @@ fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
     let (prefix, remainder) = input.split_at(input.len().min(max_bytes));
     *input = remainder;
     prefix
-}
-
-pub(crate) fn encode_body(message: &impl Serialize) -> Bytes {
-    // Measuring first means that payload is copied once, and never again by a reallocation.
-    postcard::serialize_with_flavor(message, Size::default())
-        .and_then(|body_bytes| postcard::to_io(message, Vec::with_capacity(body_bytes)))
-        .expect("every message type has a postcard encoding")
-        .into()
-}
-
-/// Returns `None` unless `body` is exactly one `T`.
-pub(crate) fn decode_body<T: DeserializeOwned>(body: &Bytes) -> Option<T> {
-    let (message, remainder) = postcard::take_from_bytes(body).ok()?;
-    remainder.is_empty().then_some(message)
 }
 
 #[cfg(test)]

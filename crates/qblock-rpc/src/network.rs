@@ -46,7 +46,7 @@ pub trait Link {
     /// Queues `frame`, or discards it if the link is closed. The caller bounds the queue.
     fn send(&self, frame: Frame);
 
-    /// Like [`Self::send`]. The peer receives the concatenated segments.
+    /// Like [`Self::send`]. The link may concatenate the segments.
     fn send_segments(&self, frame: Frame<Segments>) {
         self.send(frame.into_contiguous());
     }
@@ -55,6 +55,14 @@ pub trait Link {
     ///
     /// One task at a time polls a link, and none does after [`Self::close`].
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>>;
+
+    /// Like [`Self::poll_receive`], without concatenating the segments.
+    fn poll_receive_segments(
+        &self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Frame<Segments>, RpcError>> {
+        self.poll_receive(context).map_ok(Frame::into_segments)
+    }
 
     /// Closes the link. Frames that are already queued may still arrive. Idempotent.
     fn close(&self);

@@ -5,7 +5,6 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use qblock_protocol::{Method, Role};
@@ -13,18 +12,24 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_local};
 
-use crate::frame::{decode_body, encode_body};
+use crate::segments::{Segments, count_body_bytes, decode_body, encode_body};
 use crate::{Frame, FrameKind, Link, Listener, MAX_BODY_BYTES, PeerIdentity, Refusal};
 
 /// A connection is not read while its unfinished requests cost this much.
 const MAX_UNFINISHED_BYTES: usize = 96 << 20;
-/// Cost of an unfinished request in addition to its body. It bounds the number of handlers.
+/// Cost of an unfinished request in addition to its body and the payload that it requests. It
+/// bounds the number of handlers.
 const HANDLER_COST_BYTES: usize = 4096;
 /// A connection is not read while more than this much of its replies is unsent.
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 
-/// Decodes a request from a peer with the given role, and returns the future encoded reply.
-type Route<S> = Box<dyn Fn(Rc<S>, Role, Bytes) -> Result<LocalBoxFuture<'static, Bytes>, Refusal>>;
+/// Decodes a request from a peer with the given role.
+type Route<S> = Box<dyn Fn(Rc<S>, Role, Segments) -> Result<Handler, Refusal>>;
+
+struct Handler {
+    encoded_reply: LocalBoxFuture<'static, Segments>,
+    requested_bytes: usize,
+}
 
 /// Maps methods to handlers. `S` is the session: the state of one connection.
 pub struct Router<S> {
@@ -60,8 +65,10 @@ impl<S: 'static> Router<S> {
             }
             let request = decode_body::<M>(&body)
                 .ok_or_else(|| Refusal::MalformedRequest { method: M::NAME.into() })?;
-            let handler = handler.clone();
-            Ok(Box::pin(async move { encode_body(&handler(session, request).await) }))
+            let (handler, requested_bytes) = (handler.clone(), request.count_requested_bytes());
+            let encoded_reply =
+                Box::pin(async move { encode_body(&handler(session, request).await) });
+            Ok(Handler { encoded_reply, requested_bytes })
         });
         let is_new = self.routes.insert(M::ID, route).is_none();
         assert!(is_new, "method_id={} of {} is routed twice", M::ID, M::NAME);
@@ -97,8 +104,13 @@ impl<S: 'static> Router<S> {
         }
     }
 
-    fn dispatch_request(&self, connection: &ServerConnection, session: &Rc<S>, frame: Frame) {
-        let request = UnfinishedRequest::new(connection, &frame);
+    fn dispatch_request(
+        &self,
+        connection: &ServerConnection,
+        session: &Rc<S>,
+        frame: Frame<Segments>,
+    ) {
+        let mut request = UnfinishedRequest::new(connection, &frame);
         let peer = connection.peer();
         let handler = match self.routes.get(&frame.method_id) {
             _ if (self.is_revoked)(peer) => {
@@ -108,11 +120,16 @@ impl<S: 'static> Router<S> {
             None => Err(Refusal::UnknownMethod { method_id: frame.method_id }),
         };
         match handler {
-            // A handler that does not wait needs no task.
-            Ok(mut handler) => match handler.as_mut().now_or_never() {
-                Some(reply) => request.send_reply(reply),
-                None => drop(spawn_local(async move { request.send_reply(handler.await) })),
-            },
+            Ok(Handler { mut encoded_reply, requested_bytes }) => {
+                request.add_cost(requested_bytes);
+                // A handler that does not wait needs no task.
+                match encoded_reply.as_mut().now_or_never() {
+                    Some(reply) => request.send_reply(reply),
+                    None => {
+                        drop(spawn_local(async move { request.send_reply(encoded_reply.await) }))
+                    }
+                }
+            }
             Err(refusal) => request.send_refusal(&refusal),
         }
     }
@@ -166,7 +183,7 @@ impl ServerConnection {
 
     /// Returns the next request once there is capacity for it, or `None` if the connection has
     /// ended.
-    fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame>> {
+    fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame<Segments>>> {
         if self.is_closed() {
             return Poll::Ready(None);
         }
@@ -175,7 +192,7 @@ impl ServerConnection {
             return Poll::Pending;
         }
         ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
-        let frame = ready!(self.0.link.poll_receive(context)).ok();
+        let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
         Poll::Ready(
             frame
                 .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),
@@ -201,18 +218,27 @@ struct UnfinishedRequest {
 }
 
 impl UnfinishedRequest {
-    fn new(connection: &ServerConnection, frame: &Frame) -> Self {
-        let cost_bytes = frame.body.len() + HANDLER_COST_BYTES;
-        connection.0.unfinished_bytes.update(|total_bytes| total_bytes + cost_bytes);
+    fn new(connection: &ServerConnection, frame: &Frame<Segments>) -> Self {
         let call_id = (frame.kind == FrameKind::Request).then_some(frame.call_id);
-        Self { connection: connection.clone(), method_id: frame.method_id, call_id, cost_bytes }
+        let mut request = Self {
+            connection: connection.clone(),
+            method_id: frame.method_id,
+            call_id,
+            cost_bytes: 0,
+        };
+        request.add_cost(count_body_bytes(&frame.body) + HANDLER_COST_BYTES);
+        request
     }
 
-    fn send_reply(self, body: Bytes) {
-        if body.len() > MAX_BODY_BYTES {
-            self.send_refusal(&Refusal::ReplyTooLarge { body_bytes: body.len() });
-        } else {
-            self.send_frame(FrameKind::Reply, body);
+    fn add_cost(&mut self, cost_bytes: usize) {
+        self.cost_bytes += cost_bytes;
+        self.connection.0.unfinished_bytes.update(|total_bytes| total_bytes + cost_bytes);
+    }
+
+    fn send_reply(self, body: Segments) {
+        match count_body_bytes(&body) {
+            ..=MAX_BODY_BYTES => self.send_frame(FrameKind::Reply, body),
+            body_bytes => self.send_refusal(&Refusal::ReplyTooLarge { body_bytes }),
         }
     }
 
@@ -221,9 +247,14 @@ impl UnfinishedRequest {
         self.send_frame(FrameKind::Refusal, encode_body(refusal));
     }
 
-    fn send_frame(self, kind: FrameKind, body: Bytes) {
+    fn send_frame(self, kind: FrameKind, body: Segments) {
         if let Some(call_id) = self.call_id {
-            self.connection.0.link.send(Frame { kind, method_id: self.method_id, call_id, body });
+            self.connection.0.link.send_segments(Frame {
+                kind,
+                method_id: self.method_id,
+                call_id,
+                body,
+            });
         }
     }
 }

@@ -3,50 +3,43 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::session::{LogPosition, Witness};
 use crate::{
-    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEntry,
-    GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PageMask, Pages, REPLICA_COUNT, Record,
-    ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId, define_methods,
+    AttachEpoch, BLOCK_BYTES, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content,
+    GroupEntry, GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PAGE_BYTES, PageMask, Pages,
+    REPLICA_COUNT, Record, ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId,
+    define_methods,
 };
 
 define_methods! {
-    10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway];
+    10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway], Read::count_page_bytes;
     11: Prepare => VoteResult<Result<BlockState, BlockError>>, [Admin, Node, Gateway];
-    12: Stage => VoteResult<WriteReply>, [Admin, Gateway], Stage::iter_page_data;
-    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway], Accept::iter_page_data;
+    12: Stage => VoteResult<WriteReply>, [Admin, Gateway];
+    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway];
     14: Release => (), [Admin, Gateway];
     15: Commit => (), [Admin, Node, Gateway];
     16: UpdateCredits => CreditGrant, [Admin, Gateway];
     17: RaiseFloor => VoteResult<()>, [Admin, Node, Gateway];
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
-    19: ReadCopy => Option<Pages>, [Admin, Node, Gateway];
+    19: ReadCopy => Option<Pages>, [Admin, Node, Gateway], count_block_bytes;
     20: CacheCopy => bool, [Admin, Gateway];
     21: FenceReservations => bool, [Node];
-    22: ReadThrough => Option<Pages>, [Admin, Gateway];
+    22: ReadThrough => Option<Pages>, [Admin, Gateway], count_block_bytes;
     23: PollCreditRecall => bool, [Admin, Gateway];
 }
 
-impl Stage {
-    fn iter_page_data(&self) -> impl Iterator<Item = &Bytes> {
-        self.proposals.iter().filter_map(Proposal::get_page_data)
+impl Read {
+    fn count_page_bytes(&self) -> usize {
+        self.blocks.iter().map(|query| query.pages.len() * PAGE_BYTES).sum()
     }
 }
 
-impl Accept {
-    fn iter_page_data(&self) -> impl Iterator<Item = &Bytes> {
-        self.proposals.iter().filter_map(Proposal::get_page_data)
-    }
-}
-
-impl Proposal {
-    fn get_page_data(&self) -> Option<&Bytes> {
-        self.content.get_pages().map(Pages::data)
-    }
+/// For a request that can make a node load one whole block.
+pub(super) fn count_block_bytes(_: &impl Method) -> usize {
+    BLOCK_BYTES
 }
 
 /// The state under which a request was made.

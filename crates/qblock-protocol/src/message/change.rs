@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::block::count_block_bytes;
 use super::control::SpaceReport;
 use super::session::Witness;
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
 define_methods! {
     250: CompareWitnesses => Option<CompareWitnesses>, [Node];
     251: OfferGroups => OfferReply, [Node];
-    252: FetchCurrentBlock => Option<CurrentBlock>, [Node];
+    252: FetchCurrentBlock => Option<CurrentBlock>, [Node], count_block_bytes;
     253: ExtendChanges => (), [Node];
     254: VoteOnChanges => Option<ChangeVotes>, [Node];
     255: ConfirmPurge => Vec<bool>, [Node];

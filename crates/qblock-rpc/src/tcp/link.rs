@@ -1,9 +1,8 @@
 //! Moves frames over an established TLS connection.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::io::{self, BufRead};
+use std::io;
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::pin::Pin;
@@ -19,9 +18,10 @@ use tokio::task::{spawn_blocking, spawn_local, yield_now};
 use tokio_rustls::TlsStream;
 
 use super::handshake::describe_error;
+use super::receive_queue::ReceiveQueue;
 use super::send_queue::SendQueue;
 use super::transport::{BATCH_BYTES, Transport};
-use crate::{Frame, FrameDecoder, Link, PeerIdentity, RpcError, Segments};
+use crate::{Frame, Link, PeerIdentity, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -68,12 +68,6 @@ struct LinkState {
     error: Option<RpcError>,
 }
 
-#[derive(Default)]
-struct ReceiveQueue {
-    decoder: FrameDecoder,
-    frames: VecDeque<Frame>,
-}
-
 impl TcpLink {
     pub(super) fn start(
         stream: TlsStream<TcpStream>,
@@ -111,9 +105,16 @@ impl Link for TcpLink {
     }
 
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
+        self.poll_receive_segments(context).map_ok(Frame::into_contiguous)
+    }
+
+    fn poll_receive_segments(
+        &self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Frame<Segments>, RpcError>> {
         let mut state = self.state.borrow_mut();
         loop {
-            if let Some(frame) = state.receive_queue.frames.pop_front() {
+            if let Some(frame) = state.receive_queue.pop_frame() {
                 return Poll::Ready(Ok(frame));
             }
             if let Some(error) = &state.error {
@@ -247,23 +248,6 @@ impl LinkState {
 
     fn record_error(&mut self, error: &io::Error) {
         self.error.get_or_insert_with(|| RpcError::from_close_reason(describe_error(error)));
-    }
-}
-
-impl ReceiveQueue {
-    fn decode_plaintext(&mut self, tls: &mut rustls::Connection) -> io::Result<()> {
-        tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = tls.reader();
-        while let Ok(mut plaintext @ [_, ..]) = reader.fill_buf() {
-            let plaintext_bytes = plaintext.len();
-            while let Some(frame) =
-                self.decoder.decode_frame(&mut plaintext).map_err(io::Error::other)?
-            {
-                self.frames.push_back(frame);
-            }
-            reader.consume(plaintext_bytes);
-        }
-        Ok(())
     }
 }
 

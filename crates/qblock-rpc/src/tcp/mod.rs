@@ -2,6 +2,7 @@
 
 mod handshake;
 mod link;
+mod receive_queue;
 mod send_queue;
 mod socket;
 mod tls;

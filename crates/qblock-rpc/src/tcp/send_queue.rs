@@ -2,23 +2,23 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Write};
-use std::iter::once;
+
+use bytes::Bytes;
 
 use crate::frame::HEADER_BYTES;
-use crate::{Frame, Segments};
+use crate::{Frame, FrameKind, Segments};
 
-const MAX_FRAMES_PER_WRITE: usize = 256;
+const MAX_SEGMENTS_PER_WRITE: usize = 256;
 
-struct QueuedFrame {
+struct QueuedSegment {
     header: [u8; HEADER_BYTES],
-    body: Segments,
-    wire_bytes: usize,
+    body: Bytes,
 }
 
 #[derive(Default)]
 pub(super) struct SendQueue {
-    frames: VecDeque<QueuedFrame>,
-    /// The part of the first frame that has been written.
+    segments: VecDeque<QueuedSegment>,
+    /// The part of the first segment that has been written.
     written_bytes: usize,
     queued_bytes: usize,
 }
@@ -29,23 +29,26 @@ impl SendQueue {
     }
 
     pub(super) fn push_frame(&mut self, frame: Frame<Segments>) {
-        let body_bytes = frame.count_body_bytes();
-        let (header, wire_bytes) = (frame.encode_fields(body_bytes), HEADER_BYTES + body_bytes);
-        self.queued_bytes += wire_bytes;
-        self.frames.push_back(QueuedFrame { header, body: frame.body, wire_bytes });
+        let Frame { kind, method_id, call_id, body: segments } = frame;
+        for (following_count, body) in (0..segments.len()).rev().zip(segments) {
+            let kind = if following_count == 0 { kind } else { FrameKind::Segment };
+            self.queued_bytes += HEADER_BYTES + body.len();
+            let segment = Frame { kind, method_id, call_id, body };
+            self.segments
+                .push_back(QueuedSegment { header: segment.encode_header(), body: segment.body });
+        }
     }
 
     /// Moves all frames of `other`, none of which has been written, to the end of this queue.
     pub(super) fn append_frames(&mut self, other: &mut Self) {
         self.queued_bytes += std::mem::take(&mut other.queued_bytes);
-        self.frames.append(&mut other.frames);
+        self.segments.append(&mut other.segments);
     }
 
     /// Makes one vectored write, so that small frames share a TLS record without being copied.
     pub(super) fn write_to(&mut self, writer: &mut impl Write) -> io::Result<()> {
-        let mut slices: Vec<_> = (self.frames.iter().take(MAX_FRAMES_PER_WRITE))
-            .flat_map(|frame| once(&frame.header[..]).chain(frame.body.iter().map(AsRef::as_ref)))
-            .map(IoSlice::new)
+        let mut slices: Vec<_> = (self.segments.iter().take(MAX_SEGMENTS_PER_WRITE))
+            .flat_map(|segment| [IoSlice::new(&segment.header), IoSlice::new(&segment.body)])
             .collect();
         let mut slices = slices.as_mut_slice();
         IoSlice::advance_slices(&mut slices, self.written_bytes);
@@ -55,12 +58,35 @@ impl SendQueue {
         }
         self.queued_bytes -= accepted_bytes;
         self.written_bytes += accepted_bytes;
-        while let Some(frame) = self.frames.front()
-            && let Some(excess_bytes) = self.written_bytes.checked_sub(frame.wire_bytes)
+        while let Some(segment) = self.segments.front()
+            && let Some(excess_bytes) =
+                self.written_bytes.checked_sub(HEADER_BYTES + segment.body.len())
         {
             self.written_bytes = excess_bytes;
-            self.frames.pop_front();
+            self.segments.pop_front();
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::smallvec;
+
+    use super::{Frame, FrameKind, SendQueue};
+
+    #[test]
+    fn writes_segments_in_version_1_layout() {
+        let (mut queue, mut stream) = (SendQueue::default(), Vec::new());
+        let body = smallvec!["ab".into(), "c".into()];
+        queue.push_frame(Frame { kind: FrameKind::Reply, method_id: 7, call_id: 9, body });
+
+        queue.write_to(&mut stream).unwrap();
+
+        let expected: [&[u8]; 2] = [
+            b"\x02\0\0\0\x05\0\x07\0\x09\0\0\0\0\0\0\0ab",
+            b"\x01\0\0\0\x03\0\x07\0\x09\0\0\0\0\0\0\0c",
+        ];
+        assert_eq!((stream, queue.queued_bytes()), (expected.concat(), 0));
     }
 }
