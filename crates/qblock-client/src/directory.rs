@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::time::Duration;
 use std::{fs, io};
 
 use qblock_protocol::message::control::ControllerInfo;
@@ -59,6 +60,7 @@ pub struct ClusterDirectory {
     path: PathBuf,
     description: ClusterDescription,
     certificate: CertificateInfo,
+    poll_duration: Duration,
 }
 
 impl ClusterDirectory {
@@ -75,7 +77,14 @@ impl ClusterDirectory {
         let description = toml::from_str(&text).map_err(|error| {
             DirectoryError::InvalidDescription { path: description_path, error: Box::new(error) }
         })?;
-        Ok(Self { path: path.into(), description, certificate: read_certificate(path)? })
+        let certificate = read_certificate(path)?;
+        Ok(Self { path: path.into(), description, certificate, poll_duration: Duration::ZERO })
+    }
+
+    /// Passes `poll_duration` to [`TcpNetwork::open_with_polling`].
+    #[must_use]
+    pub fn with_polling(self, poll_duration: Duration) -> Self {
+        Self { poll_duration, ..self }
     }
 
     /// Writes `description` and `credentials` to the existing directory `path`.
@@ -145,7 +154,7 @@ impl ClusterDirectory {
     }
 
     pub fn open_network(&self) -> Result<Rc<dyn Network>, DirectoryError> {
-        Ok(TcpNetwork::open(&self.path)?)
+        Ok(TcpNetwork::open_with_polling(&self.path, self.poll_duration)?)
     }
 
     /// Returns the default configuration with this directory's addresses.

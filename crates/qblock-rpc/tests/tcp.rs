@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use qblock_protocol::{ClusterId, Method, Role, define_methods};
+use qblock_protocol::{ClusterId, Method, PAGE_BYTES, PageMask, Pages, Role, define_methods};
 use qblock_rpc::{
     CertificateAuthority, Connection, Credentials, Frame, FrameKind, MAX_BODY_BYTES, Network,
     Refusal, Router, RpcError, ServerConnection, TcpNetwork,
@@ -28,6 +28,11 @@ struct Echo(Bytes);
 /// Waits until the test releases the handlers.
 #[derive(Serialize, Deserialize)]
 struct Block(Bytes);
+/// Like [`Block`], but announces a reply of this size.
+#[derive(Serialize, Deserialize)]
+struct BlockWithReply(usize);
+#[derive(Serialize, Deserialize)]
+struct EchoPages(Vec<Pages>);
 #[derive(Serialize, Deserialize)]
 struct GetPeerName;
 #[derive(Serialize, Deserialize)]
@@ -45,6 +50,12 @@ define_methods! {
     3: GetPeerName => String, [Admin];
     4: Disconnect => (), [Gateway];
     5: Unrouted => (), [Gateway];
+    6: BlockWithReply => (), [Gateway], get_reply_bytes;
+    7: EchoPages => Vec<Pages>, [Gateway];
+}
+
+fn get_reply_bytes(request: &BlockWithReply) -> usize {
+    request.0
 }
 
 const HOUR: Duration = Duration::from_hours(1);
@@ -68,6 +79,12 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.state.dropped_session_count.update(|count| count + 1);
     }
+}
+
+async fn wait_for_gate(session: Rc<Session>, _: impl Method) {
+    session.state.started_count.update(|count| count + 1);
+    let _ = session.state.gate.acquire().await;
+    session.state.finished_count.update(|count| count + 1);
 }
 
 struct Fixture {
@@ -102,11 +119,9 @@ impl Fixture {
             .route::<Echo>(async |_, request| request.0)
             .route::<GetPeerName>(async |session, _| session.connection.peer().name.clone())
             .route::<Disconnect>(async |session, _| session.connection.close())
-            .route::<Block>(async |session, _| {
-                session.state.started_count.update(|count| count + 1);
-                let _ = session.state.gate.acquire().await;
-                session.state.finished_count.update(|count| count + 1);
-            });
+            .route::<EchoPages>(async |_, request| request.0)
+            .route::<Block>(wait_for_gate)
+            .route::<BlockWithReply>(wait_for_gate);
         spawn_local(router.serve(listener));
         fixture
     }
@@ -249,6 +264,38 @@ fn reports_full_queue_while_handlers_are_blocked_and_then_recovers() {
 
         wait_until(|| fixture.state.finished_count.get() == sent_count).await;
         assert_eq!(connection.call(&PING).await, Ok(PING.0));
+    });
+}
+
+#[test]
+fn starts_only_handlers_whose_replies_fit_memory_bound() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        let calls: Vec<_> = (0..200).map(|_| connection.call(&BlockWithReply(1 << 20))).collect();
+        wait_until(|| fixture.state.started_count.get() >= 96).await;
+        fixture.assert_serving().await;
+        assert_eq!(fixture.state.started_count.get(), 96);
+
+        fixture.state.gate.close();
+
+        assert!(join_all(calls).await.iter().all(Result::is_ok));
+    });
+}
+
+#[test]
+fn transfers_frames_with_any_number_of_payloads() {
+    run_test(async |fixture| {
+        let connection = fixture.connect_as(Role::Gateway);
+        let create_pages = |page_count: usize| {
+            let data = vec![rand::random(); page_count * PAGE_BYTES].into();
+            let (mask, checksums) = (PageMask::from_range(0..page_count), vec![7; page_count]);
+            Pages::from_parts(mask, checksums.into(), data).unwrap()
+        };
+        let max_count = MAX_BODY_BYTES / (PAGE_BYTES + 8);
+        for page_counts in [vec![], Vec::from_iter(0..=16), vec![1; max_count]] {
+            let request = EchoPages(page_counts.into_iter().map(create_pages).collect());
+            assert_eq!(connection.call(&request).await, Ok(request.0));
+        }
     });
 }
 

@@ -3,12 +3,33 @@
 use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::select_all;
 use qblock_client::ClusterDirectory;
 use qblock_protocol::Role;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::units::parse_duration;
+
+const MAX_POLL_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct PollingOption {
+    // journal/copies-and-polling.md explains the default.
+    /// Keep each thread awake this long after a message. 1500us lowers the latency at short queues by
+    /// up to a third, but occupies a core for each active thread; use it only with spare cores
+    #[arg(long, value_name = "DURATION", default_value = "0", env = "QBLOCK_BUSY_POLL", value_parser = parse_poll_duration)]
+    pub busy_poll: Duration,
+}
+
+fn parse_poll_duration(text: &str) -> Result<Duration, String> {
+    let duration = parse_duration(text).ok().filter(|&duration| duration <= MAX_POLL_DURATION);
+    duration.ok_or_else(|| {
+        format!("expected 0, or a duration of at most {MAX_POLL_DURATION:?} such as 1500us")
+    })
+}
 
 /// Opens the cluster directory at `path`, whose certificate must have `expected_role`.
 pub fn open_service_directory(path: &Path, expected_role: Role) -> Result<ClusterDirectory> {

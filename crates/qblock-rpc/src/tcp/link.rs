@@ -9,6 +9,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -18,6 +19,7 @@ use tokio::task::{spawn_blocking, spawn_local, yield_now};
 use tokio_rustls::TlsStream;
 
 use super::handshake::describe_error;
+use super::poller::Poller;
 use super::receive_queue::ReceiveQueue;
 use super::send_queue::SendQueue;
 use super::transport::{BATCH_BYTES, Transport};
@@ -33,13 +35,15 @@ pub(super) struct LinkResources {
     /// Receives ciphertext, each read of which is decrypted at once.
     read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
     offload_permits: Arc<Semaphore>,
+    poller: Poller,
 }
 
-impl Default for LinkResources {
-    fn default() -> Self {
+impl LinkResources {
+    pub(super) fn new(poll_duration: Duration) -> Self {
         Self {
             read_buffer: RefCell::new(Box::new_uninit_slice(BATCH_BYTES)),
             offload_permits: Arc::new(Semaphore::new(MAX_OFFLOADED_SENDS)),
+            poller: Poller::new(poll_duration),
         }
     }
 }
@@ -125,8 +129,9 @@ impl Link for TcpLink {
                 return Poll::Pending;
             }
             let buffer = &mut self.resources.read_buffer.borrow_mut();
-            if let Err(error) = ready!(state.poll_read_frames(context, buffer)) {
-                state.record_error(&error);
+            match ready!(state.poll_read_frames(context, buffer)) {
+                Ok(()) => self.resources.poller.extend_polling(),
+                Err(error) => state.record_error(&error),
             }
         }
     }

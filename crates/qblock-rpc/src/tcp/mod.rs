@@ -2,6 +2,7 @@
 
 mod handshake;
 mod link;
+mod poller;
 mod receive_queue;
 mod send_queue;
 mod socket;
@@ -54,8 +55,16 @@ impl TcpNetwork {
     ///
     /// They are read again for each new connection, so renewing them needs no restart.
     pub fn open(credentials_directory: &Path) -> Result<Rc<dyn Network>, CredentialsError> {
+        Self::open_with_polling(credentials_directory, Duration::ZERO)
+    }
+
+    /// Like [`Self::open`], but the thread stays awake for `poll_duration` after each message.
+    pub fn open_with_polling(
+        credentials_directory: &Path,
+        poll_duration: Duration,
+    ) -> Result<Rc<dyn Network>, CredentialsError> {
         let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
-        Ok(Rc::new(Self { tls, resources: Rc::default() }))
+        Ok(Rc::new(Self { tls, resources: Rc::new(LinkResources::new(poll_duration)) }))
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {

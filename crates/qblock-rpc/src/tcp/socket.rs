@@ -8,7 +8,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 const LISTEN_BACKLOG: u32 = 4096;
 
-/// Listens on `address`. Accepted connections send without pacing.
+/// Listens on `address`. On loopback, accepted connections send without pacing.
 pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
@@ -28,14 +28,15 @@ pub(super) async fn connect_stream(address: &str) -> io::Result<TcpStream> {
     result
 }
 
-/// Keeps the system's congestion control unless it is BBR. BBR paces a burst at its bandwidth
-/// estimate, which stays low on a connection that is mostly idle, so it delays every message of
-/// more than one segment. Reno is the only algorithm that Linux always permits. See
-/// `journal/write-latency.md`.
+/// Keeps the system's congestion control, unless it is BBR and `address` is on loopback. BBR paces
+/// every message of several segments with a timer, which only costs CPU time there. Reno is the one
+/// algorithm that Linux always permits. See `journal/copies-and-polling.md`.
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let options = SockRef::from(&socket);
-    if options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+    if address.ip().is_loopback()
+        && options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
+    {
         options.set_tcp_congestion(b"reno")?;
     }
     Ok(socket)
@@ -46,7 +47,7 @@ mod tests {
     use super::{SockRef, bind_tcp_listener, connect_stream};
 
     #[tokio::test]
-    async fn uses_bbr_on_neither_end_of_connection() {
+    async fn uses_bbr_on_neither_end_of_loopback_connection() {
         let listener = bind_tcp_listener("127.0.0.1:0".parse().unwrap()).unwrap();
 
         let client = connect_stream(&listener.local_addr().unwrap().to_string()).await.unwrap();

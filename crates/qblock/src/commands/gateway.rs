@@ -17,7 +17,9 @@ use super::GlobalOptions;
 use super::credentials::revoke_name;
 use crate::config_file::ConfigFileOption;
 use crate::process_report::ProcessReporter;
-use crate::service::{listen_for_termination, open_client_directory, resolve_address};
+use crate::service::{
+    PollingOption, listen_for_termination, open_client_directory, resolve_address,
+};
 use crate::units::{parse_label, parse_size};
 
 const DEFAULT_SOCKET_NAME: &str = "nbd.sock";
@@ -59,6 +61,8 @@ pub struct RunOptions {
     /// Memory for frequently read blocks, in total for all threads
     #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_size)]
     cache_size: u64,
+    #[command(flatten)]
+    polling: PollingOption,
     /// Stage every write before accepting it. This adds a round trip and is only for comparing the
     /// two write paths
     #[arg(long, env = "QBLOCK_STAGED_WRITES", value_parser = BoolishValueParser::new())]
@@ -106,7 +110,7 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         ..ClientConfig::default()
     };
     let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?);
-    let worker_directory = directory.clone();
+    let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
     let create_client =
         move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
 

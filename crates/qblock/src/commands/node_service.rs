@@ -18,7 +18,8 @@ use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::process_report::ProcessReporter;
 use crate::service::{
-    is_wildcard_address, listen_for_termination, open_service_directory, read_host_name,
+    PollingOption, is_wildcard_address, listen_for_termination, open_service_directory,
+    read_host_name,
 };
 use crate::units::{parse_address, parse_label};
 
@@ -47,10 +48,13 @@ pub struct RunArguments {
     /// auto, io_uring or thread_pool
     #[arg(long, value_name = "BACKEND", default_value = "auto", env = "QBLOCK_DISK_BACKEND")]
     disk_backend: Backend,
+    #[command(flatten)]
+    polling: PollingOption,
 }
 
 pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -> Result<()> {
-    let directory = open_service_directory(&options.get_cluster_path()?, Role::Node)?;
+    let directory = open_service_directory(&options.get_cluster_path()?, Role::Node)?
+        .with_polling(arguments.polling.busy_poll);
     let _lock = DataDirectoryLock::acquire(&arguments.data, directory.certificate())?;
     let network = directory.open_network()?;
     let listener = network.listen(&arguments.listen)?;
