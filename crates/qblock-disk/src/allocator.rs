@@ -7,11 +7,14 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_void;
 use std::ptr::{self, NonNull};
 
 use libmimalloc_sys::{
     mi_collect, mi_free, mi_malloc, mi_malloc_aligned, mi_realloc_aligned, mi_zalloc_aligned,
 };
+
+use crate::prefault::{clear_used_pages, record_allocation};
 
 /// The alignment of `mi_malloc`, and the size of the first class.
 const MIN_BLOCK_BYTES: usize = 16;
@@ -52,6 +55,12 @@ pub(crate) fn release_free_blocks() {
     CACHE.with(ThreadCache::clear);
     // SAFETY: `mi_collect` has no preconditions and leaves live allocations unchanged.
     unsafe { mi_collect(true) };
+    clear_used_pages();
+}
+
+fn record_new_block(block: *mut c_void) -> *mut u8 {
+    record_allocation(block.addr());
+    block.cast()
 }
 
 impl SizeClass {
@@ -87,13 +96,13 @@ impl SizeClass {
     fn allocate_new_block(self) -> *mut u8 {
         let Self { block_bytes, .. } = self;
         // SAFETY: the only precondition is that an alignment is a power of two.
-        unsafe {
+        record_new_block(unsafe {
             if block_bytes.is_power_of_two() {
-                mi_malloc_aligned(block_bytes, block_bytes.min(MAX_ALIGNMENT_BYTES)).cast()
+                mi_malloc_aligned(block_bytes, block_bytes.min(MAX_ALIGNMENT_BYTES))
             } else {
-                mi_malloc(block_bytes).cast()
+                mi_malloc(block_bytes)
             }
-        }
+        })
     }
 }
 
@@ -154,7 +163,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         match SizeClass::from_layout(layout) {
             Some(class) => class.allocate_block(),
             // SAFETY: the alignment of a layout is a power of two.
-            None => unsafe { mi_malloc_aligned(layout.size(), layout.align()).cast() },
+            None => record_new_block(unsafe { mi_malloc_aligned(layout.size(), layout.align()) }),
         }
     }
 

@@ -12,6 +12,8 @@ mod interface;
 #[cfg(feature = "memory")]
 mod memory;
 mod operation;
+#[cfg(feature = "mimalloc")]
+mod prefault;
 mod ring;
 mod thread_pool;
 mod write_arena;
@@ -23,3 +25,5 @@ pub use directory::{Backend, create_private_directory, open_disk};
 pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_medium_error};
 #[cfg(feature = "memory")]
 pub use memory::{DiskSnapshot, MemoryDisk};
+#[cfg(feature = "mimalloc")]
+pub use prefault::start_heap_prefaulting;

@@ -11,7 +11,7 @@ use std::{io, slice};
 use bytes::{BufMut, Bytes};
 use memmap2::{Advice, MmapMut, MmapRaw};
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// Regions that one thread keeps for reuse.
 const MAX_REGION_COUNT: usize = 8;
 

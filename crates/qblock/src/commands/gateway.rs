@@ -9,6 +9,7 @@ use anyhow::Result;
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
 use qblock_client::{Client, ClientConfig, WritePath};
+use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
@@ -114,6 +115,7 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     let create_client =
         move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
 
+    start_heap_prefaulting()?;
     let termination = listen_for_termination()?;
     let config = GatewayConfig { addresses, tls_directory, worker_count };
     let gateway = Gateway::start(config, create_client).await?;

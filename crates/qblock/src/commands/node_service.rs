@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use qblock_client::ClusterDirectory;
-use qblock_disk::{Backend, open_disk};
+use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::Role;
 use qblock_protocol::message::control::NodeDescription;
@@ -65,6 +65,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
     };
     let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
+    start_heap_prefaulting()?;
     let reporter = ProcessReporter::new(&directory, node.cluster().clone());
     tokio::select! {
         error = node.run(listener) => Err(error.into()),
