@@ -6,7 +6,7 @@ use qblock_protocol::{BlockIndex, NodeId, PAGE_BYTES, PageMask, RecordKind};
 use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
 use smallvec::SmallVec;
 
-use super::cache::{LocatedRecord, ReadPlan};
+use super::cache::{HistoryKey, LocatedRecord, ReadPlan};
 use super::{BlockData, BlockRequest, Reader, StripeData};
 
 /// The progress of one block's read.
@@ -63,9 +63,10 @@ impl Reader<'_> {
         if is_coalesced {
             self.wait_for_running_reads(requests).await;
         }
-        if self.target != ReadTarget::Head {
+        let hot_keys = self.predict_hot_blocks(requests);
+        if !hot_keys.is_empty() {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.locate_hot_blocks(requests)).await?;
+            Box::pin(self.locate_hot_blocks(requests, hot_keys)).await?;
         }
         let mut reads: SmallVec<[BlockRead; 1]> =
             requests.iter().map(|&(block_index, mask)| self.plan_read(block_index, mask)).collect();
@@ -90,17 +91,24 @@ impl Reader<'_> {
         Ok(reads.into_iter().map(|read| self.finish_read(read)).collect())
     }
 
+    fn predict_hot_blocks(self, requests: &[BlockRequest]) -> Vec<HistoryKey> {
+        let (cluster, cache) = (&self.context.cluster, &self.context.read_cache);
+        if self.target == ReadTarget::Head
+            || cluster.config().rack.is_none()
+            || !cluster.state().settings().read_copies
+        {
+            return Vec::new();
+        }
+        self.iter_keys(requests).filter(|&key| cache.borrow_mut().predict_hot_block(key)).collect()
+    }
+
     /// Reads the records of the snapshot blocks that are predicted to be hot. Their payload then
     /// comes through the rack's copy nodes, so the members send it once per rack and not per client.
-    async fn locate_hot_blocks(self, requests: &[BlockRequest]) -> Result<(), QuorumError> {
-        let (cluster, cache) = (&self.context.cluster, &self.context.read_cache);
-        if cluster.config().rack.is_none() || !cluster.state().settings().read_copies {
-            return Ok(());
-        }
-        let keys: Vec<_> = self
-            .iter_keys(requests)
-            .filter(|&key| cache.borrow_mut().predict_hot_block(key))
-            .collect();
+    async fn locate_hot_blocks(
+        self,
+        requests: &[BlockRequest],
+        keys: Vec<HistoryKey>,
+    ) -> Result<(), QuorumError> {
         let queries: Vec<_> = (keys.iter())
             .map(|&(_, _, block_index)| BlockQuery {
                 block_index,
@@ -108,9 +116,9 @@ impl Reader<'_> {
                 cached_version: None,
             })
             .collect();
-        let _running_read = (!keys.is_empty()).then(|| self.register_running_read(requests));
+        let _running_read = self.register_running_read(requests);
         for (key, value) in keys.into_iter().zip(self.read_members(&queries).await?) {
-            let mut cache = cache.borrow_mut();
+            let mut cache = self.context.read_cache.borrow_mut();
             cache.replace_record(key, (value.key, value.record));
             cache.mark_hot(key);
         }

@@ -36,9 +36,7 @@ pub(super) async fn handle_read(session: Rc<Session>, request: Read) -> VoteResu
     let mut attempt_count = 0;
     let (sequence, reply) = loop {
         let volume = node.check_header(header)?;
-        if !volume.iter_top_layers().any(|layer_id| layer_id == top_layer_id) {
-            return Err(node.create_sender_behind(Some(header.group_id), Some(volume_id)));
-        }
+        check_top_layer(node, &volume, top_layer_id)?;
         let floor = node.journal.get_floor(volume_id, header.group_id);
         let mut blocks: Vec<_> =
             queries.iter().map(|query| report_layers(node, &volume, top_layer_id, query)).collect();
@@ -67,6 +65,18 @@ pub(super) async fn handle_read(session: Rc<Session>, request: Read) -> VoteResu
         node.pacer.record_foreground_latency(start_time.elapsed());
     }
     Ok(vote)
+}
+
+/// The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
+fn check_top_layer(
+    node: &NodeContext,
+    volume: &VolumeEntry,
+    top_layer_id: LayerId,
+) -> Result<(), VoteError> {
+    if !volume.iter_top_layers().any(|layer_id| layer_id == top_layer_id) {
+        return Err(node.create_sender_behind(None, Some(volume.volume_id)));
+    }
+    Ok(())
 }
 
 fn report_layers(
@@ -115,10 +125,7 @@ pub(super) async fn handle_list_stripes(
     let node = &session.node;
     let check_epochs = || {
         let volume = node.check_fence(request.volume_id, request.attach_epoch)?;
-        // The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
-        if !volume.iter_top_layers().any(|layer_id| layer_id == request.top_layer_id) {
-            return Err(node.create_sender_behind(None, Some(request.volume_id)));
-        }
+        check_top_layer(node, &volume, request.top_layer_id)?;
         let headers = (request.groups.iter())
             .map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
         match headers.clone().try_for_each(|header| node.check_group(header)) {
