@@ -86,9 +86,13 @@ impl CopyMonitor {
         // A purge can remove the record while its reply waits for a sync.
         let has_purged_since_request = view.last_purge_time >= Some(request_time)
             || node.store().get_counters().drops.purged > view.drops.unwrap_or_default().purged;
+        // The first phase of the next write can then create the key again, without a record.
+        let is_later_promise = |state: BlockState| {
+            state.record.kind == RecordKind::Absent && state.prepared > acceptance.ballot
+        };
         let is_purged = acceptance.record.kind != RecordKind::Payload
             && has_purged_since_request
-            && node.store().get_state(acceptance.key).is_none();
+            && node.store().get_state(acceptance.key).is_none_or(is_later_promise);
         if !is_purged && let Some(member) = node.get_member() {
             view.obligations.insert(
                 (acceptance.key, acceptance.ballot),
