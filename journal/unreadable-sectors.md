@@ -12,5 +12,8 @@ bytes, so the common fault was the one that needed an operator. 161bf55 changed 
 | What if the whole device fails to read? | The store does not open, and changes nothing | Rejoining. A loose cable on two nodes would discard two good copies |
 
 The simulator injects unreadable pages. Of 30,000 schedules with this change, 29,806 passed and 194 ended at the
-rollback limit. No test uses a real failing device. A controller whose database is unreadable still does not
+rollback limit. But 11 of 1,056,000 failed on 7ec0487. Zero pages are not written, and one read spanned them, so a bad
+sector under a zero page outlasted each repair. Such a read is now repeated for the stored pages alone.
+
+No test uses a real failing device. A controller whose database is unreadable still does not
 start until its directory is emptied.

@@ -72,10 +72,9 @@ impl Files {
         let mask = checksums.nonzero;
         let Some(first_page) = mask.iter().next() else { return Ok(Some(Pages::default())) };
         let range = first_page..mask.to_bits().ilog2() as usize + 1;
-        let offset_bytes = self.layout.get_page_offset(slot_index, first_page);
-        let data = match self.data.read(offset_bytes, range.len() * PAGE_BYTES).await {
+        let data = match self.read_page_span(slot_index, range.clone(), mask).await {
             Err(error) if is_medium_error(&error) => {
-                tracing::warn!(%key, offset_bytes, %error, "a slot is unreadable");
+                tracing::warn!(%key, ?slot_index, %error, "a slot is unreadable");
                 return Ok(None);
             }
             result => result?.into_bytes(),
@@ -85,6 +84,27 @@ impl Files {
             .expect("the lengths derive from one range")
             .select_pages(mask);
         Ok(pages.verify(key).is_ok().then_some(pages))
+    }
+
+    /// Reads `range` of a slot, but needs only the pages in `mask`. Zero pages are never written, so
+    /// a bad sector under one would otherwise outlast every repair.
+    async fn read_page_span(
+        &self,
+        slot_index: SlotIndex,
+        range: Range<usize>,
+        mask: PageMask,
+    ) -> io::Result<AlignedBuffer> {
+        let get_offset = |page_index| self.layout.get_page_offset(slot_index, page_index);
+        match self.data.read(get_offset(range.start), range.len() * PAGE_BYTES).await {
+            Err(error) if is_medium_error(&error) && mask.iter().count() < range.len() => {}
+            result => return result,
+        }
+        let mut buffer = AlignedBuffer::zeroed(range.len() * PAGE_BYTES);
+        for page_index in mask.iter() {
+            let page = self.data.read(get_offset(page_index), PAGE_BYTES).await?;
+            buffer[(page_index - range.start) * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(&page);
+        }
+        Ok(buffer)
     }
 
     /// Writes zeros to the start of `range` in the data file, and removes that part from `range`.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
-use qblock_protocol::{Content, PAGE_BYTES, PayloadStatus, RecordKind};
+use qblock_protocol::{Content, PAGE_BYTES, PageMask, PayloadStatus, RecordKind};
 use qblock_store::{
     DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, StoreConfig,
     TABLE_FILE_NAME,
@@ -169,6 +169,22 @@ fn restores_rows_of_unreadable_table_page_while_running() {
         let (store, recovery) = restart_store(store, &disk).await;
         assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
         assert_eq!((entries.len(), list_all_entries(&store)), (21, entries));
+    });
+}
+
+#[test]
+fn reads_block_whose_zero_page_lies_on_unreadable_sector() {
+    run_test(async {
+        let (store, disk) = create_store(64).await;
+        let key = create_key(0);
+        let block = create_block(key, 1).select_pages(!PageMask::from_range(14..15));
+        write_content(&store, key, 1, Some(Content::Block(block.clone()))).await.unwrap();
+        let last_page_offset = *disk.list_nonzero_pages()[DATA_FILE_NAME].last().unwrap();
+
+        disk.make_page_unreadable(DATA_FILE_NAME, last_page_offset - PAGE_BYTES as u64);
+
+        let (store, _) = restart_store(store, &disk).await;
+        assert_eq!(read_block(&store, key, 1).await, Some(block));
     });
 }
 
