@@ -55,7 +55,14 @@ lacks and the rows that its partners can still spend. That finds an accounting e
 | --- | --- | --- |
 | Digests ignored a key whose payload was only persisted, so a count missed it and freed its row | 7 of the first 12,000 schedules | Such a key now changes the digest |
 | A rejoining node's grant replaced that of its old incarnation, which a partner did not yet know to be lost | Seed 6479: `ENOSPC` with ample space | The later grant proves the loss |
-| Deleting a volume during the outage gave no rows back | An existing test | The holder takes back what it has not yet reported. For a reported key it cannot: if C holds it, both partners would take back one row |
+| Deleting a volume during the outage gave no rows back. Once it did, rotating snapshots still ended in `ENOSPC` at 20% full | An existing test; the review | The holder takes back unreported rows beyond the keys that remain in their layer. For a reported key it cannot: if C holds it, both partners would take back one row |
+| A duplicated accept took the reserved slot of a lost one. This was also a hole in R15, which no check had seen | Most of 31 failures in 1,056,000 schedules | A request takes its slots once |
+| A key escaped a count: A was compared, copied it from B, and B then purged it. The counts themselves undid purges that way | Seed 5062283 | They install no tombstone, and take two passes |
+| A disk was rolled back over a change of a grant, of which no process had a witness | Seed 5902046 | Both sides exchange their log positions |
+
+Two costs remain for a cluster that cannot replace its absent node. Discarded blocks keep their rows, so filling
+it, discarding everything and writing elsewhere stops after about one fill instead of two. And an empty node above
+1 GiB lets its partners store only half to all of its quota: 1,511 MiB on three nodes of 2 GiB.
 
 ## Absence floors
 

@@ -107,7 +107,6 @@ impl NodeContext {
         if let Some(deleted) = &update.deleted_volumes {
             let mut activity = self.volume_activity.borrow_mut();
             activity.retain(|&volume_id, _| !deleted.value.contains(volume_id));
-            self.refund_rows(&deleted.value);
         }
         if update.deleted_volumes.is_some()
             || update.volumes.iter().any(|volume| self.needs_layer_sweep(volume))

@@ -261,6 +261,7 @@ mod tests {
         LedgerChange, LogSequence, MetadataChange, NodeError, NodeId, Recovery, Revision,
         StateUpdate, VolumeId,
     };
+    use crate::rows::HeldGrant;
 
     const VOLUME_ID: VolumeId = VolumeId::new(7);
     const GROUP_ID: GroupId = GroupId::new(8);
@@ -276,7 +277,7 @@ mod tests {
         2, 4, 2, 3, 11,            // reservation fence
         2, 6, 7, 10, 1, 1, 8, 9,   // default floor with one exception
         2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
-        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, // held rows
+        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 1, 2,                // removal of the issued rows
         2, 5, 3, 15,               // unconfirmed rows
     ];
@@ -292,7 +293,7 @@ mod tests {
         0, 1, 4, 5, 6, 0, 0,       // membership
         40, 1, 2, 2, 3, 11,        // reservation bound and fences
         2, 6, 7, 10, 0,            // default floor
-        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, // held rows
+        2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 3, 15,               // unconfirmed rows
     ];
 
@@ -324,7 +325,7 @@ mod tests {
         let account = RowAccount { grantor: member, holder: member, account_id: 12 };
         let grant = RowGrant { account, spent_total: 13, limit: 14 };
         journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
-        journal.append(Change::Rows(LedgerChange::SetHeld(grant)));
+        journal.append(Change::Rows(LedgerChange::SetHeld(HeldGrant { grant, final_total: 5 })));
         journal.append(Change::Rows(LedgerChange::RemoveIssued(member.node_id)));
         journal.append(Change::Rows(LedgerChange::SetUnconfirmedCount(15)));
 

@@ -91,9 +91,13 @@ fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
         let node = status.find_node(node_id).filter(|_| !sets.is_empty())?;
         (node.is_out_of_space || !can_relocate(status, state, node, sets)).then_some(node)
     });
+    // A stopped node prevents relocation and purges, and grants no more rows.
+    let has_stopped_member =
+        status.nodes.iter().any(|node| !node.state.is_running() && node.group_count > 0);
+    let first_step = if has_stopped_member { "start or replace the stopped nodes, " } else { "" };
     Some(format!(
         "new blocks are refused, because no other node has free space for copies from these full nodes: \
-         {}; discard data, delete volumes or snapshots, raise quotas or add nodes",
+         {}; {first_step}discard data, delete volumes or snapshots, raise quotas or add nodes",
         format_node_names(blocked_nodes)?
     ))
 }

@@ -104,7 +104,8 @@ fn apply_group(node: &NodeContext, group_id: GroupId, group: GroupEntry) -> bool
         }
         membership.wakeups.rollback_check.notify_one();
         node.request_grant_review();
-    } else if previous.is_some() {
+    } else if let Some(previous) = &previous {
+        node.end_row_refunds(previous);
         schedule_release(node, [group_id]);
     }
     group.is_voter(member) && !previous.is_some_and(|previous| previous.is_voter(member))

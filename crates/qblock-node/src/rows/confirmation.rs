@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use qblock_protocol::message::repair::{Entry, GroupHeader, Selection};
-use qblock_protocol::{GroupId, NodeId};
+use qblock_protocol::{GroupId, NodeId, RecordKind};
 use tokio::sync::{Notify, RwLock, RwLockReadGuard};
 use tokio::time::sleep;
 
@@ -15,6 +15,8 @@ use crate::repair::{RepairError, apply_partner_listing, find_different_buckets};
 
 /// A confirmation starts once this fraction of the free rows is unconfirmed.
 const UNCONFIRMED_DIVISOR: u32 = 16;
+/// Repair can move a partly purged key to a partner that the first pass has already compared.
+const PASS_COUNT: usize = 2;
 /// The first delay between two attempts, as a fraction of `retry_delay`.
 const MIN_DELAY_DIVISOR: u32 = 20;
 
@@ -67,6 +69,8 @@ impl NodeContext {
 
 pub(crate) async fn run_row_confirmation(node: Rc<NodeContext>) {
     let confirmation = &node.rows.confirmation;
+    let min_delay = node.config.retry_delay / MIN_DELAY_DIVISOR;
+    let mut delay = min_delay;
     loop {
         confirmation.needed.notified().await;
         if !node.is_confirmation_due() {
@@ -76,12 +80,17 @@ pub(crate) async fn run_row_confirmation(node: Rc<NodeContext>) {
         let confirmed_count = node.count_unconfirmed_rows();
         drop(guard);
         // Later keys have rows of their own, so the result need not exceed `confirmed_count`.
-        let freed_count = confirmed_count.saturating_sub(count_missing_keys(&node).await);
+        let mut freed_count = confirmed_count;
+        for _ in 0..PASS_COUNT {
+            freed_count = freed_count.saturating_sub(count_missing_keys(&node).await);
+        }
         let row_count = node.count_unconfirmed_rows() - freed_count;
         node.append_ledger_change(LedgerChange::SetUnconfirmedCount(row_count));
         node.counters.borrow_mut().row_confirmation_count += 1;
-        sleep(node.config.retry_delay / MIN_DELAY_DIVISOR).await;
         node.request_grant_review();
+        let is_mostly_freed = freed_count > confirmed_count / 2;
+        delay = if is_mostly_freed { min_delay } else { (2 * delay).min(node.config.retry_delay) };
+        sleep(delay).await;
     }
 }
 
@@ -126,8 +135,8 @@ async fn count_missing_keys(node: &NodeContext) -> u32 {
     }
 }
 
-/// Installs the partner's committed records, and adds its other keys that this node lacks to
-/// `missing_count`. Removes each group that it completes from `remaining_ids`.
+/// Installs the partner's committed payload records, and adds its other keys that this node lacks
+/// to `missing_count`. Removes each group that it completes from `remaining_ids`.
 async fn compare_keys(
     node: &NodeContext,
     partner_id: NodeId,
@@ -136,7 +145,10 @@ async fn compare_keys(
     missing_count: &Cell<u32>,
 ) -> Result<(), RepairError> {
     let count_entry = |node: &NodeContext, entry: &Entry| {
-        node.repair_entry(entry);
+        // Installing a tombstone would undo a purge that the partner has yet to finish.
+        if entry.state.record.kind == RecordKind::Payload {
+            node.repair_entry(entry);
+        }
         missing_count.update(|count| count.saturating_add(node.lacks_entry(entry.key).into()));
         Ok(())
     };

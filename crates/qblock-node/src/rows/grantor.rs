@@ -4,7 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use qblock_protocol::message::block::Vote;
 use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
+use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Member, NodeId};
 use qblock_store::SpaceUsage;
 use tokio::sync::Notify;
@@ -174,10 +176,13 @@ impl NodeContext {
         self.update_delivery(holder_id, |delivery| delivery.latest_sequence = sequence);
         self.wait_until_metadata_durable().await;
 
-        let reply = self.cluster.call_node(holder_id, &GrantRows { sequence, grant }).await;
+        let request = GrantRows { sequence, position: self.membership.get_position(), grant };
+        let reply = self.cluster.call_node(holder_id, &request).await;
         let is_latest = self.get_delivery(holder_id).latest_sequence == sequence;
-        let is_confirmed =
-            reply.ok().flatten().is_some_and(|held| self.record_held_grant(held, is_latest));
+        let is_confirmed = reply.ok().flatten().is_some_and(|Vote { position, value }| {
+            self.cluster.record_witness(Witness { member: holder, position });
+            self.record_held_grant(value, is_latest)
+        });
         if is_latest {
             self.update_delivery(holder_id, |delivery| delivery.has_failed = !is_confirmed);
         }

@@ -4,15 +4,18 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use qblock_protocol::message::block::RowRefusal;
+use qblock_protocol::message::block::{RowRefusal, Vote};
 use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
-use qblock_protocol::{DeletedVolumes, GroupId, Member, NodeId, REPLICA_COUNT, VolumeId};
-use smallvec::SmallVec;
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::{GroupEntry, GroupId, Member, NodeId};
+use qblock_store::{DropCounts, LogSequence};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::LedgerChange;
+use super::balance::{Balance, RowClaim, SpentLayer};
+use super::ledger::HeldGrant;
 use crate::context::NodeContext;
 use crate::service::Session;
 
@@ -27,23 +30,14 @@ const REQUEST_INTERVAL_DIVISOR: u32 = 100;
 
 #[derive(Default)]
 pub(super) struct Holder {
-    balances: RefCell<BTreeMap<NodeId, Rc<Balance>>>,
+    balances: RefCell<BTreeMap<NodeId, Rc<RefCell<Balance>>>>,
     /// Grantors that are due a request.
     renewal_ids: RefCell<BTreeSet<NodeId>>,
     renewal_needed: Notify,
     /// Grantors whose rows have nearly or fully run out since their latest grant.
     depleted_ids: RefCell<BTreeSet<NodeId>>,
-}
-
-struct Balance {
-    grant: Cell<RowGrant>,
-    /// Unspent rows that writes in progress rely on.
-    claimed_count: Cell<u32>,
-    /// Unspent rows after the latest `GrantRows`, and its sequence.
-    granted_count: Cell<u32>,
-    sequence: Cell<u64>,
-    /// Rows spent since then.
-    unreported_counts: RefCell<BTreeMap<VolumeId, u64>>,
+    /// The store's rows and drops at the latest refund.
+    refunded_counts: Cell<Option<(u32, DropCounts)>>,
 }
 
 impl Holder {
@@ -54,62 +48,16 @@ impl Holder {
     }
 }
 
-impl Balance {
-    fn new(grant: RowGrant) -> Rc<Self> {
-        Rc::new(Self {
-            grant: Cell::new(grant),
-            claimed_count: Cell::new(0),
-            granted_count: Cell::new(grant.count_unspent()),
-            sequence: Cell::new(0),
-            unreported_counts: RefCell::default(),
-        })
-    }
-
-    fn count_unclaimed(&self) -> u32 {
-        self.grant.get().count_unspent().saturating_sub(self.claimed_count.get())
-    }
-
-    fn get_claimed_total(&self) -> u64 {
-        self.grant.get().spent_total.saturating_add(self.claimed_count.get().into())
-    }
-
-    /// Returns the journal's view, in which the claimed rows and `margin_count` more are spent.
-    fn to_change(&self, margin_count: u32) -> LedgerChange {
-        let spent_total = self.get_claimed_total() + u64::from(margin_count);
-        LedgerChange::SetHeld(RowGrant { spent_total, ..self.grant.get() })
-    }
-}
-
-/// One row of each other member of a group. Dropping the claim releases them.
-#[derive(Default)]
-pub(crate) struct RowClaim(SmallVec<[Rc<Balance>; REPLICA_COUNT]>);
-
-impl RowClaim {
-    /// Call it in the step that stores the key, so that a grantor that learns of it finds the key.
-    pub fn spend_rows(self, volume_id: VolumeId) {
-        for balance in &self.0 {
-            (balance.grant)
-                .update(|old| RowGrant { spent_total: old.spent_total.saturating_add(1), ..old });
-            *balance.unreported_counts.borrow_mut().entry(volume_id).or_default() += 1;
-        }
-    }
-}
-
-impl Drop for RowClaim {
-    fn drop(&mut self) {
-        self.0.iter().for_each(|balance| balance.claimed_count.update(|count| count - 1));
-    }
-}
-
 impl NodeContext {
     pub(super) fn restore_row_balances(&self) {
         let ledger = self.journal.row_ledger();
-        let balances = ledger.held.iter().map(|(&node_id, &grant)| (node_id, Balance::new(grant)));
+        let balances = (ledger.held.iter())
+            .map(|(&node_id, &held)| (node_id, Rc::new(RefCell::new(Balance::new(held)))));
         self.rows.holder.balances.replace(balances.collect());
     }
 
     pub fn get_held_grant(&self, grantor_id: NodeId) -> Option<RowGrant> {
-        Some(self.rows.holder.balances.borrow().get(&grantor_id)?.grant.get())
+        Some(self.rows.holder.balances.borrow().get(&grantor_id)?.borrow().grant)
     }
 
     pub fn list_depleted_grantors(&self) -> BTreeSet<NodeId> {
@@ -122,27 +70,28 @@ impl NodeContext {
         let mut claim = RowClaim::default();
         for grantor in group.iter().flat_map(|group| self.list_group_partners(group)) {
             // A grant of the next incarnation can arrive before the node's entry shows the loss.
-            if self
-                .get_held_grant(grantor.node_id)
-                .is_some_and(|held| held.account.grantor > grantor)
-            {
-                continue;
-            }
-            let balance = self.claim_row(grantor).ok_or_else(|| {
+            let is_lost = (self.get_held_grant(grantor.node_id))
+                .is_some_and(|held| held.account.grantor > grantor);
+            if !is_lost && !self.claim_row(grantor, &mut claim) {
                 self.counters.borrow_mut().refused_row_claim_count += 1;
                 let is_grant_expected = self.is_row_grant_expected(grantor);
-                RowRefusal { is_grant_expected, node_id: grantor.node_id }
-            })?;
-            claim.0.push(balance);
+                if !is_grant_expected {
+                    self.record_space_refusal();
+                }
+                return Err(RowRefusal { is_grant_expected, node_id: grantor.node_id });
+            }
         }
         Ok(claim)
     }
 
-    fn claim_row(&self, grantor: Member) -> Option<Rc<Balance>> {
+    fn claim_row(&self, grantor: Member, claim: &mut RowClaim) -> bool {
         let holder = &self.rows.holder;
         let balance = self.get_valid_balance(grantor);
-        let (row_count, granted_count) = (balance.as_ref())
-            .map_or((0, 0), |balance| (balance.count_unclaimed(), balance.granted_count.get()));
+        if balance.as_ref().is_some_and(|balance| balance.borrow().count_unclaimed() == 0) {
+            self.refund_rows();
+        }
+        let (row_count, granted_count) = (balance.as_ref().map(|balance| balance.borrow()))
+            .map_or((0, 0), |balance| (balance.count_unclaimed(), balance.granted_count));
         if row_count <= granted_count - granted_count / RENEWAL_DIVISOR {
             holder.request_renewal(grantor.node_id);
         }
@@ -152,18 +101,22 @@ impl NodeContext {
             self.membership.wake_planner();
         }
 
-        let balance = balance.filter(|_| row_count > 0)?;
-        balance.claimed_count.update(|count| count + 1);
-        let claimed_total = balance.get_claimed_total();
-        if self.journal.row_ledger().held[&grantor.node_id].spent_total < claimed_total {
-            self.append_ledger_change(balance.to_change(row_count / JOURNAL_MARGIN_DIVISOR));
+        let Some(balance) = balance.filter(|_| row_count > 0) else { return false };
+        claim.add_row(&balance);
+        let journal_total = self.journal.row_ledger().held[&grantor.node_id].grant.spent_total;
+        if journal_total < balance.borrow().get_claimed_total() {
+            self.store_balance(&balance.borrow(), row_count / JOURNAL_MARGIN_DIVISOR);
         }
-        Some(balance)
+        true
     }
 
-    fn get_valid_balance(&self, grantor: Member) -> Option<Rc<Balance>> {
+    fn store_balance(&self, balance: &Balance, margin_count: u32) {
+        self.append_ledger_change(LedgerChange::SetHeld(balance.to_held_grant(margin_count)));
+    }
+
+    fn get_valid_balance(&self, grantor: Member) -> Option<Rc<RefCell<Balance>>> {
         self.rows.holder.balances.borrow().get(&grantor.node_id).cloned().filter(|balance| {
-            let account = balance.grant.get().account;
+            let account = balance.borrow().grant.account;
             account.grantor == grantor && Some(account.holder) == self.membership.get_member()
         })
     }
@@ -188,20 +141,42 @@ impl NodeContext {
         matches!(self.cluster.call_node(grantor_id, &request).await, Ok(true))
     }
 
-    /// Takes back the rows of deleted volumes that no grantor knows to be spent, so that a deletion
-    /// makes room for new blocks while a grantor is down.
-    pub fn refund_rows(&self, deleted_ids: &DeletedVolumes) {
-        for (grantor_id, balance) in self.rows.holder.balances.borrow().iter() {
-            let row_count: u64 = (balance.unreported_counts.borrow_mut())
-                .extract_if(.., |&volume_id, _| deleted_ids.contains(volume_id))
-                .map(|(_, row_count)| row_count)
-                .sum();
-            if row_count > 0 {
-                balance
-                    .grant
-                    .update(|old| RowGrant { spent_total: old.spent_total - row_count, ..old });
-                self.append_ledger_change(balance.to_change(0));
-                self.rows.holder.depleted_ids.borrow_mut().remove(grantor_id);
+    /// Takes back the rows of keys that this node has dropped, so that deleting a volume or snapshot
+    /// makes room for new blocks while a grantor is down. The grantor needs no row for such a key.
+    fn refund_rows(&self) {
+        let (holder, row_count) = (&self.rows.holder, self.store.get_usage().row_count);
+        let counts = Some((row_count, self.store.get_counters().drops));
+        if holder.refunded_counts.get() == counts {
+            return;
+        }
+        let mut key_counts: BTreeMap<SpentLayer, u32> = (self
+            .store
+            .list_layer_counts()
+            .into_iter())
+        .map(|(volume_id, layer_id, counts)| (Some((volume_id, layer_id)), counts.entry_count))
+        .collect();
+        // The totals of the layers lag after this node has joined or left a large group.
+        if key_counts.values().sum::<u32>() != self.store.get_required_counts().entry_count {
+            return;
+        }
+        holder.refunded_counts.set(counts);
+        key_counts.insert(None, row_count);
+        for (grantor_id, balance) in holder.balances.borrow().iter() {
+            let mut balance = balance.borrow_mut();
+            if balance.refund_rows(|layer| key_counts.get(&layer).copied().unwrap_or(0)) {
+                self.store_balance(&balance, 0);
+                holder.depleted_ids.borrow_mut().remove(grantor_id);
+            }
+        }
+    }
+
+    /// Call it on leaving `group`, whose keys the other members keep after this node drops them.
+    pub fn end_row_refunds(&self, group: &GroupEntry) {
+        let balances = self.rows.holder.balances.borrow();
+        for balance in group.iter_participants().filter_map(|member| balances.get(&member.node_id))
+        {
+            if balance.borrow_mut().end_refunds() {
+                self.store_balance(&balance.borrow(), 0);
             }
         }
     }
@@ -210,33 +185,29 @@ impl NodeContext {
 pub(super) async fn handle_grant_rows(
     session: Rc<Session>,
     request: GrantRows,
-) -> Option<RowGrant> {
-    let (node, GrantRows { sequence, grant }) = (&session.node, request);
+) -> Option<Vote<RowGrant>> {
+    let (node, GrantRows { sequence, position, grant }) = (&session.node, request);
     let (holder, grantor) = (&node.rows.holder, grant.account.grantor);
     let previous = holder.balances.borrow().get(&grantor.node_id).cloned();
-    let is_outdated = previous.as_ref().is_some_and(|balance| {
-        (grantor, sequence) < (balance.grant.get().account.grantor, balance.sequence.get())
+    let is_outdated = (previous.as_ref().map(|balance| balance.borrow())).is_some_and(|balance| {
+        (grantor, sequence) < (balance.grant.account.grantor, balance.sequence)
     });
     if is_outdated
-        || node.membership.get_member() != Some(grant.account.holder)
+        || node.membership.get_checked_member() != Some(grant.account.holder)
         || node.cluster.state().get_node(grantor.node_id).is_none()
     {
         return None;
     }
-    let balance = (previous.filter(|balance| balance.grant.get().account == grant.account))
-        .unwrap_or_else(|| Balance::new(grant));
-    let spent_total = balance.grant.get().spent_total.max(grant.spent_total);
-    let claimed_total = spent_total.saturating_add(balance.claimed_count.get().into());
-    let grant = RowGrant { spent_total, limit: grant.limit.max(claimed_total), ..grant };
-    balance.grant.set(grant);
-    balance.granted_count.set(grant.count_unspent());
-    balance.sequence.set(sequence);
-    balance.unreported_counts.take();
-    node.append_ledger_change(balance.to_change(0));
+    node.cluster.record_witness(Witness { member: grantor, position });
+    let held = HeldGrant { grant, final_total: grant.spent_total };
+    let balance = (previous.filter(|balance| balance.borrow().grant.account == grant.account))
+        .unwrap_or_else(|| Rc::new(RefCell::new(Balance::new(held))));
+    balance.borrow_mut().apply_grant(sequence, grant);
+    node.store_balance(&balance.borrow(), 0);
+    let grant = balance.borrow().grant;
     holder.balances.borrow_mut().insert(grantor.node_id, balance);
     holder.depleted_ids.borrow_mut().remove(&grantor.node_id);
-    node.wait_until_metadata_durable().await;
-    Some(grant)
+    Some(node.cast_vote(LogSequence::default(), grant).await)
 }
 
 /// Sends the due requests, one at a time to each grantor.

@@ -10,17 +10,25 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct RowLedger {
     /// By holder. The limit is at least the holder's, and the spent total at most the holder's.
     pub(super) issued: BTreeMap<NodeId, RowGrant>,
-    /// By grantor. The spent total is an upper bound.
-    pub(super) held: BTreeMap<NodeId, RowGrant>,
+    /// By grantor.
+    pub(super) held: BTreeMap<NodeId, HeldGrant>,
     /// Upper bound of the missing keys that no issued grant and no retained slot covers.
     pub(super) unconfirmed_count: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct HeldGrant {
+    /// The spent total is an upper bound.
+    pub grant: RowGrant,
+    /// The part of the spent total that is never refunded.
+    pub final_total: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum LedgerChange {
     SetIssued(RowGrant),
     RemoveIssued(NodeId),
-    SetHeld(RowGrant),
+    SetHeld(HeldGrant),
     SetUnconfirmedCount(u32),
 }
 
@@ -33,8 +41,8 @@ impl RowLedger {
             LedgerChange::RemoveIssued(node_id) => {
                 self.issued.remove(&node_id);
             }
-            LedgerChange::SetHeld(grant) => {
-                self.held.insert(grant.account.grantor.node_id, grant);
+            LedgerChange::SetHeld(held) => {
+                self.held.insert(held.grant.account.grantor.node_id, held);
             }
             LedgerChange::SetUnconfirmedCount(row_count) => self.unconfirmed_count = row_count,
         }

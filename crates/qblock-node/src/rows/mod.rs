@@ -4,6 +4,7 @@
 //! this node. A spent row stays free as an unconfirmed one until `confirmation` has counted the keys
 //! that are still missing. `ledger` is the durable state. See `journal/row-grants.md`.
 
+mod balance;
 mod confirmation;
 mod grantor;
 mod holder;
@@ -11,12 +12,15 @@ mod ledger;
 
 use qblock_rpc::Router;
 
+pub(crate) use self::balance::RowClaim;
 use self::confirmation::Confirmation;
 pub(crate) use self::confirmation::run_row_confirmation;
 use self::grantor::Grantor;
 pub(crate) use self::grantor::run_row_grants;
 use self::holder::Holder;
-pub(crate) use self::holder::{RowClaim, run_row_requests};
+pub(crate) use self::holder::run_row_requests;
+#[cfg(test)]
+pub(crate) use self::ledger::HeldGrant;
 pub(crate) use self::ledger::{LedgerChange, RowLedger};
 use crate::context::NodeContext;
 use crate::journal::Change;

@@ -34,7 +34,7 @@ pub(super) async fn handle_prepare(
     let result = node.check_ballot(&volume, key, ballot).and_then(|state| {
         let claim = node.check_new_key(header, key, stored_epoch, claim, || false)?;
         node.store.prepare(key, ballot, state).map_err(|error| node.convert_write_error(error))?;
-        claim.spend_rows(key.volume_id);
+        claim.spend_rows(key);
         Ok(node.get_block_state(key))
     });
     Ok(node.cast_vote(node.store.get_block_sequence(key), result).await)
@@ -49,10 +49,10 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     if let Some(update) = credits {
         session.space.borrow_mut().credits.apply_update(update, start_time);
     }
-    let attached_count = credits.map_or(0, |update| update.attached_count);
-    let volume = session.check_write_header(header, &proposals, attached_count)?;
+    let credits = credits.unwrap_or_default();
+    let volume = session.check_write_header(header, &proposals, credits)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
-    let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(attached_count);
+    let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(credits);
     let write_guard = session.write_locks.lock_write(&proposals).await;
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
     let data_bytes = proposals.iter().map(|proposal| session.get_patch_bytes(proposal)).sum();
@@ -105,7 +105,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         });
         let result = match claim {
             Ok(claim) => (session.accept_proposal(proposal, admission, kind, reservation))
-                .inspect(|_| claim.spend_rows(key.volume_id)),
+                .inspect(|_| claim.spend_rows(key)),
             Err(error) => {
                 session.hold_refused_slot(&proposal, reservation.unwrap_or_default());
                 Err(error)

@@ -1,5 +1,6 @@
 //! Credits: slots that are reserved for a connection before it needs them (R2).
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,6 +16,8 @@ use crate::context::NodeContext;
 const MAX_CREDIT_COUNT: u32 = 512;
 /// A connection holds at most this fraction of the slots that it could be granted.
 const CREDIT_SHARE_DIVISOR: u32 = 4;
+/// A request that this many later ones have overtaken counts as a repeated one.
+const MAX_TAKEN_TOTALS: usize = 1024;
 const RECALL_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct Credits {
@@ -31,6 +34,9 @@ pub(super) struct Credits {
     spent: Reservation,
     /// Time since which `spent` has been neither empty nor used.
     spend_time: Instant,
+    /// Requests up to this spent total take no slots, nor do those in `taken_totals`.
+    settled_total: u64,
+    taken_totals: BTreeSet<u64>,
 }
 
 impl Credits {
@@ -44,6 +50,8 @@ impl Credits {
             recall_time: None,
             spent: Reservation::default(),
             spend_time: now,
+            settled_total: 0,
+            taken_totals: BTreeSet::new(),
         }
     }
 
@@ -80,24 +88,33 @@ impl Credits {
     /// Frees the slots of returned credits, and keeps those of other spent credits for
     /// [`Self::take_spent_slots`].
     pub fn apply_update(&mut self, update: UpdateCredits, now: Instant) {
-        if self.spent.slot_count() == 0 {
-            self.spend_time = now;
-        }
         let spent_total = self.granted_total - u64::from(self.count_unspent());
+        if self.spent.slot_count() == 0 {
+            (self.spend_time, self.settled_total) = (now, spent_total);
+            self.taken_totals.clear();
+        }
         let Some(spent_count) = update.spent_total.checked_sub(spent_total) else { return };
         self.requested_count = update.requested_count;
         self.spent.merge(self.unspent.split_off(spent_count.try_into().unwrap_or(u32::MAX)));
         let returned_count = update.returned_total.saturating_sub(self.returned_total);
         self.returned_total += returned_count;
-        drop(self.take_spent_slots(returned_count.try_into().unwrap_or(u32::MAX)));
+        drop(self.spent.split_off(returned_count.try_into().unwrap_or(u32::MAX)));
     }
 
-    pub fn take_spent_slots(&mut self, slot_count: u32) -> Reservation {
-        // The overlapping paced writes of one connection can keep `spent` from ever being empty.
-        if slot_count > 0 {
-            self.spend_time = Instant::now();
+    /// A repeated request gets none, because the remaining slots belong to other writes (R15).
+    pub fn take_spent_slots(&mut self, update: UpdateCredits) -> Reservation {
+        if update.attached_count == 0
+            || update.spent_total <= self.settled_total
+            || !self.taken_totals.insert(update.spent_total)
+        {
+            return Reservation::default();
         }
-        self.spent.split_off(slot_count)
+        if self.taken_totals.len() > MAX_TAKEN_TOTALS {
+            self.settled_total = self.taken_totals.pop_first().expect("the set is not empty");
+        }
+        // The overlapping paced writes of one connection can keep `spent` from ever being empty.
+        self.spend_time = Instant::now();
+        self.spent.split_off(update.attached_count)
     }
 
     /// Returns the number of slots that expired.

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qblock_protocol::message::block::{
-    Admission, BlockError, CreditGrant, Proposal, Release, Stage, VoteError, VoteHeader,
-    VoteResult, WriteReply,
+    Admission, BlockError, CreditGrant, Proposal, Release, Stage, UpdateCredits, VoteError,
+    VoteHeader, VoteResult, WriteReply,
 };
 use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, StagedContent, WriteError};
@@ -31,10 +31,9 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     let node = &session.node;
     let Stage { header, credits, age, proposals } = request;
     session.space.borrow_mut().credits.apply_update(credits, Instant::now());
-    let volume = session.check_write_header(header, &proposals, credits.attached_count)?;
+    let volume = session.check_write_header(header, &proposals, credits)?;
     validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
-    let mut credit_slots =
-        session.space.borrow_mut().credits.take_spent_slots(credits.attached_count);
+    let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(credits);
     let write_guard = session.write_locks.lock_write(&proposals).await;
     // A block can expire while a later one waits for its slot.
     let epoch = node.get_reservation_epoch();
@@ -104,13 +103,12 @@ impl Session {
         &self,
         header: VoteHeader,
         proposals: &[Proposal],
-        attached_count: u32,
+        credits: UpdateCredits,
     ) -> Result<Arc<VolumeEntry>, VoteError> {
         self.node.check_header(header).inspect_err(|error| {
             // After `NodeBehind` the sender repeats the request with the same credits.
             if !matches!(error, VoteError::NodeBehind) {
-                let mut credit_slots =
-                    self.space.borrow_mut().credits.take_spent_slots(attached_count);
+                let mut credit_slots = self.space.borrow_mut().credits.take_spent_slots(credits);
                 for proposal in proposals {
                     self.hold_refused_slot(
                         proposal,

@@ -110,3 +110,20 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
         }
     });
 }
+
+#[test]
+fn keeps_slot_of_lost_accept_when_later_accept_is_repeated() {
+    run_test(200, async |cluster| {
+        request_credits(cluster.connection(0), 2).await;
+        let mut accept =
+            cluster.create_accept(Admission::Reserved, vec![cluster.create_proposal(1, 2)]);
+        accept.credits =
+            Some(UpdateCredits { spent_total: 2, attached_count: 1, ..Default::default() });
+
+        for _ in 0..2 {
+            cluster.connection(0).call(&accept).await.unwrap().unwrap();
+        }
+
+        assert_eq!(cluster.get_usage(0).reserved_slots, 1);
+    });
+}

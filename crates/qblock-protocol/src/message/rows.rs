@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::block::Vote;
+use super::session::LogPosition;
 use crate::{Member, define_methods};
 
 define_methods! {
-    210: GrantRows => Option<RowGrant>, [Node];
+    210: GrantRows => Option<Vote<RowGrant>>, [Node];
     211: RequestRows => bool, [Node];
 }
 
@@ -40,6 +42,8 @@ impl RowGrant {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GrantRows {
     pub sequence: u64,
+    /// The grantor's. Each side keeps the other's as a witness, so no rollback undoes a grant (R9).
+    pub position: LogPosition,
     pub grant: RowGrant,
 }
 

@@ -112,6 +112,28 @@ fn spends_no_row_twice_after_power_loss() {
         write_until_refused(&cluster, &mut values).await;
 
         assert_eq!(values.len(), block_count);
+        cluster.administer_volume(VOLUME, VolumeCommand::Delete { is_forced: true }).await.unwrap();
+        wait_until_true(|| get_usage(&cluster, "node-0").row_count == 0).await;
+        cluster.create_volume("other", false).await.unwrap();
+        cluster.write(WRITER, "other", 0..24 * PAGES_PER_BLOCK as u64).await.unwrap();
+    });
+}
+
+#[test]
+fn reuses_rows_of_deleted_snapshots_during_outage() {
+    run_with_small_member(async |cluster| {
+        cluster.kill_process("node-2");
+        let pages = 0..10 * PAGES_PER_BLOCK as u64;
+        cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap();
+
+        for name in (0..10).map(|index| format!("hour-{index}")) {
+            let command = VolumeCommand::CreateSnapshot { snapshot_name: name.clone() };
+            cluster.administer_volume(VOLUME, command).await.unwrap();
+            cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap();
+            let command = VolumeCommand::DeleteSnapshot { snapshot_name: name.clone() };
+            cluster.administer_volume(VOLUME, command).await.unwrap();
+            wait_until_true(|| get_usage(&cluster, "node-0").row_count == 10).await;
+        }
     });
 }
 
