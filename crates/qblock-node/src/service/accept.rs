@@ -192,7 +192,7 @@ impl Session {
             && node.lacks_payload(proposal)
             && !self.has_staged_slot(key, version)
         {
-            return self.reserve_slot(key, admission).await;
+            return self.reserve_slot(proposal, admission).await;
         }
         Ok(reservation)
     }

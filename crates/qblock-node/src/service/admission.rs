@@ -2,7 +2,7 @@
 
 use qblock_protocol::message::block::{Admission, BlockError, Proposal, RowRefusal, VoteHeader};
 use qblock_protocol::{
-    Ballot, BallotRejected, BlockKey, BlockState, GroupEpoch, RecordKind, VolumeEntry,
+    Ballot, BallotRejected, BlockKey, BlockState, Content, GroupEpoch, RecordKind, VolumeEntry,
 };
 use qblock_store::{Reservation, SpaceClass, WriteError};
 
@@ -158,15 +158,19 @@ impl NodeContext {
 }
 
 impl Session {
-    /// Reserves the slot for a whole block of `key`.
+    /// Reserves the slot for the whole block of `proposal`.
     pub(super) async fn reserve_slot(
         &self,
-        key: BlockKey,
+        proposal: &Proposal,
         admission: Admission,
     ) -> Result<Reservation, BlockError> {
         let node = &self.node;
+        let replaces_payload = proposal.committed_ballot.is_some()
+            || matches!(proposal.content, Content::Patch { .. });
         let class = match admission {
-            _ if node.store.has_slot(key) => SpaceClass::Overwrite,
+            _ if node.store.has_slot(proposal.key) => SpaceClass::Overwrite,
+            // The repair of the version that this node missed would take the same slot.
+            Admission::Unreserved if replaces_payload => SpaceClass::Repair,
             Admission::Unreserved => SpaceClass::NewBlock,
             Admission::Reserved => SpaceClass::AdmittedWrite,
             Admission::WriteBack | Admission::Repair => SpaceClass::Repair,

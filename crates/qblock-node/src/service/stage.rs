@@ -161,7 +161,7 @@ impl Session {
                 if (1..=awaited_slots).contains(&available_slots) && !node.store.has_slot(key) {
                     return Err(node.refuse_for_space(true));
                 }
-                reservation = self.reserve_slot(key, Admission::Unreserved).await?;
+                reservation = self.reserve_slot(&proposal, Admission::Unreserved).await?;
             }
         }
         self.insert_staged(key, record.version, proposal.content, reservation)

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_protocol::message::block::{Accept, Stage};
-use qblock_sim::RuleAction;
-use qblock_store::SpaceClass;
+use qblock_protocol::message::block::{Accept, ReadCopy, Stage};
+use qblock_sim::{Cluster, Message, RuleAction};
+use qblock_store::{Reservation, SpaceClass};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -14,6 +14,16 @@ use crate::support::{
     write_data,
 };
 use crate::write_back::raise_credit_window;
+
+fn is_write_to(message: &Message, node_name: &str) -> bool {
+    message.is_to(node_name) && (message.is_request::<Stage>() || message.is_request::<Accept>())
+}
+
+/// Brings `node-0` to the limit of `class`.
+async fn reserve_all_slots(cluster: &Cluster, class: SpaceClass) -> Reservation {
+    let store = cluster.get_node("node-0").unwrap().store().clone();
+    store.reserve(class, store.count_available_slots(class)).await.unwrap()
+}
 
 #[test]
 fn recalls_credits_of_idle_client_without_retaining_their_slots() {
@@ -44,13 +54,8 @@ fn repeats_refused_overwrite_soon_after_space_returns_while_other_member_is_sile
     run_on_three_nodes(async |cluster, _, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.wait_until_healed().await;
-        let store = cluster.get_node("node-0").unwrap().store().clone();
-        let slot_count = store.count_available_slots(SpaceClass::Overwrite);
-        let reservation = store.reserve(SpaceClass::Overwrite, slot_count).await.unwrap();
-        cluster.network().add_rule(RuleAction::Hold, |message| {
-            message.is_to("node-1")
-                && (message.is_request::<Stage>() || message.is_request::<Accept>())
-        });
+        let reservation = reserve_all_slots(cluster, SpaceClass::Overwrite).await;
+        cluster.network().add_rule(RuleAction::Hold, |message| is_write_to(message, "node-1"));
         let write = async { volume.write(0, generate_data(2, BLOCK)).await.unwrap() };
         let release = async {
             sleep(REFUSAL_DURATION).await;
@@ -78,5 +83,24 @@ fn splits_stripe_write_only_shortly_after_small_write() {
             assert_eq!(counts.max(), Some(expected_count));
             assert_content(&volume, 0, &data).await;
         }
+    });
+}
+
+#[test]
+fn overwrites_block_that_full_member_missed_while_other_member_is_silent() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let network = cluster.network();
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_from("node-0") && message.is_request::<ReadCopy>()
+        });
+        let rule_id = network.add_rule(RuleAction::Drop, |message| is_write_to(message, "node-0"));
+        write_data(&volume, 0, BLOCK, 1).await;
+        network.remove_rule(rule_id);
+        let _reservation = reserve_all_slots(cluster, SpaceClass::NewBlock).await;
+        network.add_rule(RuleAction::Hold, |message| is_write_to(message, "node-1"));
+
+        let duration = measure_duration(write_data(&volume, 0, PAGE, 2)).await;
+
+        assert!(duration < Duration::from_millis(200), "duration={duration:?}");
     });
 }
