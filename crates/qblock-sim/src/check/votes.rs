@@ -49,7 +49,8 @@ pub(crate) struct VoteLog {
     first_versions: BTreeMap<(u64, BlockIndex), Version>,
     /// The highest version for which each node has voted in each block, in any layer.
     voted_versions: FxHashMap<(VolumeId, BlockIndex), BTreeMap<Rc<str>, Version>>,
-    /// The highest attach epoch in which each process has sent an accept of its own write.
+    /// The highest attach epoch in which each process has sent an accept of its own write, or has
+    /// completed one without any because a concurrent discard covered it.
     writer_epochs: FxHashMap<(Rc<str>, VolumeId), AttachEpoch>,
 }
 
@@ -88,11 +89,7 @@ impl VoteLog {
         {
             self.record_values(&proposals);
             if !matches!(admission, Admission::WriteBack | Admission::Repair) {
-                let epoch = self
-                    .writer_epochs
-                    .entry((message.sender.clone(), header.volume_id))
-                    .or_default();
-                *epoch = header.attach_epoch.max(*epoch);
+                self.record_writer_epoch(&message.sender, header.volume_id, header.attach_epoch);
             }
             let needs_payload = (admission, mode) != (Admission::Repair, AcceptMode::Replicated);
             let voted = proposals.iter().filter(|_| mode != AcceptMode::PersistOnly);
@@ -141,6 +138,16 @@ impl VoteLog {
         let versions =
             self.first_versions.range((value, BlockIndex::ZERO)..=(value, BlockIndex::MAX));
         versions.map(|(_, version)| version.attach_epoch).min()
+    }
+
+    pub(crate) fn record_writer_epoch(
+        &mut self,
+        name: &Rc<str>,
+        volume_id: VolumeId,
+        epoch: AttachEpoch,
+    ) {
+        let highest = self.writer_epochs.entry((name.clone(), volume_id)).or_default();
+        *highest = epoch.max(*highest);
     }
 
     pub(crate) fn get_writer_epoch(&self, name: &Rc<str>, volume_id: VolumeId) -> AttachEpoch {

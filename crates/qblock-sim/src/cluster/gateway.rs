@@ -265,7 +265,9 @@ impl Gateway {
             Err(_) => Outcome::Refused,
         });
         if result.is_ok() && value != 0 {
-            self.cluster.votes.borrow().check_acknowledgement(volume.volume_id(), &pages, value);
+            let mut votes = self.cluster.votes.borrow_mut();
+            votes.check_acknowledgement(volume.volume_id(), &pages, value);
+            votes.record_writer_epoch(&self.name, volume.volume_id(), request.start_epoch);
         }
         result
     }
