@@ -59,6 +59,8 @@ lacks and the rows that its partners can still spend. That finds an accounting e
 | A duplicated accept took the reserved slot of a lost one. This was also a hole in R15, which no check had seen | Most of 31 failures in 1,056,000 schedules | A request takes its slots once |
 | A key escaped a count: A was compared, copied it from B, and B then purged it. The counts themselves undid purges that way | Seed 5062283 | They install no tombstone, and take two passes |
 | A disk was rolled back over a change of a grant, of which no process had a witness | Seed 5902046 | Both sides exchange their log positions |
+| A listing that was delayed for 2 s restored a key after all members had purged it and counted | Seed 5120063 | Repair skips such a record if the node has answered a comparison since its request |
+| The journal's bound on reservations left out an accept that was not yet durable. Another hole in R15 | Seed 6053801 | Its slots count until the sync |
 
 Two costs remain for a cluster that cannot replace its absent node. Discarded blocks keep their rows, so filling
 it, discarding everything and writing elsewhere stops after about one fill instead of two. And an empty node above

@@ -162,8 +162,10 @@ async fn repair_buckets(
     for (header, bucket_mask) in retain_different_buckets(node, partner_id, buckets).await {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
-        let apply = |node: &NodeContext, entry: &_| {
-            node.repair_entry(entry);
+        let apply = |entry: &_, may_be_purged: bool| {
+            if !may_be_purged {
+                node.repair_entry(entry);
+            }
             Ok(())
         };
         match apply_partner_listing(node, partner_id, header, selection, apply).await {

@@ -5,7 +5,7 @@ use std::mem;
 use qblock_protocol::message::repair::{
     Entry, EntryPage, GroupHeader, ListEntries, ReadEntries, Selection,
 };
-use qblock_protocol::{BlockKey, NodeId, Revision};
+use qblock_protocol::{BlockKey, NodeId, RecordKind, Revision};
 use qblock_quorum::CallError;
 use qblock_store::WriteError;
 use tokio::task::yield_now;
@@ -54,22 +54,36 @@ impl<'a> EntryPager<'a> {
     }
 }
 
+/// Returns whether `entry` may restore a key that all members have purged since it was requested, at
+/// `reply_count`. A partner that has compared digests since then keeps no row for it (R16).
+fn may_be_purged(node: &NodeContext, entry: &Entry, reply_count: u64) -> bool {
+    entry.state.record.kind != RecordKind::Payload
+        && entry.state.is_committed
+        && node.repair.digest_reply_count.get() != reply_count
+        && node.store.get_state(entry.key).is_none()
+}
+
 /// Calls `apply` for each of the partner's selected entries, as long as this node votes in `group`.
+/// Its second argument is [`may_be_purged`].
 pub(crate) async fn apply_partner_listing(
     node: &NodeContext,
     partner_id: NodeId,
     group: GroupHeader,
     selection: Selection,
-    apply: impl Fn(&NodeContext, &Entry) -> Result<(), WriteError>,
+    apply: impl Fn(&Entry, bool) -> Result<(), WriteError>,
 ) -> Result<(), RepairError> {
     let mut pager = EntryPager::new(node, partner_id, group, selection);
-    while let Some(page) = pager.fetch_page().await? {
+    while let (reply_count, Some(page)) =
+        (node.repair.digest_reply_count.get(), pager.fetch_page().await?)
+    {
         for entries in page.entries.chunks(MUTATION_BATCH_SIZE) {
             node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
             if !node.is_voting_in(group) {
                 return Err(RepairError::EpochChanged);
             }
-            entries.iter().try_for_each(|entry| apply(node, entry))?;
+            entries
+                .iter()
+                .try_for_each(|entry| apply(entry, may_be_purged(node, entry, reply_count)))?;
             yield_now().await;
         }
     }
@@ -89,13 +103,16 @@ pub(crate) async fn synchronize_keys(
             })
             .collect();
         let request = ReadEntries { known_revision: node.cluster.state().revision(), keys };
+        let reply_count = node.repair.digest_reply_count.get();
         let reply = node.cluster.call_node(partner_id, &request).await?;
         node.cluster.merge_state(reply.update);
         for entries in reply.entries.chunks(MUTATION_BATCH_SIZE) {
             node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
             for &(ref entry, group_epoch) in entries {
                 let group_id = node.compute_group_id(entry.key);
-                if node.is_voting_in(GroupHeader { group_id, group_epoch }) {
+                if node.is_voting_in(GroupHeader { group_id, group_epoch })
+                    && !may_be_purged(node, entry, reply_count)
+                {
                     node.repair_entry(entry);
                 }
             }

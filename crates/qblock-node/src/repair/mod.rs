@@ -38,6 +38,8 @@ pub(crate) struct Repair {
     hint_queued: Notify,
     hints: RefCell<Hints>,
     comparisons: RefCell<Comparisons>,
+    /// Number of `CompareDigests` that this node has answered.
+    digest_reply_count: Cell<u64>,
 }
 
 /// Failure of one attempt. Every caller tries again later.

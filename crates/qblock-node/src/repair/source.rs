@@ -37,6 +37,7 @@ pub(super) async fn handle_compare_digests(
         }
     }
     let update = create_update(node, request.known_revision, refused_ids);
+    node.repair.digest_reply_count.update(|count| count + 1);
     let is_reclaiming = node.reclamation.is_collecting.get();
     node.wait_until_all_durable().await;
     DigestReply { update, is_reclaiming, groups }

@@ -144,7 +144,7 @@ async fn compare_keys(
     remaining_ids: &mut BTreeSet<GroupId>,
     missing_count: &Cell<u32>,
 ) -> Result<(), RepairError> {
-    let count_entry = |node: &NodeContext, entry: &Entry| {
+    let count_entry = |entry: &Entry, _| {
         // Installing a tombstone would undo a purge that the partner has yet to finish.
         if entry.state.record.kind == RecordKind::Payload {
             node.repair_entry(entry);

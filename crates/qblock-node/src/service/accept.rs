@@ -122,6 +122,9 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         node.check_high_water();
     }
 
+    if matches!(mode, AcceptMode::OnePhase(_)) {
+        node.record_unsynced_slots(sequence, results.len() as u32);
+    }
     drop((credit_slots, write_guard));
     let credits = session.refill_credits(Instant::now());
     let vote = node.cast_vote(sequence, WriteReply { credits, results, row_refusal: None }).await;

@@ -63,7 +63,9 @@ async fn obtain_partner_keys(node: &NodeContext, header: VoteHeader) -> bool {
     let selection = Selection::Volume { volume_id, attach_epoch };
     let attempts = node.list_voting_partners(&group).into_iter().map(|partner_id| {
         let group = GroupHeader { group_id, group_epoch };
-        Box::pin(apply_partner_listing(node, partner_id, group, selection, obtain_entry))
+        Box::pin(apply_partner_listing(node, partner_id, group, selection, |entry, _| {
+            obtain_entry(node, entry)
+        }))
     });
     select_ok(attempts).await.is_ok()
 }

@@ -4,13 +4,13 @@
 //! Only their replies release the slot, never a timeout. See `journal/write-back-space.md`.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::FenceReservations;
 use qblock_protocol::{NodeId, ReservationEpoch};
-use qblock_store::SpaceClass;
+use qblock_store::{LogSequence, SpaceClass};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -29,6 +29,9 @@ pub(crate) struct Retention {
     /// In ascending order of `fence_time` and `end_epoch`.
     batches: RefCell<Vec<RetainedBatch>>,
     slot_count: Cell<u32>,
+    /// The sequence and slots of each one-phase accept that may not be durable, and their total.
+    unsynced_accepts: RefCell<VecDeque<(LogSequence, u32)>>,
+    unsynced_count: Cell<u32>,
     /// The partners that failed the latest fence, and the epoch since which grants exclude each.
     exclusion_epochs: RefCell<BTreeMap<NodeId, ReservationEpoch>>,
     batch_added: Notify,
@@ -101,9 +104,27 @@ impl NodeContext {
         );
     }
 
+    /// Keeps counting the reservations of accepted blocks until `sequence` is durable, because a
+    /// power loss would undo the accept on this node alone.
+    pub(super) fn record_unsynced_slots(&self, sequence: LogSequence, slot_count: u32) {
+        self.retention.unsynced_accepts.borrow_mut().push_back((sequence, slot_count));
+        self.retention.unsynced_count.update(|count| count + slot_count);
+    }
+
+    fn count_unsettled_reservations(&self) -> u32 {
+        let (retention, durable_sequence) = (&self.retention, self.store.get_durable_sequence());
+        let mut accepts = retention.unsynced_accepts.borrow_mut();
+        while let Some((_, slot_count)) =
+            accepts.pop_front_if(|(sequence, _)| *sequence <= durable_sequence)
+        {
+            retention.unsynced_count.update(|count| count - slot_count);
+        }
+        self.store.count_write_reservations() + retention.unsynced_count.get()
+    }
+
     /// Makes the journal's bound cover all present reservations.
     pub(super) fn raise_reservation_bound(&self) {
-        let slot_count = self.retention.slot_count.get() + self.store.count_write_reservations();
+        let slot_count = self.retention.slot_count.get() + self.count_unsettled_reservations();
         if self.journal.get_reservation_bound() < slot_count {
             self.journal.append(Change::ReservationBound(self.compute_reservation_bound(1)));
         }
@@ -117,7 +138,7 @@ impl NodeContext {
 
     /// The margins keep changes of the bound rare.
     fn compute_reservation_bound(&self, margin_count: u32) -> u32 {
-        let reserved_slots = self.store.count_write_reservations();
+        let reserved_slots = self.count_unsettled_reservations();
         let margin_slots = (reserved_slots / 4).max(self.config.store.reserve_share_slots / 4);
         self.retention.slot_count.get() + reserved_slots + margin_count * margin_slots
     }

@@ -184,3 +184,24 @@ fn retains_no_staged_slot_whose_version_is_superseded() {
         assert_eq!(cluster.get_usage(0).retained_slots, 0);
     });
 }
+
+#[test]
+fn retains_slot_of_unsynced_accept_after_power_loss() {
+    run_test(112, async |cluster| {
+        let proposals = Vec::from_iter((0..8).map(|index| cluster.create_proposal(index, 1)));
+        let (accepted, staged) = proposals.split_at(4);
+        for proposal in accepted {
+            cluster.send_stage(0, proposal).await.unwrap();
+        }
+        let mode = AcceptMode::OnePhase([ReservationEpoch::MAX; 3]);
+        let accept = Accept { mode, ..cluster.create_accept(Admission::Reserved, accepted.into()) };
+        cluster.connection(0).notify(&accept).unwrap();
+        for proposal in staged {
+            cluster.send_stage(0, proposal).await.unwrap();
+        }
+
+        let usage = cluster.recover_node(0).await.store().get_usage();
+
+        assert!(usage.required_slots + usage.retained_slots >= 8, "usage={usage:?}");
+    });
+}

@@ -3,13 +3,14 @@
 //! The cluster's periodic check compares those rows with the missing keys throughout each test.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_client::ErrorKind;
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::PurgeRecords;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_protocol::message::repair::{ListEntries, ReadEntries};
+use qblock_protocol::message::repair::{CompareDigests, ListEntries, ReadEntries};
 use qblock_protocol::message::rows::GrantRows;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
@@ -215,6 +216,36 @@ fn keeps_rows_of_purged_keys_that_partner_still_holds() {
         sleep(OBSERVATION_PERIOD).await;
 
         assert_eq!(get_usage(&cluster, "node-0").row_count, 20);
+    });
+}
+
+#[test]
+fn restores_no_key_from_listing_that_precedes_purge_and_confirmation() {
+    run_with_small_member(async |cluster| {
+        let network = cluster.network();
+        let held_purges = network.add_rule(RuleAction::Hold, |message| {
+            message.is_request::<PurgeRecords>() && message.is_to("node-0")
+        });
+        let held_listings = network.add_rule(RuleAction::Hold, Message::is_reply::<ListEntries>);
+        for block_index in 0..17 {
+            write_block(&cluster, block_index).await;
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
+        wait_until_true(|| get_usage(&cluster, "node-1").row_count == 0).await;
+        let is_stale_listing =
+            |message: &Message| message.is_reply::<ListEntries>() && message.is_to("node-1");
+        network.wait_for_message(is_stale_listing).await;
+
+        network.remove_rule(held_purges);
+        network
+            .wait_for_message(|message| {
+                message.is_reply::<CompareDigests>() && message.is_from("node-1")
+            })
+            .await;
+        network.remove_rule(held_listings);
+        sleep(Duration::from_millis(20)).await;
+
+        assert_eq!(get_usage(&cluster, "node-1").row_count, 0);
     });
 }
 
