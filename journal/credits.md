@@ -23,11 +23,14 @@ one connection's credits cover 20 successive 1 MiB overwrites.
 | Option | Consequence |
 | --- | --- |
 | Let credits expire silently | The client still relies on them. Its accept can then be refused for space after another block of the request was accepted, which R2 forbids. |
-| A revocation message | A paused client does not answer, so a timeout is needed as well. |
-| Close the connection | Built. Credits already end with their connection, and the client already handles that. |
+| A recall message | Built later, as a long poll that a client keeps open while it has credits. A paused client does not answer, so a timeout is needed as well. |
+| Close the connection | Built first. Credits already end with their connection, and the client already handles that. |
 
-The node closes a connection when another request was refused for space and the connection has
-had no grant for 2 s. A live client returns idle credits by itself, but the simulator showed that it
+Since R15 a closed connection's slots must be retained, which [stalled writes](write-back-space.md#stalls).
+A refusal for space therefore recalls all credits. The node closes a connection only if it has ignored
+that for 1 s and has had no grant for 2 s.
+
+A live client returns idle credits by itself, but the simulator showed that it
 cannot return a grant that it never received. Credits unused for 16 s are therefore always revoked.
 
 ## Wrong guesses
