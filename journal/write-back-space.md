@@ -81,15 +81,15 @@ longest write of at most 64 KiB in one run. Two runs in which builds overloaded 
 | Stopped 92% of the time for 8 s; 1 GiB at 90%; 6,000 requests/s | 0.84 s, 0.36 s | 0.74 s, 6.4 s |
 | The same at 93% to 94% | Not run | 6.1 s, 7.8 s, 0.16 s |
 
-So the guess that the permits caused the long writes of the scale tests is not confirmed, and **a slow node
-can still delay a few writes for seconds**. In the run with 7.8 s, most slow rounds had one member refusing
+So the guess that the permits caused the long writes of the scale tests is not confirmed, and a slow node
+could still delay a few writes for seconds. In the run with 7.8 s, most slow rounds had one member refusing
 for space and waited for another.
 
 ### Cause
 
 **A healthy member refuses the write for space, and cannot release its retained slots until the slow node
 confirms a fence.** This was measured at 48492f0, with temporary logging of every round over 150 ms, every
-refusal and every change of the retained slots. It is not fixed.
+refusal and every change of the retained slots.
 
 The setup was `cluster up --quota 1GiB --gateways 6` on tmpfs, and `bench load --rate 6000 --volumes 20`
 with volumes of 94 to 96 MiB. From the end of the prefill, node-0 was stopped for 92% of each 25 or 100 ms
@@ -130,8 +130,31 @@ Retention is not the only cause:
   of the three runs without retention. These runs do not separate the slow node's part in it from that of
   the busy cores.
 
-Not tried: asking a running client to return its credits before closing its connection. Returned credits
-need no retention, so that would remove step 1. It needs a new message.
+### Fixes
+
+| Cause | Fix | Cost |
+| --- | --- | --- |
+| Revoked credits are retained | The node recalls them first, and returned credits need no retention (e69188a) | A long poll for each connection with credits. A paused client keeps them up to 1 s longer |
+| The resend delay has no limit | 200 ms (e69188a) | More refusals |
+| A change leaves the slow node as one of two voters | The joining node times four calls to each. If one takes four times as long plus 16 ms, the offer fails and the sender tries other groups (c645d40) | That group moves about 8 s later, and its copies are surplus meanwhile |
+| A node above the write limit refuses the overwrite of a block that it missed | It is admitted up to the repair limit (770f708) | None known: the repair would take the same slot |
+
+The third cause appeared as one write of 1.5 s in two runs with only the first two fixes. The fourth is inferred:
+with three fixes, one of six runs had a write of 5.4 s and a healthy node at 97.7%, but its refusals were not logged.
+Each fix has a simulator test and a `stall.` mutant.
+
+The same setup as above ran on 14 cores, with the two commits alternating. 770f708 also has
+[write pacing](write-pacing.md) and changes that save CPU time.
+
+| | 9ca45ab | 770f708 |
+| --- | --- | --- |
+| Connections that healthy nodes closed | 57, 33, 48, 29, 48, 46, 42, 26 | 0 in all eight runs |
+| p99, ms | 33, 22, 29, 34, 37, 31, 23, 20 | 9, 10, 14, 12, 16, 14, 11, 10 |
+| Longest write of at most 64 KiB, ms | 113, 82, 2,294, 101, 94, 107, 76, 87 | 44, 44, 41, 39, 50, 50, 29, 36 |
+
+The old code stalled for seconds in only one of these runs, so they cannot show that such stalls are gone.
+Writes still wait for a slow member while another one is above the repair limit, and during a change that began
+before it slowed or after the deferral ended.
 
 ## What remained
 

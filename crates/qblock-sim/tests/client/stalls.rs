@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join;
+use qblock_client::{ClientConfig, WritePath};
 use qblock_protocol::message::block::{Accept, ReadCopy, Stage};
 use qblock_sim::{Cluster, Message, RuleAction};
 use qblock_store::{Reservation, SpaceClass};
@@ -88,7 +89,9 @@ fn splits_stripe_write_only_shortly_after_small_write() {
 
 #[test]
 fn overwrites_block_that_full_member_missed_while_other_member_is_silent() {
-    run_on_three_nodes(async |cluster, _, volume| {
+    // Full nodes grant no credits.
+    let config = ClientConfig { write_path: WritePath::Staged, ..create_config("first") };
+    run_scenario(create_options(&[400; 3]), config, async |cluster, _, volume| {
         let network = cluster.network();
         network.add_rule(RuleAction::Drop, |message| {
             message.is_from("node-0") && message.is_request::<ReadCopy>()
