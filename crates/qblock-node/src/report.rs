@@ -124,6 +124,17 @@ impl NodeContext {
         usage.capacity_slots.saturating_sub(usage.required_slots)
     }
 
+    /// `qblock node set-quota` refuses such a quota, but a configuration file can still set one.
+    fn describe_insufficient_quota(&self) -> Option<String> {
+        let min_bytes = self.store.get_min_quota_bytes();
+        (self.store.get_usage().quota_bytes < min_bytes).then(|| {
+            format!(
+                "the files exceed the quota until it is at least {}MiB",
+                min_bytes.div_ceil(1 << 20)
+            )
+        })
+    }
+
     /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
         let mut counters = BTreeMap::new();
@@ -136,10 +147,12 @@ impl NodeContext {
             wait_reasons: (self.describe_repair_wait().into_iter())
                 .chain(self.describe_retention_wait())
                 .chain(self.describe_depleted_grant())
+                .chain(self.describe_insufficient_quota())
                 .collect(),
             needs_map: self.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(self.store.get_max_snapshot_bytes() / 16 * 15),
+            min_quota_bytes: self.store.get_min_quota_bytes(),
             counters,
             ..NodeReport::default()
         };

@@ -92,6 +92,6 @@ impl StoreConfig {
 
     /// Returns the smallest quota that gives a new store a capacity of `slot_count` slots.
     pub fn compute_quota_bytes(&self, slot_count: u32) -> u64 {
-        crate::format::Layout::from_config(self).compute_quota_bytes(slot_count)
+        crate::format::Layout::from_config(self).compute_quota_bytes(slot_count, 0)
     }
 }

@@ -104,6 +104,8 @@ pub struct NodeSummary {
     pub change_backlog_count: u64,
     /// Whether the node has recently refused a write for good, and freed no space since.
     pub is_out_of_space: bool,
+    /// Size below which the node's files cannot shrink. Zero without a report.
+    pub min_quota_bytes: u64,
     pub wait_reasons: Vec<String>,
     pub counters: BTreeMap<String, u64>,
 }
@@ -275,6 +277,7 @@ fn summarize_node(
         repair_backlog_count: report.repair_backlog_count,
         change_backlog_count: report.change_backlog_count,
         is_out_of_space: report.is_out_of_space,
+        min_quota_bytes: report.min_quota_bytes,
         wait_reasons: report.wait_reasons,
         counters: report.counters,
     }

@@ -88,20 +88,18 @@ impl Layout {
             .next_multiple_of(ROWS_PER_PAGE)
     }
 
-    pub fn compute_quota_bytes(self, slot_count: u32) -> u64 {
+    /// Returns the quota for `slot_count` slots with their rows. The table never shrinks, so it takes
+    /// at least its present `row_count`.
+    pub fn compute_quota_bytes(self, slot_count: u32, row_count: u32) -> u64 {
         self.compute_data_bytes(slot_count)
-            + Self::compute_table_bytes(Self::compute_row_count(slot_count))
+            + Self::compute_table_bytes(Self::compute_row_count(slot_count).max(row_count))
             + DIRECTORY_BYTES
     }
 
-    /// Returns the number of slots that fit in `quota_bytes` with their rows. The table never
-    /// shrinks, so it takes at least its present `row_count`.
+    /// The inverse of [`Self::compute_quota_bytes`].
     pub fn compute_slot_count(self, quota_bytes: u64, row_count: u32) -> u32 {
-        let is_within_quota = |slot_count| {
-            let table_bytes =
-                Self::compute_table_bytes(Self::compute_row_count(slot_count).max(row_count));
-            self.compute_data_bytes(slot_count) + table_bytes + DIRECTORY_BYTES <= quota_bytes
-        };
+        let is_within_quota =
+            |slot_count| self.compute_quota_bytes(slot_count, row_count) <= quota_bytes;
         // A binary search, which decides one bit of the result at a time.
         (0..MAX_SLOT_COUNT.ilog2()).rev().fold(0, |slot_count, bit_index| {
             let larger_count = slot_count | 1 << bit_index;

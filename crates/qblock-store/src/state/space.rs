@@ -46,6 +46,10 @@ impl State {
         self.space.quota_slots = slot_count.max(2 * self.config.reserve_share_slots);
     }
 
+    pub fn get_min_quota_bytes(&self) -> u64 {
+        self.layout.compute_quota_bytes(2 * self.config.reserve_share_slots, self.rows.capacity())
+    }
+
     pub fn get_usage(&self) -> SpaceUsage {
         let totals = self.index.totals();
         SpaceUsage {

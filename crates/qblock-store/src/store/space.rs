@@ -99,6 +99,11 @@ impl Store {
         self.engine.update_state(|state| state.set_quota(quota_bytes));
     }
 
+    /// Returns the size below which the files cannot shrink: the metadata and the recovery reserve.
+    pub fn get_min_quota_bytes(&self) -> u64 {
+        self.engine.state().get_min_quota_bytes()
+    }
+
     /// Makes all entries of a group surplus, once an activated replica set excludes this node, or
     /// required again. This is not stored: the node repeats it after each open.
     pub fn set_group_surplus(&self, group_id: GroupId, is_surplus: bool) {

@@ -1,6 +1,6 @@
 //! `qblock node`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use qblock_protocol::message::control::NodeCommand;
 
@@ -52,11 +52,11 @@ impl Command {
                 let nodes = options.connect_admin()?.fetch_status().await?.nodes;
                 return options.output.print_report(&nodes, |nodes| format_node_table(nodes));
             }
-            Self::SetQuota { node, size } => (
-                NodeCommand::SetQuota { quota_bytes: size },
-                format!("Set the quota of {node:?} to {}.", format_size(size)),
-                node,
-            ),
+            Self::SetQuota { node, size } => {
+                check_min_quota(options, &node, size).await?;
+                let confirmation = format!("Set the quota of {node:?} to {}.", format_size(size));
+                (NodeCommand::SetQuota { quota_bytes: size }, confirmation, node)
+            }
             Self::Drain { node } => (
                 NodeCommand::Drain,
                 format!("Draining {node:?}. `qblock node list` shows when it is drained."),
@@ -74,6 +74,19 @@ impl Command {
         options.connect_admin()?.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)
     }
+}
+
+async fn check_min_quota(options: &GlobalOptions, name: &str, quota_bytes: u64) -> Result<()> {
+    let nodes = options.connect_admin()?.fetch_status().await?.nodes;
+    let min_bytes =
+        nodes.iter().rfind(|node| node.name == name).map_or(0, |node| node.min_quota_bytes);
+    ensure!(
+        quota_bytes >= min_bytes,
+        "node {name:?} needs a quota of at least {}MiB, because its log, record table and recovery \
+         reserve cannot shrink; `qblock node drain` moves all its copies",
+        min_bytes.div_ceil(1 << 20)
+    );
+    Ok(())
 }
 
 pub fn parse_quota(text: &str) -> Result<u64, String> {

@@ -122,3 +122,12 @@ fn shows_changed_settings_in_the_form_that_set_accepts() {
     }
     assert_eq!(cluster.run_json("config get")["high_water"], "90%");
 }
+
+#[test]
+fn refuses_quota_below_size_to_which_files_can_shrink() {
+    let cluster = TestCluster::start("--nodes 3 --quota 4GiB");
+
+    cluster.assert_fails("node set-quota node-0 32MiB", "cannot shrink");
+
+    cluster.run("node set-quota node-0 64MiB");
+}

@@ -80,6 +80,8 @@ pub struct NodeReport {
     pub needs_map: bool,
     /// Size of the largest encoded cluster state that the node can store.
     pub max_state_bytes: Option<u64>,
+    /// Size below which the node's files cannot shrink.
+    pub min_quota_bytes: u64,
     /// Sentences for the operator that say what the node is waiting for.
     pub wait_reasons: Vec<String>,
     /// Totals since the node started, by name.
