@@ -6,11 +6,11 @@
 
 #![allow(unsafe_code)]
 
+use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, Thread};
-use std::{io, ptr};
 
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 
@@ -41,14 +41,15 @@ struct UsedPages {
 
 /// Starts the thread and keeps free memory longer, unless huge pages are disabled for this process.
 /// Call it at most once.
-pub fn start_heap_prefaulting() -> io::Result<()> {
+pub fn start_heap_prefaulting() {
     // SAFETY: `PR_GET_THP_DISABLE` only returns a flag.
     if unsafe { libc::prctl(libc::PR_GET_THP_DISABLE, 0_usize, 0_usize, 0_usize, 0_usize) } == 0 {
         extend_purge_delay();
-        let handle = thread::Builder::new().name("prefault".into()).spawn(prefault_pages)?;
-        PREFAULT_THREAD.get_or_init(|| handle.thread().clone());
+        match thread::Builder::new().name("prefault".into()).spawn(prefault_pages) {
+            Ok(handle) => drop(PREFAULT_THREAD.set(handle.thread().clone())),
+            Err(error) => tracing::warn!(%error, "cannot start the prefault thread"),
+        }
     }
-    Ok(())
 }
 
 fn extend_purge_delay() {

@@ -30,14 +30,15 @@ pub(super) async fn connect_stream(address: &str) -> io::Result<TcpStream> {
 
 /// Keeps the system's congestion control, unless it is BBR and `address` is on loopback. BBR paces
 /// every message of several segments with a timer, which only costs CPU time there. Reno is the one
-/// algorithm that Linux always permits. See `journal/copies-and-polling.md`.
+/// algorithm that Linux always has. See `journal/copies-and-polling.md`.
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let options = SockRef::from(&socket);
     if address.ip().is_loopback()
         && options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
     {
-        options.set_tcp_congestion(b"reno")?;
+        // `tcp_allowed_congestion_control` can forbid this, which only costs speed.
+        options.set_tcp_congestion(b"reno").ok();
     }
     Ok(socket)
 }

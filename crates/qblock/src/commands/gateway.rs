@@ -115,7 +115,7 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     let create_client =
         move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
 
-    start_heap_prefaulting()?;
+    start_heap_prefaulting();
     let termination = listen_for_termination()?;
     let config = GatewayConfig { addresses, tls_directory, worker_count };
     let gateway = Gateway::start(config, create_client).await?;

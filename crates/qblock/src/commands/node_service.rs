@@ -65,7 +65,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         anyhow::Ok(Node::open(config, network, disk, rand::random()).await?)
     };
     let node = open_node.await.with_context(|| format!("cannot open {:?}", arguments.data))?;
-    start_heap_prefaulting()?;
+    start_heap_prefaulting();
     let reporter = ProcessReporter::new(&directory, node.cluster().clone());
     tokio::select! {
         error = node.run(listener) => Err(error.into()),
