@@ -23,7 +23,7 @@ the copy counts come from reading the code and from what we know of rustls 0.23,
 | Our own record layer on exported keys | 1 + 1 | Saves two copies of data that is in the L1 or L2 cache, at the price of owning nonces and key updates. Not built |
 
 postcard adds one copy on each side. Decoding into owned buffers also means that a cached page never
-keeps a whole frame alive.
+keeps a whole frame alive. Both copies [were removed later](copies-and-polling.md#kept).
 
 The cipher is AES-128-GCM from aws-lc-rs, chosen over `ring` for its AVX-512 code. It builds with a C
 compiler alone; a probe crate with it, rustls and rcgen took about two minutes of CPU time (measured).

@@ -124,6 +124,8 @@ the fullest nodes revoke credits and relocate groups. Those are the suspects.
 
 ## What limits the targets now
 
+[copies-and-polling.md](copies-and-polling.md) continues with the CPU time and depth 1.
+
 - **The main figure.** The workload saturates at 330 to 450 MB/s, which is about the target itself. A write
   still costs 3.5 disk requests at saturation, by the model 2.7 of them to move patches to their slots, and 8 at 175 MB/s.
   A frame passes through the one shared queue two or three times: its data, the inode whose time stamp
