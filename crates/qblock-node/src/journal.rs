@@ -279,7 +279,7 @@ mod tests {
         2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 1, 2,                // removal of the issued rows
-        2, 5, 3, 15,               // unconfirmed rows
+        2, 5, 3, 1, 2, 15,         // unconfirmed rows
     ];
     #[rustfmt::skip]
     const GOLDEN_SNAPSHOT: &[u8] = &[
@@ -294,7 +294,7 @@ mod tests {
         40, 1, 2, 2, 3, 11,        // reservation bound and fences
         2, 6, 7, 10, 0,            // default floor
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
-        2, 5, 3, 15,               // unconfirmed rows
+        2, 5, 3, 1, 2, 15,         // unconfirmed rows
     ];
 
     fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
@@ -327,7 +327,7 @@ mod tests {
         journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
         journal.append(Change::Rows(LedgerChange::SetHeld(HeldGrant { grant, final_total: 5 })));
         journal.append(Change::Rows(LedgerChange::RemoveIssued(member.node_id)));
-        journal.append(Change::Rows(LedgerChange::SetUnconfirmedCount(15)));
+        journal.append(Change::Rows(LedgerChange::SetUnconfirmed(Some(member.node_id), 15)));
 
         assert_eq!(*journal.queue.borrow(), GOLDEN_RECORD);
     }

@@ -5,6 +5,7 @@
 //! the purge, and repair restores a record that only some members have dropped.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
@@ -26,6 +27,8 @@ use crate::entries::MUTATION_BATCH_SIZE;
 const CANDIDATES_PER_MESSAGE: usize = 4096;
 /// Number of confirmed records after which a purge raises the epochs, which bounds its memory.
 const CANDIDATES_PER_MAP_UPDATE: usize = 1 << 18;
+/// Shorter than the time for which a write waits for space.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 struct ConfirmedGroup {
     group_id: GroupId,
@@ -93,7 +96,7 @@ pub(super) async fn handle_purge_records(node: &NodeContext, request: &PurgeReco
     let PurgeRecords(batch) = request;
     let purgeable = batch.candidates.iter().filter(|&&other| is_purgeable(node, batch, other));
     let candidates = Vec::from_iter(purgeable.copied());
-    let _guard = node.withhold_purged_rows(candidates.len() as u32).await;
+    let _guard = node.withhold_purged_rows(batch.group_id, candidates.len() as u32).await;
     for candidates in candidates.chunks(MUTATION_BATCH_SIZE) {
         node.wait_for_log_space(candidates.len(), 0).await;
         for &candidate in candidates {
@@ -139,13 +142,15 @@ pub(super) async fn run_purges(node: Rc<NodeContext>) {
         let record_count = count_records_without_payload(node.store.get_required_counts());
         let purged_count = node.store.get_counters().drops.purged;
         let start_time = Instant::now();
-        if !purge_groups(&node, is_urgent).await {
+        let is_complete = purge_groups(&node, is_urgent).await;
+        let purged_count = (node.store.get_counters().drops.purged - purged_count) as u32;
+        // An attempt is also incomplete if another member has purged the same records first.
+        if !is_complete && purged_count <= record_count / 4 {
             // The cause, such as a member that is down, can last, and each attempt scans groups.
             let delay = (membership.config.heartbeat_interval / 2).max(start_time.elapsed() * 4);
-            sleep(node.add_jitter(delay)).await;
-        } else if is_urgent {
-            let purged_count = node.store.get_counters().drops.purged - purged_count;
-            membership.unpurgeable_count.set(record_count.saturating_sub(purged_count as u32));
+            sleep(node.add_jitter(delay.min(MAX_RETRY_DELAY))).await;
+        } else if is_complete && is_urgent {
+            membership.unpurgeable_count.set(record_count.saturating_sub(purged_count));
         }
         periodic_time = Instant::now() + node.add_jitter(membership.config.purge_interval);
     }
@@ -178,11 +183,16 @@ async fn purge_groups(node: &NodeContext, is_urgent: bool) -> bool {
     purge_confirmed(node, confirmed_groups).await && is_complete
 }
 
+/// Skips a group with a member that is down, because each call to it could take a whole timeout.
+fn get_purgeable_group(node: &NodeContext, group_id: GroupId) -> Option<GroupEntry> {
+    let is_up = |member| get_member_health(&node.cluster.state(), member) == MemberHealth::Up;
+    (node.get_voting_group(group_id))
+        .filter(|group| group.change.is_none() && group.members.into_iter().all(is_up))
+}
+
 /// Returns the candidates that all three members durably hold, or `None` if one is unavailable.
 async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<ConfirmedGroup> {
-    let is_up = |member| get_member_health(&node.cluster.state(), member) == MemberHealth::Up;
-    let group = (node.get_voting_group(group_id))
-        .filter(|group| group.change.is_none() && group.members.into_iter().all(is_up))?;
+    let group = get_purgeable_group(node, group_id)?;
     let (mut local_candidates, mut has_unclean_record) = (Vec::new(), false);
     let visit = |key: BlockKey, state: BlockState| {
         if state.record.kind != RecordKind::Payload {
@@ -226,6 +236,7 @@ async fn purge_confirmed(node: &NodeContext, confirmed_groups: Vec<ConfirmedGrou
 
 async fn purge_in_next_epoch(node: &NodeContext, confirmed: &ConfirmedGroup) -> Option<()> {
     let ConfirmedGroup { group_id, group, ref candidates, .. } = *confirmed;
+    get_purgeable_group(node, group_id).filter(|current| current.epoch == group.epoch.next())?;
     let partner_ids = node.list_voting_partners(&group);
     let push = PushState { update: node.cluster.state().select_entries([group_id], []) };
     node.wait_until_metadata_durable().await;

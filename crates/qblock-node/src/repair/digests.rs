@@ -169,7 +169,7 @@ async fn repair_buckets(
             Ok(())
         };
         match apply_partner_listing(node, partner_id, header, selection, apply).await {
-            Err(RepairError::EpochChanged | RepairError::Call(CallError::Refused(_))) => continue,
+            Err(error) if error.is_limited_to_group() => continue,
             result => result?,
         }
         // The difference can also be an unreachable entry that a join copied to this node.

@@ -53,6 +53,13 @@ pub(crate) enum RepairError {
     EpochChanged,
 }
 
+impl RepairError {
+    /// Returns whether the partner's other groups can still succeed.
+    pub fn is_limited_to_group(&self) -> bool {
+        matches!(self, Self::EpochChanged | Self::Call(CallError::Refused(_)))
+    }
+}
+
 pub(crate) fn add_routes(router: Router<Session>) -> Router<Session> {
     router
         .route(source::handle_compare_digests)

@@ -71,16 +71,16 @@ impl NodeContext {
 
     /// Returns whether the table limits new blocks, and lower grants or a confirmation can help.
     pub fn is_row_release_expected(&self) -> bool {
-        let usage = self.store.get_usage();
-        let withheld_count =
-            self.count_unrecoverable_rows(None).saturating_add(if self.is_confirmation_failing() {
-                self.count_unconfirmed_rows()
-            } else {
-                0
-            });
         self.store.count_spare_rows() == 0
-            && usage.count_free_rows().saturating_sub(usage.retained_slots)
-                > withheld_count.saturating_add(self.config.store.reserve_share_slots)
+            && self.count_recoverable_rows() > self.config.store.reserve_share_slots
+    }
+
+    /// Returns the free rows that depend on no absent partner.
+    pub(super) fn count_recoverable_rows(&self) -> u32 {
+        let usage = self.store.get_usage();
+        (usage.count_free_rows().saturating_sub(usage.retained_slots))
+            .saturating_sub(self.count_unrecoverable_rows(None))
+            .saturating_sub(self.count_unconfirmed_rows() - self.count_confirmable_rows())
     }
 
     /// Sends `holder` a grant if it has none or one is due. Returns whether it uses this node's
@@ -106,10 +106,11 @@ impl NodeContext {
         });
         for grant in grants {
             let holder_id = grant.account.holder.node_id;
-            self.add_unconfirmed_rows(grant.count_unspent());
+            self.add_unconfirmed_rows(None, grant.count_unspent());
             self.append_ledger_change(LedgerChange::RemoveIssued(holder_id));
             self.rows.grantor.deliveries.borrow_mut().remove(&holder_id);
         }
+        self.reassign_unconfirmed_rows(|id| group_counts.keys().any(|other| other.node_id == id));
         group_counts
     }
 
@@ -205,7 +206,7 @@ impl NodeContext {
             if is_limit_final { held.limit.clamp(spent_total, issued.limit) } else { issued.limit };
         let grant = RowGrant { spent_total, limit, ..issued };
         if grant != issued {
-            self.add_unconfirmed_rows((spent_total - issued.spent_total) as u32);
+            self.add_unconfirmed_rows(Some(holder_id), (spent_total - issued.spent_total) as u32);
             self.append_ledger_change(LedgerChange::SetIssued(grant));
         }
         self.update_delivery(holder_id, |delivery| delivery.is_confirmed = true);

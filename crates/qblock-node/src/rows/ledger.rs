@@ -6,14 +6,17 @@ use qblock_protocol::NodeId;
 use qblock_protocol::message::rows::RowGrant;
 use serde::{Deserialize, Serialize};
 
+/// By the partner that may hold the keys, or `None` for keys that both other members hold.
+pub(super) type UnconfirmedCounts = BTreeMap<Option<NodeId>, u32>;
+
 #[derive(Default)]
 pub(crate) struct RowLedger {
     /// By holder. The limit is at least the holder's, and the spent total at most the holder's.
     pub(super) issued: BTreeMap<NodeId, RowGrant>,
     /// By grantor.
     pub(super) held: BTreeMap<NodeId, HeldGrant>,
-    /// Upper bound of the missing keys that no issued grant and no retained slot covers.
-    pub(super) unconfirmed_count: u32,
+    /// Upper bounds of the missing keys that no issued grant and no retained slot covers.
+    pub(super) unconfirmed: UnconfirmedCounts,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -29,7 +32,7 @@ pub(crate) enum LedgerChange {
     SetIssued(RowGrant),
     RemoveIssued(NodeId),
     SetHeld(HeldGrant),
-    SetUnconfirmedCount(u32),
+    SetUnconfirmed(Option<NodeId>, u32),
 }
 
 impl RowLedger {
@@ -44,7 +47,12 @@ impl RowLedger {
             LedgerChange::SetHeld(held) => {
                 self.held.insert(held.grant.account.grantor.node_id, held);
             }
-            LedgerChange::SetUnconfirmedCount(row_count) => self.unconfirmed_count = row_count,
+            LedgerChange::SetUnconfirmed(holder_id, 0) => {
+                self.unconfirmed.remove(&holder_id);
+            }
+            LedgerChange::SetUnconfirmed(holder_id, row_count) => {
+                self.unconfirmed.insert(holder_id, row_count);
+            }
         }
     }
 
@@ -52,11 +60,15 @@ impl RowLedger {
     pub fn iter_changes(&self) -> impl Iterator<Item = LedgerChange> {
         (self.issued.values().copied().map(LedgerChange::SetIssued))
             .chain(self.held.values().copied().map(LedgerChange::SetHeld))
-            .chain([LedgerChange::SetUnconfirmedCount(self.unconfirmed_count)])
+            .chain(
+                self.unconfirmed
+                    .iter()
+                    .map(|(&id, &count)| LedgerChange::SetUnconfirmed(id, count)),
+            )
     }
 
     pub(super) fn count_promised_rows(&self) -> u32 {
         let unspent_counts = self.issued.values().map(RowGrant::count_unspent);
-        unspent_counts.fold(self.unconfirmed_count, u32::saturating_add)
+        unspent_counts.chain(self.unconfirmed.values().copied()).fold(0, u32::saturating_add)
     }
 }

@@ -179,7 +179,7 @@ impl NodeContext {
             .retain(|batch| batch.end_epoch > fenced_epoch || batch.first_epoch < exclusion_epoch);
         let slot_count = batches.iter().map(|batch| batch.slot_count).sum();
         // A write that relied on a released slot is committed, but this node may lack its key (R16).
-        self.add_unconfirmed_rows(self.retention.slot_count.get() - slot_count);
+        self.add_unconfirmed_rows(None, self.retention.slot_count.get() - slot_count);
         self.set_retained_slots(slot_count);
     }
 }

@@ -122,12 +122,15 @@ fn spends_no_row_twice_after_power_loss() {
 
 #[test]
 fn reuses_rows_of_deleted_snapshots_during_outage() {
-    run_with_small_member(async |cluster| {
+    // The running members' tables are small too, so they must confirm each other's rows.
+    let options = ClusterOptions { node_slot_counts: vec![40; 3], ..Default::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
         cluster.kill_process("node-2");
         let pages = 0..10 * PAGES_PER_BLOCK as u64;
         cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap();
 
-        for name in (0..10).map(|index| format!("hour-{index}")) {
+        for name in (0..30).map(|index| format!("hour-{index}")) {
             let command = VolumeCommand::CreateSnapshot { snapshot_name: name.clone() };
             cluster.administer_volume(VOLUME, command).await.unwrap();
             cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap();
@@ -150,6 +153,32 @@ fn replaces_absent_member_before_grace_period_when_its_rows_run_out() {
 
         assert!(cluster.list_member_names(GROUP_ID).contains(&spare_name));
     });
+}
+
+#[test]
+fn writes_and_discards_many_tables_of_keys_while_absent_member_is_replaced() {
+    for inject_fault in [Cluster::kill_process, Cluster::pause_process] {
+        let options = ClusterOptions {
+            node_slot_counts: vec![100; 4],
+            group_count: 16,
+            ..Default::default()
+        };
+        Cluster::run(options, async move |cluster| {
+            cluster.create_volume(VOLUME, false).await.unwrap();
+
+            for stripe_index in 0..200 {
+                if stripe_index == 20 {
+                    inject_fault(&cluster, "node-3");
+                }
+                let page_index = get_first_page(stripe_index * 16).start;
+                let pages = page_index..page_index + 8 * PAGES_PER_BLOCK as u64;
+                cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap();
+                cluster.discard(WRITER, VOLUME, pages).await.unwrap();
+            }
+
+            assert!(sum_counters(&cluster, "drops_purged") > 3000);
+        });
+    }
 }
 
 #[test]
