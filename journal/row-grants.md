@@ -79,4 +79,7 @@ groups would reach that with about 40 volumes, after one host had failed with it
 | Use rows once the floors run out | Reads of unwritten blocks would consume rows without bound |
 | **Above half of the limit, raise one volume's floor in all groups, and store a default with exceptions** | Chosen. The exceptions are the groups with no reachable partner, so one absent node leaves none |
 
+At first, merging waited a call timeout for every group whose partners were both paused, and the audit measured reads
+of 30 to 50 s in the other groups. It now skips those groups.
+
 With both changes, no read needs to choose between R5 and an error, so the fallback to R4 is gone.

@@ -17,6 +17,9 @@ use crate::join::try_join_stripes;
 use crate::volume_state::VolumeState;
 use crate::{VolumeError, WritePath};
 
+/// Time for which a write waits for the rows of a node that is down, in case it has just restarted.
+const GRANTOR_RESTART_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub(super) struct AttemptError {
     pub error: VolumeError,
     pub retry: Retry,
@@ -122,7 +125,7 @@ impl Round {
     }
 
     /// Checks that a majority has staged the blocks together with the granted rows that they need.
-    fn check_granted_rows(&self) -> Result<(), AttemptError> {
+    fn check_granted_rows(&self, phase: Phase) -> Result<(), AttemptError> {
         let get_refusal = |voter: &Voter| match &voter.status {
             VoterStatus::Replied(reply) => reply.row_refusal,
             _ => None,
@@ -136,8 +139,13 @@ impl Round {
             Some(refusal)
                 if self.needs_granted_rows() && !(0..self.blocks.len()).all(has_claims) =>
             {
-                let retry =
-                    if refusal.is_grant_expected { Retry::AfterRecovery } else { Retry::Never };
+                let is_recent = matches!(phase, Phase::Stage { submit_time }
+                    if submit_time.elapsed() < GRANTOR_RESTART_TIMEOUT);
+                let retry = if refusal.is_grant_expected || is_recent {
+                    Retry::AfterRecovery
+                } else {
+                    Retry::Never
+                };
                 Err(AttemptError { error: self.create_space_error(refusal.node_id), retry })
             }
             _ => Ok(()),
@@ -169,7 +177,7 @@ impl Round {
         }
         match (result, self.find_space_refusal()) {
             (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => {
-                self.check_granted_rows()
+                self.check_granted_rows(phase)
             }
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })

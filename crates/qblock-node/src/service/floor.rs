@@ -139,6 +139,9 @@ async fn merge_floors(node: &NodeContext, volume_id: VolumeId) -> Option<()> {
     let listings =
         stream::iter(node.membership.list_local_groups()).map(async |(group_id, group)| {
             let header = VoteHeader { group_id, group_epoch: group.epoch, volume_id, attach_epoch };
+            // Each group whose partners are all silent would delay the others by a call timeout.
+            let mut partner_ids = node.list_voting_partners(&group).into_iter();
+            partner_ids.find(|&partner_id| !node.cluster.is_node_suspected(partner_id))?;
             let is_listed =
                 needs_floor(node, header).ok()? && obtain_partner_keys(node, header).await;
             is_listed.then_some(header)

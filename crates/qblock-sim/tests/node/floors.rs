@@ -83,3 +83,33 @@ fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
         assert_eq!(cluster.read(READER, VOLUME, 0..1).await.unwrap(), [value]);
     });
 }
+
+#[test]
+fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
+    let options = ClusterOptions {
+        node_slot_counts: vec![100; 4],
+        configure_node: |config, _| config.floor_merge_fraction = 0.0,
+        ..create_options(100, 1024)
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        ["node-2", "node-3"].into_iter().for_each(|name| cluster.pause_process(name));
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+
+        for block_index in (1..1024).map(|index| BlockIndex::new(index * BLOCKS_PER_STRIPE as u32))
+        {
+            let key = BlockKey { volume_id, block_index, layer_id: LayerId::ZERO };
+            let names = cluster.list_member_names(key.compute_group_id(1024));
+            if names.contains(&"node-0".into()) && names.contains(&"node-1".into()) {
+                let index = u64::from(block_index.get());
+                cluster.read(READER, VOLUME, convert_to_pages(index..index + 1)).await.unwrap();
+            }
+        }
+        sleep(Duration::from_secs(15)).await;
+
+        assert!(get_counters(&cluster, "node-0").merged_floor_count > 0);
+    });
+}
