@@ -141,7 +141,8 @@ Retention is not the only cause:
 
 The third cause appeared as one write of 1.5 s in two runs with only the first two fixes. The fourth is inferred:
 with three fixes, one of six runs had a write of 5.4 s and a healthy node at 97.7%, but its refusals were not logged.
-Each fix has a simulator test and a `stall.` mutant.
+Each fix has a simulator test and a `stall.` mutant. The fourth at first used the repair class itself, which the
+journal's bound on reservations leaves out, so a restart did not retain those slots. A reading of the code found it.
 
 The same setup as above ran on 14 cores, with the two commits alternating. 770f708 also has
 [write pacing](write-pacing.md) and changes that save CPU time.

@@ -17,6 +17,8 @@ pub enum SpaceClass {
     Relocation,
     /// Up to `repair_limit`.
     Repair,
+    /// A client's overwrite of a payload that this node lacks. Up to `repair_limit`.
+    MissedOverwrite,
     /// Everything but the overwrite and write-back shares.
     LastCopyRepair,
     /// Everything but the overwrite and write-back shares.
@@ -40,6 +42,7 @@ pub(crate) struct ReservationTotals {
     pub reserved_slots: Cell<u32>,
     pub new_block_slots: Cell<u32>,
     pub overwrite_slots: Cell<u32>,
+    pub missed_overwrite_slots: Cell<u32>,
     /// Slots that are admitted, but whose reservation still waits for them to become free.
     pub waiting_slots: Cell<u32>,
     pub staged_bytes: Cell<u64>,
@@ -89,6 +92,7 @@ impl Reservation {
             match class {
                 SpaceClass::NewBlock => totals.new_block_slots.update(adjust_total),
                 SpaceClass::Overwrite => totals.overwrite_slots.update(adjust_total),
+                SpaceClass::MissedOverwrite => totals.missed_overwrite_slots.update(adjust_total),
                 _ => {}
             }
         }

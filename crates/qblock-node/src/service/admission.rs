@@ -170,7 +170,7 @@ impl Session {
         let class = match admission {
             _ if node.store.has_slot(proposal.key) => SpaceClass::Overwrite,
             // The repair of the version that this node missed would take the same slot.
-            Admission::Unreserved if replaces_payload => SpaceClass::Repair,
+            Admission::Unreserved if replaces_payload => SpaceClass::MissedOverwrite,
             Admission::Unreserved => SpaceClass::NewBlock,
             Admission::Reserved => SpaceClass::AdmittedWrite,
             Admission::WriteBack | Admission::Repair => SpaceClass::Repair,

@@ -186,6 +186,21 @@ fn retains_no_staged_slot_whose_version_is_superseded() {
 }
 
 #[test]
+fn retains_staged_slots_of_missed_overwrites_after_power_loss() {
+    run_test(112, async |cluster| {
+        for index in 0..8 {
+            let committed_ballot = Some(cluster.create_proposal(index, 1).ballot);
+            let proposal = Proposal { committed_ballot, ..cluster.create_proposal(index, 2) };
+            cluster.send_stage(0, &proposal).await.unwrap();
+        }
+
+        let usage = cluster.recover_node(0).await.store().get_usage();
+
+        assert!(usage.retained_slots >= 8, "usage={usage:?}");
+    });
+}
+
+#[test]
 fn retains_slot_of_unsynced_accept_after_power_loss() {
     run_test(112, async |cluster| {
         let proposals = Vec::from_iter((0..8).map(|index| cluster.create_proposal(index, 1)));

@@ -257,7 +257,7 @@ impl State {
                     .min(self.get_slot_limit(SpaceClass::NewBlock));
             }
             SpaceClass::NewBlock | SpaceClass::Relocation => settings.write_limit,
-            SpaceClass::Repair => settings.repair_limit,
+            SpaceClass::Repair | SpaceClass::MissedOverwrite => settings.repair_limit,
             SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,
             SpaceClass::Overwrite => {
                 let share_limit = self.count_admitted_slots() + unused_overwrite_slots;
@@ -277,7 +277,7 @@ impl State {
         let share_slots = self.get_share_slots(capacity_slots);
         match class {
             SpaceClass::Cached | SpaceClass::NewBlock | SpaceClass::Relocation => 3 * share_slots,
-            SpaceClass::Repair => 2 * share_slots + share_slots / 2,
+            SpaceClass::Repair | SpaceClass::MissedOverwrite => 2 * share_slots + share_slots / 2,
             SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 2 * share_slots,
             SpaceClass::Overwrite | SpaceClass::WriteBack => share_slots,
         }

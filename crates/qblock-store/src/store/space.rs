@@ -66,7 +66,9 @@ impl Store {
     /// Returns the slots that are reserved for credits, new blocks and overwrites.
     pub fn count_write_reservations(&self) -> u32 {
         let totals = &self.engine.state().space.totals;
-        totals.new_block_slots.get() + totals.overwrite_slots.get()
+        totals.new_block_slots.get()
+            + totals.overwrite_slots.get()
+            + totals.missed_overwrite_slots.get()
     }
 
     /// Keeps `row_count` rows from reservations and joins, for the keys of partners (R16).
