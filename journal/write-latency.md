@@ -120,7 +120,33 @@ Two effects overlap. New guests are often slow with over 20 GB of data at any fi
 saturation was 161, 163 and 360 MB/s, and at 94% it was 132, 110 and 303. That is probably the host's cache.
 But some runs at 94% also have stalls of 35 to 190 ms at low rates, with a normal p50. **Their cause is not
 known**, because neither run with counters had them. At this fill, credits take nearly all free slots, and
-the fullest nodes revoke credits and relocate groups. Those are the suspects.
+the fullest nodes revoke credits and relocate groups. Those were the suspects.
+
+### 50% and 94% at equal data size
+
+Nodes of 7,700 MiB at 50% hold the same 24 GB as nodes of 4 GiB at 94%. The two alternated, in instrumented builds:
+
+| Guest | Measure | 50% | 94% |
+| --- | --- | --- | --- |
+| New, 9ca45ab | Saturation, MB/s | 125, 102, 143 | Not recorded, 79, 136 |
+| | p99 at 30 MB/s, ms | 8.5, 9.1; 20, 17; 3.3, 3.3 | 10.6, 9.3; timed out; 7.2, 6.5 |
+| | Mean disk write at that rate, ms | 0.35, 0.31; 0.46, 0.35; 0.09, 0.09 | 0.42, 0.34; timed out; 0.30, 0.28 |
+| Busy, a18ba64 | Saturation, MB/s | 291, 369, 347 | 343, 336, 316 |
+| | p99 at 150 MB/s, median of seven seconds, ms | 6.5, 5.8, 5.3 | 5.0, 5.0, 7.0 |
+
+The suspects were a wrong guess: no node refused a write or revoked credits in the measured phases on the
+new guest. The p99 follows the kernel's own time per disk write, which was three to four times its usual
+value there. The host also withheld CPUs in the second run of each column. We did not find out why the disk slows.
+
+A third guest did not slow as much. There fio's random 64 KiB writes gave 1,660 to 2,130 MB/s over 6 GiB, and
+1,230 to 1,730 over 24 GiB. At 94%, 770f708 saturated at 306, 321 and 254 MB/s, and had a p99 of 3.9 to 8.0 ms at
+120 MB/s (median 5.0 of nine samples). No write took over 22 ms. The earlier stalls of 35 to 190 ms may have been
+the huge-page faults that e91d085 moved to another thread; we did not trace one. After 15 s without load, the p99.9
+at 12 MB/s was still 10 to 21 ms, which we have not explained.
+
+**The target remains unmet**, because it compares 24 GB at 94% with 6 GB at 50%. On 14 cores of a guest that was
+also running builds and tests, the whole search at b29ba17 gave 3, 85 and 42 MB/s at 94%, and under 90, 169
+and 76 at 50%.
 
 ## What limits the targets now
 

@@ -77,6 +77,19 @@ c8190ad changed two things. **Results from before it are not comparable.**
   room for hundreds, so most of them never reached high water. The benchmark now reads until every node is
   at low water, for at most 10 s. Those reads also warm the read caches.
 
+## Result
+
+`bench pressure --step-duration 2s`, with release builds alternating on an idle guest. Both commits have the
+new search. Between them lie pacing and the changes to copies, the allocator, congestion control and
+page faults (3bfbcb4 to e91d085), whose parts this comparison does not separate.
+
+| | c8190ad | b29ba17 |
+| --- | --- | --- |
+| MB/s | 150, 174, 114 | **194, 224, 231** |
+| p99 | 4.86, 4.89, 4.64 | 4.05, 4.99, 4.32 |
+| CPU, s/GB | 31.0, 29.0, 33.8 | 27.2, 25.1, 24.7 |
+| Demotions | 360, 604, 193 | 367, 504, 416 |
+
 ## What remains
 
 The workload saturates at 350 to 460 MB/s, and the target is 358. Even without any sync the p99 was 5 ms at
