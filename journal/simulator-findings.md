@@ -85,3 +85,12 @@ the R9 failure therefore rests on its description and on the code, not on a repr
 
 The first version of the scrub test passed under the old check too, because a command now pushes its
 setting to the nodes. Only running it against the old check revealed that.
+
+## A gateway that never learned the outcome of a change
+
+Seed 139083 at 3652d28, one of 3,168,000 schedules. A group had two voters during a change, the controllers were
+down, and one voter refused connections. The members aborted the change, so the group had a majority again. But each
+read failed on the refused connection before the other voter's reply arrived, and dropped that reply with the new
+epoch in it. Fetching the state by revision did not help, because an outcome has no revision until the controllers
+record it. In other schedules the reply had sometimes won that race. An attempt that finds no majority now fetches
+the group's entry from all its members.

@@ -1,10 +1,11 @@
 //! One thread's view of the cluster: its configuration and cached state.
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::{ClusterState, StateUpdate};
+use qblock_protocol::{ClusterState, GroupId, NodeId, StateUpdate};
 use qblock_rpc::Network;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -61,6 +62,8 @@ pub struct Cluster {
     pub(crate) commits: RefCell<CommitQueue>,
     /// Moving average of the time until a majority has answered a read.
     pub(crate) read_latency: Cell<Duration>,
+    /// The running requests for a group's entry.
+    pub(crate) group_refreshes: RefCell<BTreeSet<(GroupId, NodeId)>>,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
     state_changed: Notify,
@@ -76,6 +79,7 @@ impl Cluster {
             controllers: RefCell::new(ControllerPool::new(&config.controller_addresses)),
             commits: RefCell::default(),
             read_latency: Cell::default(),
+            group_refreshes: RefCell::default(),
             config,
             state: RefCell::default(),
             state_observers: RefCell::default(),

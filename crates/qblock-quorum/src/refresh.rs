@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{NodeMode, Role, StateUpdate};
+use qblock_protocol::message::session::{FetchEntries, FetchState};
+use qblock_protocol::{GroupId, NodeMode, Role, StateUpdate};
 use qblock_rpc::{Connection, RpcError};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{CallError, Cluster};
@@ -51,6 +52,26 @@ impl Cluster {
             .map(|node| self.call_node(node.node_id, &request))
             .collect();
         self.merge_replies(calls).await
+    }
+
+    /// Fetches the group's entry from each member, in the background. Call it after an attempt has
+    /// found no majority: it has dropped the replies that would show a newer epoch, and the outcome of
+    /// a change has no revision until the controllers record it.
+    pub fn start_group_refresh(self: &Rc<Self>, group_id: GroupId) {
+        let Some(group) = self.state().get_group(group_id).copied() else { return };
+        for node_id in group.members.map(|member| member.node_id) {
+            if self.group_refreshes.borrow_mut().insert((group_id, node_id)) {
+                let cluster = Rc::clone(self);
+                spawn_local(async move {
+                    let request =
+                        FetchEntries { group_ids: vec![group_id], volume_ids: Vec::new() };
+                    if let Ok(update) = cluster.call_node(node_id, &request).await {
+                        cluster.merge_state(update);
+                    }
+                    cluster.group_refreshes.borrow_mut().remove(&(group_id, node_id));
+                });
+            }
+        }
     }
 
     /// Opens a connection outside the pool, to whichever node listens on `address`.

@@ -151,6 +151,7 @@ impl<'a, T> Votes<'a, T> {
                 Err(QuorumError::StateChanged)
             }
             Some(error) if vote_count + self.calls.len() < QUORUM_SIZE => {
+                self.cluster.start_group_refresh(self.header.group_id);
                 Err(QuorumError::NoQuorum { group_id: self.header.group_id, source: error.clone() })
             }
             _ => Ok(()),

@@ -206,6 +206,9 @@ impl Round {
                     return Err(QuorumError::StateChanged);
                 }
                 if is_final || Instant::now() >= deadline {
+                    if matches!(error, QuorumError::NoQuorum { .. }) {
+                        cluster.start_group_refresh(self.header.group_id);
+                    }
                     return Err(error);
                 }
                 resend_time.get_or_insert_with(|| Instant::now() + resend_delay);

@@ -236,7 +236,8 @@ async fn purge_confirmed(node: &NodeContext, confirmed_groups: Vec<ConfirmedGrou
 
 async fn purge_in_next_epoch(node: &NodeContext, confirmed: &ConfirmedGroup) -> Option<()> {
     let ConfirmedGroup { group_id, group, ref candidates, .. } = *confirmed;
-    get_purgeable_group(node, group_id).filter(|current| current.epoch == group.epoch.next())?;
+    let group_epoch = group.epoch.next();
+    get_purgeable_group(node, group_id).filter(|current| current.epoch == group_epoch)?;
     let partner_ids = node.list_voting_partners(&group);
     let push = PushState { update: node.cluster.state().select_entries([group_id], []) };
     node.wait_until_metadata_durable().await;
@@ -244,7 +245,6 @@ async fn purge_in_next_epoch(node: &NodeContext, confirmed: &ConfirmedGroup) -> 
         node.cluster.call_node(partner_id, &push).await.ok()?;
     }
     for chunk in candidates.chunks(CANDIDATES_PER_MESSAGE) {
-        let group_epoch = group.epoch.next();
         let request =
             PurgeRecords(PurgeBatch { group_id, group_epoch, candidates: chunk.to_vec() });
         let calls = partner_ids.iter().map(async |&partner_id| {

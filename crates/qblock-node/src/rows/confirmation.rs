@@ -206,7 +206,11 @@ async fn compare_keys(
     headers: &[GroupHeader],
 ) -> Vec<((NodeId, GroupId), u32)> {
     let comparison = find_different_buckets(node, partner_id, headers);
-    let Ok(Ok(differences)) = timeout(node.config.retry_delay, comparison).await else {
+    // A silent partner delays the others only briefly, unless they do not suffice.
+    let is_required = node.rows.confirmation.is_blocked.get();
+    let duration =
+        if is_required { node.cluster.config().call_timeout } else { node.config.retry_delay };
+    let Ok(Ok(differences)) = timeout(duration, comparison).await else {
         node.cluster.mark_node_slow(partner_id);
         return Vec::new();
     };

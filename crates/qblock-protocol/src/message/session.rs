@@ -9,7 +9,7 @@ define_methods! {
     2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway, Monitor];
     3: PushState => (), [Admin, Controller, Node, Gateway];
     4: ReportWitnesses => (), [Admin, Node, Gateway];
-    5: FetchEntries => StateUpdate, [Node];
+    5: FetchEntries => StateUpdate, [Admin, Node, Gateway];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.

@@ -229,6 +229,15 @@ impl CopyMonitor {
         let obligations = &mut self.nodes.entry(node.name.clone()).or_default().obligations;
         let dropped = Vec::from_iter(obligations.extract_if(.., is_dropped));
         for (_, obligation) in dropped {
+            // A purge follows durable commit marks, which no scan need have seen in between.
+            let Acceptance { key, record, .. } = obligation.acceptance;
+            let history = self.keys.entry(key).or_default();
+            if has_purged
+                && record.kind != RecordKind::Payload
+                && history.committed.is_some_and(|(committed, _)| committed == record)
+            {
+                history.durably_committed = history.committed;
+            }
             if self.has_drop_evidence(cluster, &obligation, has_purged) {
                 continue;
             }
@@ -261,7 +270,7 @@ impl CopyMonitor {
             )
     }
 
-    fn is_reachable(&self, catalog: &ClusterState, key: BlockKey) -> bool {
+    pub(super) fn is_reachable(&self, catalog: &ClusterState, key: BlockKey) -> bool {
         let layers = self.keys.range(key..=BlockKey { layer_id: LayerId::MAX, ..key });
         let hiding_layers = layers.filter(|(_, history)| {
             history.committed.is_some_and(|(record, _)| record.kind != RecordKind::Absent)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::{BlockKey, ClusterState, GroupId, RecordKind};
+use qblock_protocol::{BlockKey, GroupId};
 
 use crate::{Cluster, RunningNode};
 
@@ -34,9 +34,9 @@ pub(crate) fn check_rows(cluster: &Cluster) {
                 unspent_count += grant.count_unspent();
             }
             let entries = shared_groups.flat_map(|&(group_id, _)| partner.list_entries(group_id));
-            missing_keys.extend(
-                entries.map(|(key, _)| key).filter(|&key| is_key_missing(node, &catalog, key)),
-            );
+            missing_keys.extend(entries.map(|(key, _)| key).filter(|&key| {
+                node.store().get_state(key).is_none() && is_reachable(cluster, key)
+            }));
         }
         let usage = node.store().get_usage();
         let kept_count = usage.promised_row_count + usage.retained_slots + usage.reserved_slots;
@@ -49,16 +49,7 @@ pub(crate) fn check_rows(cluster: &Cluster) {
     }
 }
 
-fn is_key_missing(node: &RunningNode, catalog: &ClusterState, key: BlockKey) -> bool {
-    let store = node.store();
-    if store.get_state(key).is_some() {
-        return false;
-    }
-    let layer_ids = store.get_layers(key.volume_id, key.block_index).into_iter().map(|(id, _)| id);
-    let hiding_layer_ids = Vec::from_iter(layer_ids.filter(|&layer_id| {
-        (store.get_committed_record(BlockKey { layer_id, ..key }))
-            .is_some_and(|(_, record)| record.kind != RecordKind::Absent)
-    }));
-    (catalog.get_volume(key.volume_id))
-        .is_some_and(|volume| volume.is_reachable(key.layer_id, &hiding_layer_ids))
+/// A key that a committed record hides needs no vote, even if a member has yet to learn of that commit.
+fn is_reachable(cluster: &Cluster, key: BlockKey) -> bool {
+    cluster.copies.borrow().is_reachable(&cluster.borrow_state(), key)
 }

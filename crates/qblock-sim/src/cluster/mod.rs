@@ -65,7 +65,7 @@ pub struct Cluster {
     pub(crate) groups: Rc<RefCell<GroupLog>>,
     recorder: Rc<RefCell<Recorder>>,
     votes: RefCell<VoteLog>,
-    copies: RefCell<CopyMonitor>,
+    pub(crate) copies: RefCell<CopyMonitor>,
 }
 
 impl Cluster {

@@ -1,6 +1,6 @@
 //! Steps 1 to 4 of a replica set change (R6 to R8).
 
-use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCopy, Stage};
+use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCopy, Stage, VoteError};
 use qblock_protocol::message::change::{FetchCurrentBlock, OfferGroups, VoteOnChanges};
 use qblock_protocol::message::control::{
     BeginChanges, RecordOutcomes, ReportResolved, VolumeCommand,
@@ -49,6 +49,42 @@ fn new_gateway_reads_when_controllers_and_any_node_fail_at_any_step_of_change() 
             cluster.list_process_names().iter().for_each(|name| cluster.start_process(name));
             wait_until_member(&cluster, &joining).await;
             cluster.wait_until_healed().await;
+        });
+    }
+}
+
+#[test]
+fn learns_outcome_of_change_without_controllers_while_one_voter_refuses_connections() {
+    for is_write in [false, true] {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let roles = create_volume_and_assign_roles(&cluster).await;
+            let value = write_block(&cluster, 0).await;
+            let network = cluster.network();
+            let dropped_votes =
+                network.add_rule(RuleAction::Drop, Message::is_request::<VoteOnChanges>);
+            read_block(&cluster, READER, 0).await;
+            drain_node(&cluster, &roles.leaving).await;
+            wait_until_true(|| get_group(&cluster).change.is_some()).await;
+            for gateway in [READER, WRITER] {
+                read_block(&cluster, gateway, 0).await;
+            }
+
+            kill_controllers(&cluster);
+            cluster.kill_process(&roles.first);
+            network.remove_rule(dropped_votes);
+            // These replies are as good as lost if each attempt has failed before they arrive.
+            network.add_rule(RuleAction::Drop, |message| {
+                let error = (message.decode_reply::<Read>().and_then(Result::err))
+                    .or(message.decode_reply::<Stage>().and_then(Result::err))
+                    .or(message.decode_reply::<Accept>().and_then(Result::err));
+                matches!(error, Some(VoteError::SenderBehind(_)))
+            });
+
+            if is_write {
+                write_block(&cluster, 0).await;
+            } else {
+                assert_eq!(read_block(&cluster, READER, 0).await, value);
+            }
         });
     }
 }
