@@ -7,10 +7,11 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::repair::{Entry, GroupHeader, Selection};
-use qblock_protocol::{GroupId, Liveness, NodeId, RecordKind};
+use qblock_protocol::{GroupId, Liveness, Member, NodeId, RecordKind};
 use tokio::sync::{Notify, RwLock, RwLockReadGuard};
 use tokio::time::{sleep, timeout};
 
@@ -29,7 +30,7 @@ pub(super) struct Confirmation {
     needed: Notify,
     /// The part of the unconfirmed rows that the running confirmation covers.
     sampled_counts: RefCell<UnconfirmedCounts>,
-    /// Whether a group has had no partner to compare with for some time.
+    /// Whether a group delays the running confirmation because all its partners are absent.
     is_blocked: Cell<bool>,
     /// Shared from when a purge adds its rows until it has dropped the keys.
     purge_lock: RwLock<()>,
@@ -155,12 +156,18 @@ async fn count_missing_keys(
     mut failed_ids: BTreeSet<NodeId>,
 ) -> BTreeMap<NodeId, Option<u32>> {
     let mut group_counts = BTreeMap::<(NodeId, GroupId), u32>::new();
+    // A later join copies every key that exists now.
+    let group_ids: BTreeSet<_> =
+        node.membership.list_local_groups().into_iter().map(|(group_id, _)| group_id).collect();
     let mut delay = None;
     loop {
         let mut counts = BTreeMap::<NodeId, Option<u32>>::new();
         let mut due_groups = BTreeMap::<NodeId, Vec<GroupHeader>>::new();
         let mut partner_sets = BTreeSet::new();
         for (group_id, group) in node.membership.list_local_groups() {
+            if !group_ids.contains(&group_id) {
+                continue;
+            }
             let partners = node.list_group_partners(&group);
             for partner_id in partners.iter().map(|partner| partner.node_id) {
                 let group_count = group_counts.get(&(partner_id, group_id));
@@ -178,8 +185,12 @@ async fn count_missing_keys(
             && partner_sets.iter().all(|partners| {
                 partners.is_empty() || partners.iter().any(|other| counts[&other.node_id].is_some())
             });
-        let is_blocked = !is_complete && delay == Some(node.config.retry_delay);
-        node.rows.confirmation.is_blocked.set(is_blocked);
+        let is_overdue = !is_complete && delay == Some(node.config.retry_delay);
+        let is_absent = |partner: &Member| node.cluster.is_node_suspected(partner.node_id);
+        node.rows
+            .confirmation
+            .is_blocked
+            .set(is_overdue && partner_sets.iter().any(|partners| partners.iter().all(is_absent)));
         if is_complete {
             return counts;
         }
@@ -191,9 +202,13 @@ async fn count_missing_keys(
         delay = Some(delay.map_or(min_delay, |delay| (2 * delay).min(node.config.retry_delay)));
 
         due_groups.retain(|id, _| {
-            is_blocked || !(failed_ids.contains(id) || node.is_partner_absent(*id))
+            is_overdue || !(failed_ids.contains(id) || node.is_partner_absent(*id))
         });
-        let comparisons = due_groups.iter().map(|(&id, headers)| compare_keys(node, id, headers));
+        // A silent partner delays the others only briefly, unless they do not suffice.
+        let reply_timeout =
+            if is_overdue { node.cluster.config().call_timeout } else { node.config.retry_delay };
+        let comparisons =
+            due_groups.iter().map(|(&id, headers)| compare_keys(node, id, headers, reply_timeout));
         group_counts.extend(join_all(comparisons).await.into_iter().flatten());
     }
 }
@@ -204,13 +219,10 @@ async fn compare_keys(
     node: &NodeContext,
     partner_id: NodeId,
     headers: &[GroupHeader],
+    reply_timeout: Duration,
 ) -> Vec<((NodeId, GroupId), u32)> {
     let comparison = find_different_buckets(node, partner_id, headers);
-    // A silent partner delays the others only briefly, unless they do not suffice.
-    let is_required = node.rows.confirmation.is_blocked.get();
-    let duration =
-        if is_required { node.cluster.config().call_timeout } else { node.config.retry_delay };
-    let Ok(Ok(differences)) = timeout(duration, comparison).await else {
+    let Ok(Ok(differences)) = timeout(reply_timeout, comparison).await else {
         node.cluster.mark_node_slow(partner_id);
         return Vec::new();
     };
