@@ -146,7 +146,7 @@ at 12 MB/s was still 10 to 21 ms, which we have not explained.
 
 **The target remains unmet**, because it compares 24 GB at 94% with 6 GB at 50%. On 14 cores of a guest that was
 also running builds and tests, the whole search at b29ba17 gave 3, 85 and 42 MB/s at 94%, and under 90, 169
-and 76 at 50%.
+and 76 at 50%. In two further pairs it gave 95 and 159 at 94%, and 87 and 136 at 50% of 7,700 MiB.
 
 ## What limits the targets now
 
