@@ -61,6 +61,8 @@ on tmpfs, so the latencies only show that nothing stalled.
 | Roles | 161bf55 | 24 commands with each of four certificates other than an admin's | No command changed anything |
 | Controller rebuild | b25b093 | Six in a row under load: wiped, rolled back, restored, with a node down, during a drain | All data intact. One `EIO` per rebuild, as documented |
 
+All six passed again on bbd83c3.
+
 ### A new volume returned another volume's data
 
 After all controllers were restored from an image that lacked only the latest volume, the next volume got the same
@@ -74,4 +76,13 @@ the nodes' revisions, but these nodes knew the volume only as a single entry fro
 | --- | --- |
 | With both holders of a block down, `block locate` called it unwritten, and `fsck` succeeded | Both fail without a majority |
 | Completing an import undid a `volume resize` | The resize is refused |
+| `node set-quota` accepted less than the node's metadata, and the files then exceeded it | Such a quota is refused |
 | `~` and `$HOME` in a configured path became directory names | Such a path is refused |
+
+## The README as a new user
+
+An unprivileged user with two cores, 1,024 file descriptors and a fresh clone followed "Run it" on bbd83c3, with
+`--nbd-port 0` added. The cluster was ready in 2 s. Every command worked, and the clone kept its data across Ctrl-C
+and a restart. The README's clone had the name that `cluster up` suggests for a new volume, so it was renamed.
+The first build took 8 minutes on two shared cores (dcd78de, crates already downloaded). `scripts/check` was not
+run to its end as that user.
