@@ -64,6 +64,7 @@ lacks and the rows that its partners can still spend. That finds an accounting e
 | Unconfirmed rows were one number, which only a count with *all* partners lowered. We had judged that acceptable. With one node down, writes and purges in any group used up its partners' tables, and then its replacement found no rows | The review and the audit, on real processes: lasting `ENOSPC` at 24% full | One number per partner. A count needs only one partner per group |
 | A purge waited a timeout per group for a paused member, and then four times as long before its next attempt | The audit: `ENOSPC` at 8% full, and stalls of 5 s without a fault | It skips such groups, and repeats at once after progress |
 | During a drain some group was always changing, so a count looked blocked and writes did not wait for it | The audit: `ENOSPC` at 12% full | It is blocked only by absent partners, and ignores later joins |
+| A write did not wait for a replacement whose receivers briefly had no spare rows | The audit: one `ENOSPC` in 24 runs | Only a missing receiver or controller ends the wait early |
 
 Two costs remain for a cluster that cannot replace its absent node. Discarded blocks keep their rows, so filling
 it, discarding everything and writing elsewhere stops after about one fill instead of two. And an empty node above

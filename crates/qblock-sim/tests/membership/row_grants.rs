@@ -5,6 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
 use qblock_client::ErrorKind;
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
@@ -18,7 +19,8 @@ use tokio::time::{sleep, timeout};
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
     discard_block, drain_node, drop_requests, get_first_page, get_usage, kill_controllers,
-    read_block, sum_counters, wait_for_reason, wait_until_member, wait_until_true, write_block,
+    read_block, set_slot_count, sum_counters, wait_for_reason, wait_until_member, wait_until_true,
+    write_block,
 };
 
 const SMALL_SLOT_COUNT: u32 = 32;
@@ -150,6 +152,24 @@ fn replaces_absent_member_before_grace_period_when_its_rows_run_out() {
         for block_index in 0..200 {
             write_block(&cluster, block_index).await;
         }
+
+        assert!(cluster.list_member_names(GROUP_ID).contains(&spare_name));
+    });
+}
+
+#[test]
+fn waits_for_replacement_whose_receiver_briefly_has_no_space() {
+    run_with_small_member(async |cluster| {
+        cluster.kill_process("node-2");
+        let spare_name = cluster.add_node(16);
+        let mut values = Vec::new();
+        write_until_refused(&cluster, &mut values).await;
+
+        let free_space = async {
+            sleep(Duration::from_secs(4)).await;
+            set_slot_count(&cluster, &spare_name, 400).await;
+        };
+        join(write_block(&cluster, values.len() as u64), free_space).await;
 
         assert!(cluster.list_member_names(GROUP_ID).contains(&spare_name));
     });

@@ -82,10 +82,11 @@ impl Planner {
         self.node.membership.planner.forecast.set(forecast);
     }
 
+    /// A receiver without free space does not count, because it may only be confirming its rows.
     pub(super) fn publish_replacement_forecast(&self, obstacles: &Obstacles) {
         let is_blocked = [ChangeReason::Replacement, ChangeReason::EarlyReplacement]
             .iter()
-            .any(|reason| obstacles.get(reason).is_some_and(|&other| other != Obstacle::Busy));
+            .any(|reason| obstacles.get(reason) == Some(&Obstacle::NoFailureDomain));
         self.node.membership.planner.is_replacement_blocked.set(
             (is_blocked || self.candidates.is_unavailable())
                 && self.offers.in_progress().is_empty(),
