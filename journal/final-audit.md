@@ -1,13 +1,91 @@
 # The final audit
 
-A model that had written none of the product listed the promises in the design, the README and `docs/`,
-read the changes to the write path, transport and log since 6435230, and recorded client histories under
-faults on 48492f0. The runs are in [docs/guarantees.md](../docs/guarantees.md#results). It changed no
-product code.
+A model that had written none of the product listed the promises in the design, the README and `docs/`, tried to
+break [R16](row-grants.md) with its own scenarios on real processes, and recorded client histories under faults.
+It ran everything on bbd83c3 and, after a fix, again on 7f063ad; the figures are from
+[the second pass](../docs/guarantees.md#results). It changed no product code.
 
-No run lost an acknowledged write or returned wrong data. **Promise 3 has one exception**, reproduced below.
+No run on real processes lost an acknowledged write, returned wrong data or failed a read. **One simulated schedule
+broke promise 2**, and **`ENOSPC` does not always mean that the cluster is full.** Both are explained below.
 
 ## Promises and their evidence
+
+"Directed" is a scenario of the audit that compares the volumes with a model in memory. Its script is not in the repository.
+
+| Promise | Result | Evidence |
+| --- | --- | --- |
+| 1: durable on two nodes | Holds | Histories through kills and 25 power losses. A missing sync shows only in the simulator |
+| 2: no older version; atomic blocks; hand-over | Holds except for [seed 12074826](#failed-schedules) | Every history of real processes is linearizable |
+| R5 | Holds | 386,031 reads of a sole writer; the attached reads of `check-availability.py` and of the directed outages |
+| 3: readable with a majority, also without controllers | Holds | 129 rounds of `check-availability.py`; the directed outages and floors; the previous audit's 8 failed reads now succeed |
+| 4: `ENOSPC` and `EPERM` change nothing | Holds | No refused write was read, also of 32 MiB, or of old and new blocks with the grants spent |
+| `ENOSPC` means that the cluster has no room | **Not always** | 2 of the 46 runs that write and discard |
+| Overwrites and discards continue when full | Holds with its documented limit | Also with the grants spent. With one member down and a full one that lacks most blocks, 55 of 108 overwrites were refused |
+| 5: only safe drops; no space leaks | Holds | Clean `fsck` and a full read after 144 quota changes and 64 drains. The simulator checks each drop |
+| Snapshots are consistent and constant; clones; reverts | Holds | 7,413 comparisons |
+| Old connections cannot write after a revert or forced detach | Holds | Directed: 8 of each under four writers |
+| Wiped, rolled-back and replaced processes rejoin unaided | Holds | Every run of the harness healed |
+| A rollback of all controllers reuses no `volume_id` | Holds | Directed: each of 13 was detected, and the rebuild kept the lost volume |
+| Start in any order; no rule depends on a clock | Holds | Power losses of all machines; clock steps |
+| Damaged data is never returned | Holds | Directed: 1,200 bit flips on two nodes in turn |
+| Any byte offset; export; files fit the quota and are private | Holds | Directed |
+
+Not checked: unreadable sectors on a real device; grants of nodes above 4 GiB, or of more than 40 nodes; an outage
+longer than two minutes; floors beyond their documented limit. Reconnection, import, roles, repair limits and reclamation stalls
+were last checked [on earlier commits](operator-trial.md#directed-checks-on-one-machine). The audit ran neither the test
+suite nor the mutants. In the harness's 64 MiB nodes the reserve is large, so they refuse writes at about 80% fill.
+
+## Directed scenarios
+
+| Name in the reports | Scenario | Runs | Result |
+| --- | --- | --- | --- |
+| `outage` | A node is killed or paused, its quota changed and, in four runs, its ext4 filled. Writes and discards on clones and snapshots spend its grants, sometimes during a drain. It returns as gateways, controllers and another node fail. Both pairs are read, with and without controllers | 15 | 2,038,400 blocks in 89 rounds; the longest read took 0.6 s |
+| `depleted` | The grants are spent to the last row; then overwrites, discards and restarts | 2 | Only new blocks were refused |
+| `floors`, `floors2` | 24 to 100 unclean volumes in up to 4,096 groups, with one or two nodes absent | 6 | 892,192 reads; the longest took 11 s, with two nodes paused |
+| `fill` | Up to 5.5 GiB of new blocks on 3 to 40 nodes; in five runs one has just failed | 6 | No refusal |
+| `churn` | New blocks are written and old ones discarded at full speed, with at most one fault | 46 | Two runs were refused with free space |
+
+| Finding | Commit | State |
+| --- | --- | --- |
+| Lasting `ENOSPC` at 24% fill, although the dead node could be replaced | 770f708 | Fixed by 3074b1f |
+| `ENOSPC` at 8% fill after a node was paused; stalls of 5 s without a fault | 770f708 | Fixed by 3074b1f |
+| `EIO` for reads with a majority, while two other nodes were paused and floors were merging | 770f708 | Fixed by 3652d28 |
+| `ENOSPC` at 12% fill during a drain | 3652d28 | Fixed by bbd83c3 |
+| One write refused at 58% fill during an early replacement | bbd83c3 | Not seen since 7f063ad, but it had appeared in only 1 of 26 runs |
+| Two writes refused at 13% fill after a quota was cut from 256 to 24 MiB | 7f063ad | **Open.** No receiver admitted a relocation; that they lacked rows is an inference |
+| `ENOSPC` at 7% fill without controllers, because nothing is purged | Also before R16 | **Open** |
+
+## Failed schedules
+
+Seeds 12,000,000 to 13,013,999 on 7f063ad had four failures. Another 2,071,000 seeds had none on bbd83c3, which differs
+by one line of the planner. So a clean million is weak evidence against a fault of this frequency.
+
+| Seed | Check | Cause |
+| --- | --- | --- |
+| 12074826 | History | A member confirmed a purge, died 54 ms later, and was rolled back to between the tombstone's accept and its commit mark. `ConfirmPurge` carried no log position, so the rollback had no witness. Repair copied the predecessor to the members that had purged, and a resolution chose it |
+| 12437131 | R9 | The only witness was a node that had received the reply to a row grant, and never became a partner. R9 does not ask it. No vote on a block was lost |
+| 12817855 | No failed request with one faulty node | `ENOSPC`; not diagnosed by the audit |
+| 12867345 | Healing | A damaged copy was not repaired in time; not diagnosed by the audit |
+
+## Changed checks
+
+The audit was the second reader of these. The verdicts are reasoning.
+
+| Change | Verdict |
+| --- | --- |
+| A write that a discard covered counts toward its gateway's epoch (aa83d78) | As strict. The trace shows that the write was merged with a running discard, and not lost |
+| A purge implies a durable commit mark (21ed32b) | The check now assumes that; the history check and a directed test cover it |
+| A key that a committed layer hides needs no row (21ed32b) | Slightly weaker. A member without the mark can still spend an uncounted row on that key, which matters only if no other is free |
+
+## The audit of 48492f0
+
+A model that had written none of the product listed the promises in the design, the README and `docs/`,
+read the changes to the write path, transport and log since 6435230, and recorded client histories under
+faults on 48492f0. That was before R16. It changed no product code.
+
+No run lost an acknowledged write or returned wrong data. **Promise 3 had one exception**, reproduced below.
+
+### Promises and their evidence
 
 "Directed" is a check by the audit on real processes. Of the tests named here, it ran none.
 
@@ -32,9 +110,9 @@ No run lost an acknowledged write or returned wrong data. **Promise 3 has one ex
 | A resent write is not overtaken; restarts cause no guest error | [Checked later](operator-trial.md#directed-checks-on-one-machine) | `reconnection`, `rolling_restart::`, `qemu_guest::` |
 | Import; roles and revocation; controller rebuild; old formats open | [Checked later](operator-trial.md#directed-checks-on-one-machine) | `image::`, `access::`, `controllers::`, `stored_cluster::` |
 
-## Findings
+### Findings
 
-### The full record table needs no discards
+#### The full record table needs no discards
 
 Three nodes of 600 MiB. One had its quota lowered to 32 MiB and missed 480 MiB of writes. After it returned,
 the gateway and another node were killed. A new gateway then read 32 ranges of 1 MiB.
@@ -46,22 +124,21 @@ the gateway and another node were killed. A new gateway then read 32 ranges of 1
 | Controllers killed again | 32 | 0 |
 | The node has returned | 32 | 0 |
 
-So starting the controllers can make a block unreadable. It is not fixed: the full member needs state for
-each key ([why](row-grants.md)), and the only small change would give up R5.
+So starting the controllers could make a block unreadable. [R16](row-grants.md) has since removed the cause.
 
-### An overwrite can be refused
+#### An overwrite can be refused
 
 With one member down and a full one that lacks the block, 61 of 69 overwrites got `ENOSPC`, within 30 s.
 Promise 1 requires that, but the manual said that overwrites always continue. It now states the condition.
 
-### Two changed checks were weaker
+#### Two changed checks were weaker
 
 | Change | What it could hide | Correction |
 | --- | --- | --- |
 | The test of replacement order ignored all rebalancing (99da434) | Rebalancing ahead of a last copy | That fails again (b1a587b) |
 | The simulator took any shortened log for a rollback (59901ee) | A store that loses durable entries by itself (reasoning) | Only after an injected bit flip (2f48452) |
 
-## Code that was read
+### Code that was read
 
 All of this is reasoning, and found no fault.
 
@@ -81,7 +158,7 @@ Runs on 8458209 preceded the final ones: 39 minutes and 265 steps of the harness
 The simulator's seeds 0 to 1,055,999 had 8 failures on 8ec39c5: wrong block status of a deleted snapshot,
 and seven errors in two checks. 59901ee corrects them, and the same seeds have no failure on 48492f0.
 
-## The previous audit
+## The audit before R15
 
 Another model audited ac9181d and ae5135c, before R15, and wrote the one fix below.
 
