@@ -4,9 +4,55 @@ The baseline is the first commit that ran the main job: tag `baseline`,
 `f6c136ce9ffe941caf16f0fcc53567640b6d6f76`. Each comparison alternates it with a later commit on an idle
 machine, with `qblock bench pressure` at its defaults (85% full).
 
+## Against bbd83c3
+
+The runs are in `benchmarks/results/baseline.csv` and `pressure.csv`. c8190ad
+[changed the benchmark](write-pacing.md#changes-to-the-benchmark), so the baseline was built with the new search:
+
+```sh
+git checkout baseline && git checkout bbd83c3 -- crates/qblock-bench/src/search.rs && cargo build --release
+```
+
+Two differences in method remain. Each binary used its own load generator, and only bbd83c3 reads for up to 10 s
+before the search. Those reads warm its caches, and they make its nodes demote, which the baseline's did not.
+We did not measure the effect of either difference.
+
+| Run | MB/s | IOPS | p50, ms | p99 | p99.9 | Maximum | Read p99 | Disk bytes per byte | CPU, s/GB | Demotions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 78.5 | 2014 | 1.23 | 4.32 | 7.04 | 34.8 | 3.57 | 4.77 | 40.4 | 0 |
+| bbd83c3 | 212 | 5266 | 1.57 | 4.67 | 8.26 | 27.5 | 3.94 | 4.5 | 26.7 | 657 |
+| Baseline | 93.9 | 2317 | 1.36 | 4.83 | 7.23 | 12.6 | 3.87 | 4.7 | 38.9 | 0 |
+| bbd83c3 | 300 | 7625 | 1.74 | 4.51 | 7.33 | 16.3 | 4.25 | 4.48 | 23.5 | 865 |
+| Baseline | 74.5 | 1887 | 1.29 | 4.7 | 7.55 | 11.7 | 3.49 | 4.74 | 41.9 | 0 |
+| bbd83c3 | 238 | 6051 | 1.56 | 4.38 | 7.93 | 31.9 | 4.13 | 4.52 | 25.1 | 531 |
+
+The median rose from 78.5 to 238 MB/s, **3.0 times**, and the ranges do not overlap. Saturation, which is measured before
+those reads and without a search, rose from 292, 280 and 263 MB/s to 449, 372 and 419.
+
+The baseline itself gave 1.8 times its figure in the next section, on another guest and with the new search. The step from
+150 to 238 MB/s is therefore no measure of the changes since 48492f0. [write-pacing.md](write-pacing.md#result) has a direct comparison.
+
+### The fio jobs at 48492f0 and bbd83c3
+
+These are the medians of two separate runs of `benchmarks/compare.py`. Ceph did not change between them.
+
+| Measure | 48492f0 | Ceph in that run | bbd83c3 | Ceph in that run |
+| --- | --- | --- | --- | --- |
+| 4 KiB write, depth 1, p50, ms | 0.799 | 2.8 | 0.733 | 4.88 |
+| 64 KiB write, depth 1, p50, ms | 1.2 | 2.93 | 1.11 | 5.47 |
+| 4 KiB uniform write, IOPS | 23,548 | 10,443 | 17,350 | 8,997 |
+| 64 KiB uniform write, MB/s | 621 | 427 | 546 | 311 |
+| 1 MiB sequential write, MB/s | 904 | 504 | 829 | 317 |
+| 64 KiB write, server CPU, s/GB | 10.7 | 33.1 | 8.15 | 33.3 |
+
+The disk's limit at 64 KiB fell from 597 to 367 MB/s. Except for the CPU time, the better write ratios thus come mostly from a slower Ceph.
+
+Uniform 4 KiB writes cost 6.07, 9.16 and 10.1 disk bytes per byte, against 6.27, 6.11 and 6.13 before, and their p99 was 26 to 47 ms
+instead of 15 to 17. **That may be a regression, and its cause is not known.**
+
 ## Against 48492f0
 
-The baseline's runs are in `benchmarks/results/baseline.csv`.
+Both commits used the search from before c8190ad.
 
 | Run | MB/s | IOPS | p50, ms | p99 | p99.9 | Maximum | Read p99 | Disk bytes per byte | CPU, s/GB | Demotions |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

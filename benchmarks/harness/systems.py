@@ -30,6 +30,8 @@ PRESSURE_JOBS = {
     "pressure-85": "--fill 85%",
     "pressure-50": "--fill 50%",
     "pressure-94": "--fill 94% --quota 4GiB",
+    # Has the data size of `pressure-94`.
+    "pressure-50-large": "--fill 50% --quota 7700MiB",
 }
 
 

@@ -23,6 +23,7 @@ ROWS = (
     Row("Main figure, 85% full, MB/s", "pressure-85", "megabytes_per_second", "write-64k"),
     Row("Main figure, 50% full, MB/s", "pressure-50", "megabytes_per_second", "write-64k"),
     Row("Main figure, 94% full, MB/s", "pressure-94", "megabytes_per_second", "write-64k"),
+    Row("Main figure, 50% of 7,700 MiB, MB/s", "pressure-50-large", "megabytes_per_second"),
     Row("64 KiB write at 105 MB/s, p99, ms", "poisson-1600", "p99_ms"),
     Row("64 KiB write, depth 1, p50, ms", "write-64k-depth-1", "p50_ms"),
     Row("4 KiB write, depth 1, p50, ms", "write-4k-depth-1", "p50_ms"),
