@@ -144,7 +144,7 @@ mod tests {
     }
 
     #[test]
-    fn encodes_header_in_version_1_layout() {
+    fn encodes_header_in_documented_layout() {
         assert_eq!(create_frame(b"abc").encode_header(), GOLDEN_FRAME[..16]);
     }
 

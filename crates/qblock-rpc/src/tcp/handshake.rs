@@ -74,13 +74,13 @@ mod tests {
     use super::{PREAMBLE, check_preamble};
 
     #[test]
-    fn sends_version_1_preamble() {
-        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x01\0\0\0");
+    fn sends_version_2_preamble() {
+        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x02\0\0\0");
     }
 
     #[test]
     fn names_both_versions_when_they_differ() {
         let message = check_preamble([*b"QBLK", [7, 0, 0, 0]]).unwrap_err();
-        assert!(message.contains("version 7") && message.contains("version 1"), "{message}");
+        assert!(message.contains("version 7") && message.contains("version 2"), "{message}");
     }
 }
