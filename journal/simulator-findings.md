@@ -94,3 +94,14 @@ read failed on the refused connection before the other voter's reply arrived, an
 epoch in it. Fetching the state by revision did not help, because an outcome has no revision until the controllers
 record it. In other schedules the reply had sometimes won that race. An attempt that finds no majority now fetches
 the group's entry from all its members.
+
+## Four failures in the audit's schedules
+
+From 1,014,000 new seeds at 7f063ad, after two million others had passed.
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 12074826 | **A discarded block returned.** A member confirmed a purge, and its disk was rolled back to just before the commit mark. No process had seen a later log position. Repair then copied the pending tombstone's predecessor to the others | A purge exchanges and stores log positions |
+| 12817855 | `ENOSPC` with ample space: a new partner's grant took all spare rows before the other grant had shrunk | A grant rises by at most half of the spare rows |
+| 12437131 | The check expected a rollback to be detected whose only witness shared no group with the node. R9 asks only partners | The check counts only partners and gateways |
+| 12867345 | The check read a block 1 ms after the node had found its damage | It first waits for the repair of damage that the node has already flagged |

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use qblock_protocol::message::change::{ConfirmPurge, PurgeBatch, PurgeCandidate, PurgeRecords};
 use qblock_protocol::message::control::RaiseEpochs;
 use qblock_protocol::message::repair::GroupHeader;
-use qblock_protocol::message::session::PushState;
+use qblock_protocol::message::session::{PushState, Witness};
 use qblock_protocol::{
     BlockKey, BlockState, GroupEntry, GroupId, LayerId, REPLICA_COUNT, RecordKind, VolumeEntry,
 };
@@ -20,7 +20,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::health::{MemberHealth, get_member_health};
-use super::{Membership, retry_on_timeout};
+use super::{Membership, retry_on_timeout, save_witnesses};
 use crate::context::NodeContext;
 use crate::entries::MUTATION_BATCH_SIZE;
 
@@ -82,14 +82,20 @@ fn is_purgeable(node: &NodeContext, batch: &PurgeBatch, candidate: PurgeCandidat
         && find_local_candidate(node, candidate.key) == Some(candidate)
 }
 
-pub(super) async fn handle_confirm_purge(node: &NodeContext, request: &ConfirmPurge) -> Vec<bool> {
-    let ConfirmPurge(batch) = request;
+pub(super) async fn handle_confirm_purge(
+    node: &NodeContext,
+    request: &ConfirmPurge,
+) -> Option<(Witness, Vec<bool>)> {
+    let ConfirmPurge(batch, witness) = request;
+    node.cluster.state().get_node(witness.member.node_id)?;
+    node.cluster.record_witness(*witness);
+    save_witnesses(node);
     let results = batch.candidates.iter().map(|&candidate| is_purgeable(node, batch, candidate));
     let results = results.collect();
     // Without its mark the record is pending again after a crash, and repair would copy its
     // predecessor to the members that have purged.
     node.wait_until_marks_durable().await;
-    results
+    Some((node.membership.get_witness()?, results))
 }
 
 pub(super) async fn handle_purge_records(node: &NodeContext, request: &PurgeRecords) {
@@ -206,9 +212,12 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
     let mut candidates = Vec::new();
     for chunk in local_candidates.chunks(CANDIDATES_PER_MESSAGE) {
         let batch = PurgeBatch { group_id, group_epoch: group.epoch, candidates: chunk.to_vec() };
-        let mut request = ConfirmPurge(batch);
+        let mut request = ConfirmPurge(batch, node.membership.get_witness()?);
         for partner_id in node.list_voting_partners(&group) {
-            let mut results = node.cluster.call_node(partner_id, &request).await.ok()?.into_iter();
+            let (witness, results) = node.cluster.call_node(partner_id, &request).await.ok()??;
+            node.cluster.record_witness(witness);
+            save_witnesses(node);
+            let mut results = results.into_iter();
             request.0.candidates.retain(|_| results.next() == Some(true));
         }
         candidates.append(&mut request.0.candidates);

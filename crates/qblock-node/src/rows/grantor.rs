@@ -148,8 +148,9 @@ impl NodeContext {
             (grantable_count / partner_count + grantable_count * group_count / total_count) / 2;
         let unspent_count =
             self.get_issued_grant(holder.node_id).map_or(0, |grant| grant.count_unspent());
-        let row_count =
-            (share_count as u32).min(unspent_count.saturating_add(self.store.count_spare_rows()));
+        // The other grants may have yet to shrink, and this node needs spare rows meanwhile.
+        let row_count = (share_count as u32)
+            .min(unspent_count.saturating_add(self.store.count_spare_rows().div_ceil(2)));
         let Delivery { is_confirmed, has_failed, .. } = self.get_delivery(holder.node_id);
         let has_drifted = row_count.abs_diff(unspent_count) > row_count / DRIFT_DIVISOR;
         (has_drifted || has_failed || !is_confirmed).then_some(row_count)

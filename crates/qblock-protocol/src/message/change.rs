@@ -16,7 +16,7 @@ define_methods! {
     252: FetchCurrentBlock => Option<CurrentBlock>, [Node], count_block_bytes;
     253: ExtendChanges => (), [Node];
     254: VoteOnChanges => Option<ChangeVotes>, [Node];
-    255: ConfirmPurge => Vec<bool>, [Node];
+    255: ConfirmPurge => Option<(Witness, Vec<bool>)>, [Node];
     256: PurgeRecords => (), [Node];
     257: CollectCopies => Result<(), String>, [Admin];
 }
@@ -200,8 +200,11 @@ pub struct PurgeCandidate {
 
 /// Asks a member which of the candidates it durably holds and could purge (R10). It confirms none
 /// unless the node votes in `group_epoch`.
+///
+/// Both sides exchange log positions that cover their commit marks. After an undetected rollback of a
+/// mark, repair would copy the record's predecessor to the members that have purged (R9).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ConfirmPurge(pub PurgeBatch);
+pub struct ConfirmPurge(pub PurgeBatch, pub Witness);
 
 /// Purges candidates that all three members confirmed in the epoch before `group_epoch`. Sent once
 /// all three have adopted `group_epoch` (R10).

@@ -214,6 +214,16 @@ impl Cluster {
             {
                 for (key, state) in node.list_entries(group_id) {
                     let (name, version) = (&node.name, state.record.version);
+                    // The node itself can have found latent damage since it counted as healed.
+                    wait_until(HEALING_TIMEOUT, || {
+                        let status = node.store().get_state(key).map(|state| state.payload_status);
+                        require!(
+                            status != Some(PayloadStatus::Damaged),
+                            "{name} has damaged {key}"
+                        );
+                        Ok(())
+                    })
+                    .await;
                     let pages = match node.store().read_block_uncached(key, version).await {
                         // The record has no payload, or a relocation has just moved it.
                         Err(ReadError::NotFound { .. }) => continue,

@@ -234,11 +234,20 @@ impl Cluster {
         }
     }
 
-    /// Returns the role of each process that has seen a position of `member` after `sequence`.
+    /// Returns the role of each gateway and partner that has seen a position of `member` after `sequence`.
     fn list_witness_roles(&self, member: Member, sequence: LogSequence) -> Vec<Role> {
         let hosts = self.hosts.borrow();
+        let state = self.borrow_state();
+        let is_partner = |node: &RunningNode| {
+            node.get_member().is_some_and(|other| {
+                state.iter_groups().any(|(_, group)| {
+                    group.involves_node(member.node_id) && group.involves_node(other.node_id)
+                })
+            })
+        };
         let roles = hosts.iter().filter_map(|host| {
-            let node_view = host.node.borrow().upgrade().map(|node| node.cluster().clone());
+            let node_view = (host.node.borrow().upgrade().filter(|node| is_partner(node)))
+                .map(|node| node.cluster().clone());
             let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
             let witness = view.get_witness(member.node_id)?;
             (witness.member == member && witness.position.sequence > sequence.get())

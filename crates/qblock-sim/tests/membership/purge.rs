@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
-use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
@@ -190,7 +190,7 @@ fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
         sleep(Duration::from_millis(10)).await;
         network.remove_rule(held_request);
         let reply = network.wait_for_message(Message::is_reply::<ConfirmPurge>).await;
-        assert_eq!(reply.decode_reply::<ConfirmPurge>(), Some(vec![true]));
+        assert_eq!(reply.decode_reply::<ConfirmPurge>().flatten().unwrap().1, [true]);
 
         let sender = name.clone();
         let rule_id = network.add_rule(RuleAction::Drop, move |message| message.is_from(&sender));
@@ -203,6 +203,34 @@ fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
         network.remove_rule(rule_id);
         assert_eq!(read_block(&cluster, READER, 0).await, 0);
     });
+}
+
+#[test]
+fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
+    for member_index in 0..3 {
+        Cluster::run(create_options(), async |cluster| {
+            create_volume_and_assign_roles(&cluster).await;
+            write_block(&cluster, 0).await;
+            cluster.wait_until_healed().await;
+            let network = cluster.network();
+            let name = cluster.list_member_names(GROUP_ID)[member_index].clone();
+            let member = get_group(&cluster).members[member_index];
+            let held_marks = network.add_rule(RuleAction::Hold, Message::is_request::<Commit>);
+            discard_block(&cluster, VOLUME, 0).await;
+            sleep(Duration::from_millis(50)).await;
+            let snapshot = cluster.get_disk(&name).take_snapshot();
+            network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+            network.remove_rule(held_marks);
+            wait_until_true(|| count_tombstones(&cluster) == 0).await;
+
+            cluster.roll_back_disk(&name, &snapshot);
+            network.remove_faults();
+            cluster.start_process(&name);
+
+            wait_until_true(|| !get_group(&cluster).members.contains(&member)).await;
+            assert_eq!(read_block(&cluster, READER, 0).await, 0);
+        });
+    }
 }
 
 /// Delays the reply to `Delayed` that tells a member of a missed write until the block is purged.
