@@ -24,6 +24,16 @@ fn create_options() -> ClusterOptions {
     }
 }
 
+fn create_options_with_late_syncs() -> ClusterOptions {
+    ClusterOptions {
+        configure_node: |config, _| {
+            config.membership.purge_interval = Duration::from_millis(500);
+            config.store.lazy_sync_delay = Duration::from_secs(5);
+        },
+        ..ClusterOptions::default()
+    }
+}
+
 fn count_tombstones(cluster: &Cluster) -> usize {
     let names = cluster.list_member_names(GROUP_ID);
     let states = names.iter().flat_map(|name| list_states(cluster, name));
@@ -166,14 +176,7 @@ fn purges_before_interval_when_tombstones_fill_record_table() {
 
 #[test]
 fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
-    let options = ClusterOptions {
-        configure_node: |config, _| {
-            config.membership.purge_interval = Duration::from_millis(500);
-            config.store.lazy_sync_delay = Duration::from_secs(5);
-        },
-        ..ClusterOptions::default()
-    };
-    Cluster::run(options, async |cluster| {
+    Cluster::run(create_options_with_late_syncs(), async |cluster| {
         create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         cluster.wait_until_healed().await;
@@ -208,7 +211,7 @@ fn keeps_commit_mark_of_tombstone_across_crash_after_confirming_its_purge() {
 #[test]
 fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
     for member_index in 0..3 {
-        Cluster::run(create_options(), async |cluster| {
+        Cluster::run(create_options_with_late_syncs(), async |cluster| {
             create_volume_and_assign_roles(&cluster).await;
             write_block(&cluster, 0).await;
             cluster.wait_until_healed().await;
@@ -219,8 +222,9 @@ fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
             discard_block(&cluster, VOLUME, 0).await;
             sleep(Duration::from_millis(50)).await;
             let snapshot = cluster.get_disk(&name).take_snapshot();
-            network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
             network.remove_rule(held_marks);
+            network.wait_for_message(Message::is_request::<ConfirmPurge>).await;
+            network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
             wait_until_true(|| count_tombstones(&cluster) == 0).await;
 
             cluster.roll_back_disk(&name, &snapshot);

@@ -18,7 +18,7 @@ use std::rc::Rc;
 
 use qblock_protocol::message::change::ChangeReason;
 use qblock_protocol::message::control::SpaceSummary;
-use qblock_protocol::{FailureDomains, GroupId};
+use qblock_protocol::{FailureDomains, GroupId, Liveness, NodeMode};
 use qblock_store::SpaceClass;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -265,6 +265,14 @@ impl Planner {
             (self.get_local_space(), state.settings(), FailureDomains::new(&state));
         let request = OfferRequest { demand, group, groups: &groups, source, settings, domains };
         let Some(receivers) = &mut self.candidates.receivers else { return Ok(false) };
+        // A new leader lists a node only after its first heartbeat, and a rejoin may copy far less.
+        let successor = state.get_node(demand.leaving.node_id).filter(|entry| {
+            (entry.liveness, entry.mode) == (Liveness::Up, NodeMode::Active)
+                && entry.to_member() > demand.leaving
+        });
+        if successor.is_some_and(|entry| receivers.find_receiver(entry.to_member()).is_none()) {
+            return Err(Obstacle::Busy);
+        }
         let offer = receivers.create_offer(&request, Instant::now(), &mut self.random)?;
         self.offers.start_offer(node, offer);
         Ok(true)
