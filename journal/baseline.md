@@ -49,6 +49,13 @@ The disk's limit at 64 KiB fell from 597 to 367 MB/s. Except for the CPU time, t
 
 Uniform 4 KiB writes cost 6.07, 9.16 and 10.1 disk bytes per byte, against 6.27, 6.11 and 6.13 before, and their p99 was 26 to 47 ms
 instead of 15 to 17. **That may be a regression, and its cause is not known.**
+The extra bytes did not recur when that job ran alone, without the jobs that precede it. The commits alternated on a guest that was
+also running builds and tests, so the rates are noisy:
+
+| Commit | IOPS | Disk bytes per byte |
+| --- | --- | --- |
+| 48492f0 | 14,065; 23,031; 18,857 | 5.84; 6.02; 5.94 |
+| bbd83c3 | 26,336; 6,313; 18,631 | 6.07; 4.99; 5.94 |
 
 ## Against 48492f0
 
