@@ -7,6 +7,7 @@ It ran everything on bbd83c3 and, after a fix, again on 7f063ad; the figures are
 
 No run on real processes lost an acknowledged write, returned wrong data or failed a read. **One simulated schedule
 broke promise 2**, and **`ENOSPC` does not always mean that the cluster is full.** Both are explained below.
+The first has since been fixed (b1b147c). The full audit was not repeated after that fix.
 
 ## Promises and their evidence
 
@@ -64,8 +65,10 @@ by one line of the planner. So a clean million is weak evidence against a fault 
 | --- | --- | --- |
 | 12074826 | History | A member confirmed a purge, died 54 ms later, and was rolled back to between the tombstone's accept and its commit mark. `ConfirmPurge` carried no log position, so the rollback had no witness. Repair copied the predecessor to the members that had purged, and a resolution chose it |
 | 12437131 | R9 | The only witness was a node that had received the reply to a row grant, and never became a partner. R9 does not ask it. No vote on a block was lost |
-| 12817855 | No failed request with one faulty node | `ENOSPC`; not diagnosed by the audit |
-| 12867345 | Healing | A damaged copy was not repaired in time; not diagnosed by the audit |
+| 12817855 | No failed request with one faulty node | A new partner's grant took all spare rows, so a write got `ENOSPC` |
+| 12867345 | Healing | The check read a copy 1 ms after the node had found its damage |
+
+The last two causes are from [the entry that describes the fixes](simulator-findings.md#four-failures-in-the-audits-schedules).
 
 ## Changed checks
 
@@ -76,6 +79,8 @@ The audit was the second reader of these. The verdicts are reasoning.
 | A write that a discard covered counts toward its gateway's epoch (aa83d78) | As strict. The trace shows that the write was merged with a running discard, and not lost |
 | A purge implies a durable commit mark (21ed32b) | The check now assumes that; the history check and a directed test cover it |
 | A key that a committed layer hides needs no row (21ed32b) | Slightly weaker. A member without the mark can still spend an uncounted row on that key, which matters only if no other is free |
+| Only partners and gateways count as witnesses (b1b147c) | Narrower, but exactly what R9 states |
+| Healing waits for the repair of flagged damage (b1b147c) | As strict. The wait is bounded, and the payload is still verified |
 
 ## The audit of 48492f0
 
