@@ -49,9 +49,11 @@ impl VolumeState {
             for (index, block) in round.iter_blocks().filter(|&(index, _)| round.has_quorum(index))
             {
                 self.record_commit(&block.proposal);
-                // A member ignores a mark that overtakes its accept, so the third member's mark
-                // waits for its reply.
-                round.queue_commit_marks(index, |voter| result.is_err() || !voter.is_waiting());
+                // A member ignores a mark that overtakes its accept, so the third member gets one
+                // after its reply.
+                round.queue_commit_marks(index, |voter| {
+                    result.is_err() || !voter.is_waiting() || round.needs_early_mark(block, voter)
+                });
             }
             round.send_urgent_marks();
             let Err(error) = result else {

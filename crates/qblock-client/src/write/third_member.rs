@@ -2,9 +2,10 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::PAGE_BYTES;
+use qblock_protocol::{Content, PAGE_BYTES};
 use tokio::task::spawn_local;
 
+use super::plan::BlockWrite;
 use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
 
@@ -43,6 +44,16 @@ impl VolumeState {
 }
 
 impl Round {
+    /// Returns whether `voter` gets a commit mark before it has replied, as well as afterwards.
+    ///
+    /// The later mark arrives behind the member's whole backlog. All patches in that backlog would
+    /// be pending at once, exceed their share of the log, and be stored as whole blocks.
+    pub(super) fn needs_early_mark(&self, block: &BlockWrite, voter: &Voter) -> bool {
+        let backlog_bytes = self.context.backlog_bytes.borrow();
+        matches!(block.proposal.content, Content::Patch { .. })
+            && backlog_bytes.get(&voter.member.node_id).is_some_and(|&bytes| bytes > 0)
+    }
+
     fn count_payload_bytes(&self) -> usize {
         self.blocks.iter().map(|block| block.proposal.content.count_page_bytes()).sum()
     }

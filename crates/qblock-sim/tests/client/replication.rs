@@ -77,6 +77,27 @@ fn stops_sending_to_silent_member_at_backlog_limit() {
 }
 
 #[test]
+fn logs_backlog_of_patches_on_lagging_member_without_whole_blocks() {
+    // Four times the pages that may be pending in the member's log.
+    const BLOCK_COUNT: u64 = 32;
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, BLOCK_COUNT * BLOCK, 0).await;
+        cluster.wait_until_healed().await;
+        cluster.pause_process("node-1");
+
+        for index in 0..BLOCK_COUNT {
+            write_data(&volume, index * BLOCK, PAGE, index + 1).await;
+        }
+        cluster.resume_process("node-1");
+        cluster.wait_until_healed().await;
+
+        let counters = cluster.get_node("node-1").unwrap().get_counters();
+        assert_eq!((counters.expanded_patch_count, counters.block_required_count), (0, 0));
+        assert_eq!(client.get_counters().missed_block_count, 0);
+    });
+}
+
+#[test]
 fn sends_whole_block_to_member_that_missed_base_of_patch() {
     run_on_three_nodes(async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
