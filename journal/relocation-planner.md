@@ -46,3 +46,26 @@ The 100-node simulation took 150 s and was not kept as a test.
   planner now asks the store for its limits.
 - **Testing with 64 MiB quotas.** Metadata and reserve take 11 MiB of each, so a cluster at 70% could
   not absorb halved quotas at all.
+
+## R13 kept groups on a node that refused writes
+
+The audit cut one of four quotas from 256 to 24 MiB while four writers wrote and discarded at full speed
+(`scripts/check-churn.py quota`). A log of each final refusal's inputs showed three causes. The fixes were added in this order,
+and each cell is one run of 25 s.
+
+| Cause | `--fill-percent` | Refused writes before; after its fix | Fix |
+| --- | --- | --- | --- |
+| All receivers reported no spare rows for a moment, which counted as a full cluster | 10 | 1 of 11,573; 0 | A write waits if a receiver's required copies leave it below low water |
+| The reserve's minimum size stops writes at 57% of the small node, and the receivers were at 72% | 50 | 1,133 of 4,774; 0 | R13 compares fills relative to each node's write limit |
+| Moving even the smallest group would leave the source less full than the receiver | 62; 70 on six nodes | 4 after 20 s each, and 165; 0 and 0 | The exception below |
+
+The third is a counterexample to R13 as it was designed: a node with a single group could never move it, and refused writes
+beside an empty node. The rule exists to prevent cycles and cascades, and its replacement keeps both properties.
+
+| Option (reasoning) | Verdict |
+| --- | --- |
+| Let writes proceed on two members until the missed blocks raise the source's fill enough | If the writes stop first, blocks stay at two copies |
+| Skip the comparison, as a drain does | A node that lacks rows or has many reservations refuses writes at any fill, so moves could cycle |
+| **While the source refuses writes, compare with its fill before the move, and keep the receiver below low water** | Chosen. Both nodes end below the source's earlier fill, so the sorted list of fills falls with each move and none can repeat. A receiver below low water is under no pressure |
+
+On large nodes a group is 0.3% of the capacity, and a receiver below low water satisfies the original comparison anyway.

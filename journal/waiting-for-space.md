@@ -44,6 +44,17 @@ has missed more keys than it has rows cannot supply them. Reads then fail until 
 returns or is replaced; they never return wrong data. Letting the table take quota from free slots
 would raise this limit. It was not built, because the table cannot shrink again.
 
+## Tombstones fill the record table without controllers
+
+R10 has the controllers raise an epoch before a purge, so during their outage every discarded key keeps its row.
+
+| Option (reasoning) | Verdict |
+| --- | --- |
+| Grow the table into free slots | Only moves the limit, and takes the capacity for good |
+| Members raise a second part of the epoch themselves | Removes the limit, but changes R6, R10 and every format that holds an epoch |
+| Report `EIO`, since slots are free | QEMU by default pauses a guest on `ENOSPC`, and passes `EIO` to it |
+| **Keep `ENOSPC`, and log the cause on the node** | Chosen. The studio's cluster reaches the limit after 400 TB of discards, or 55 hours at its peak write rate |
+
 ## Order and pace of replacement
 
 Replacement paced every block, including those of which one survivor held the last copy. These are now

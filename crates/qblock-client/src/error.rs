@@ -37,7 +37,10 @@ pub enum VolumeError {
     ReadOnly,
     #[error("the volume was reverted or detached by force after it was opened; open it again")]
     StaleHandle,
-    #[error("out of space on node {node_name:?}; discard data, delete volumes or add nodes")]
+    #[error(
+        "out of space on node {node_name:?}; `qblock status` shows whether a node or controller must \
+         return, or else discard data, delete volumes or add nodes"
+    )]
     OutOfSpace { node_name: String },
     #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
     ClusterUnreachable(CallError),

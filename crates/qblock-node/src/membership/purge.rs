@@ -233,7 +233,12 @@ async fn purge_confirmed(node: &NodeContext, confirmed_groups: Vec<ConfirmedGrou
     let groups =
         confirmed_groups.iter().map(|confirmed| (confirmed.group_id, confirmed.group.epoch));
     let request = RaiseEpochs { groups: groups.collect() };
-    let Ok(Ok(reply)) = node.cluster.call_controller(&request).await else { return false };
+    let Ok(Ok(reply)) = node.cluster.call_controller(&request).await else {
+        if node.membership.is_purge_urgent() {
+            tracing::warn!("tombstones fill the record table, and a purge needs the controllers");
+        }
+        return false;
+    };
     node.cluster.merge_state(reply.update);
     let mut is_complete = true;
     for confirmed in &confirmed_groups {

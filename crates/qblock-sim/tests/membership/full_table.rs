@@ -68,6 +68,34 @@ fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge()
 }
 
 #[test]
+fn refuses_new_blocks_only_while_controller_outage_prevents_purge() {
+    let options = ClusterOptions { node_slot_counts: vec![48; 3], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
+        kill_controllers(&cluster);
+
+        let mut block_index = 0;
+        let error = loop {
+            match cluster.write(WRITER, VOLUME, get_first_page(block_index)).await {
+                Ok(_) => discard_block(&cluster, VOLUME, block_index).await,
+                Err(error) => break error,
+            }
+            block_index += 1;
+        };
+
+        assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
+        let usage = get_usage(&cluster, "node-0");
+        assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
+        let value = write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
+        assert_live_values(&cluster, &[value]).await;
+        discard_block(&cluster, VOLUME, LIVE_BLOCK_INDEXES.start).await;
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        write_block(&cluster, block_index).await;
+    });
+}
+
+#[test]
 fn frees_rows_by_volume_deletion_during_outage() {
     let options = ClusterOptions { node_slot_counts: vec![48; 3], ..ClusterOptions::default() };
     Cluster::run(options, async |cluster| {

@@ -268,6 +268,16 @@ impl State {
             }
             SpaceClass::WriteBack => return total_slots.saturating_sub(unused_overwrite_slots),
         };
+        self.compute_slot_limit(class, fraction, capacity_slots)
+    }
+
+    pub fn compute_write_limit(&self, capacity_slots: u32) -> f64 {
+        let fraction = self.space.settings.write_limit;
+        let slot_limit = self.compute_slot_limit(SpaceClass::NewBlock, fraction, capacity_slots);
+        f64::from(slot_limit) / f64::from(capacity_slots.max(1))
+    }
+
+    fn compute_slot_limit(&self, class: SpaceClass, fraction: f64, capacity_slots: u32) -> u32 {
         ((f64::from(capacity_slots) * fraction) as u32)
             .min(capacity_slots.saturating_sub(self.count_reserve_slots(class, capacity_slots)))
     }

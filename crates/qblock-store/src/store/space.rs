@@ -39,6 +39,12 @@ impl Store {
         self.engine.state().get_slot_limit(class)
     }
 
+    /// Returns the fill at which a store of `capacity_slots` refuses new blocks. The minimum size of
+    /// the recovery reserve puts it below the configured `write_limit` for a small store.
+    pub fn compute_write_limit(&self, capacity_slots: u32) -> f64 {
+        self.engine.state().compute_write_limit(capacity_slots)
+    }
+
     /// Places the next `block_count` whole blocks in adjacent slots if it can, so that they share one
     /// disk request. A data file that has to shrink keeps using its lowest slots.
     pub fn prefer_consecutive_slots(&self, block_count: usize) {

@@ -81,6 +81,7 @@ fn describe_obstacle(reason: ChangeReason, obstacle: Obstacle) -> Option<String>
         Obstacle::NoFreeSpace => {
             "no node in a suitable host and rack has free space; add a node or free space"
         }
+        Obstacle::SpaceWithheld => "the free space of suitable nodes is reserved, or lacks rows",
         Obstacle::Busy => return None,
     };
     Some(format!("cannot {action}: {cause}"))

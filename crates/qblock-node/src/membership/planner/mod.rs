@@ -261,9 +261,16 @@ impl Planner {
         else {
             return Ok(false);
         };
-        let (source, settings, domains) =
-            (self.get_local_space(), state.settings(), FailureDomains::new(&state));
-        let request = OfferRequest { demand, group, groups: &groups, source, settings, domains };
+        let request = OfferRequest {
+            demand,
+            group,
+            groups: &groups,
+            source: self.get_local_space(),
+            is_source_refusing_writes: self.is_refusing_writes(),
+            settings: state.settings(),
+            domains: FailureDomains::new(&state),
+            store: &node.store,
+        };
         let Some(receivers) = &mut self.candidates.receivers else { return Ok(false) };
         // A new leader lists a node only after its first heartbeat, and a rejoin may copy far less.
         let successor = state.get_node(demand.leaving.node_id).filter(|entry| {

@@ -5,6 +5,7 @@ use qblock_protocol::message::control::{Candidate, SpaceReport};
 use qblock_protocol::{
     BLOCK_BYTES, FailureDomains, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, Settings,
 };
+use qblock_store::Store;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -51,6 +52,9 @@ pub(super) enum Obstacle {
     /// No active node is up outside the remaining members' failure domains.
     NoFailureDomain,
     NoFreeSpace,
+    /// A receiver has ample free slots, but reservations hold them or it lacks spare rows. Both
+    /// usually end within a second.
+    SpaceWithheld,
     /// A receiver has free space, but asked for a delay or failed a moment ago.
     Busy,
 }
@@ -73,14 +77,45 @@ pub(super) struct OfferRequest<'a> {
     /// The movable groups with their slot counts, in order of preference. Not empty.
     pub groups: &'a [(GroupId, u32)],
     pub source: LocalSpace,
+    pub is_source_refusing_writes: bool,
     pub settings: &'a Settings,
     pub domains: FailureDomains<'a>,
+    pub store: &'a Store,
 }
 
 impl OfferRequest<'_> {
-    fn get_max_fill(&self, slot_count: u32) -> f64 {
-        let Goal { max_fill, excess_slots, .. } = self.demand.goal;
-        excess_slots.map_or(max_fill, |_| max_fill.min(self.source.get_fill_without(slot_count)))
+    fn get_write_limit(&self, receiver: &Receiver) -> f64 {
+        let capacity_slots = receiver.space.capacity_bytes / BLOCK_BYTES as u64;
+        self.store.compute_write_limit(capacity_slots.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Returns the fill that is as far below the receiver's write limit as low water is configured.
+    fn get_low_fill(&self, receiver: &Receiver) -> f64 {
+        self.get_write_limit(receiver) - (self.settings.write_limit - self.settings.low_water)
+    }
+
+    /// R13 compares each fill relative to the node's own write limit, because a small node refuses
+    /// writes at a low fill.
+    fn get_max_fill(&self, receiver: &Receiver, slot_count: u32) -> f64 {
+        let Goal { reason, max_fill, excess_slots } = self.demand.goal;
+        if excess_slots.is_none() {
+            return max_fill;
+        }
+        let ratio = self.get_write_limit(receiver) / self.source.write_limit.max(f64::EPSILON);
+        let mut source_fill = self.source.get_fill_without(slot_count) * ratio;
+        // Otherwise a node whose groups are all large would refuse writes beside an empty one.
+        if reason == ChangeReason::Full && self.is_source_refusing_writes {
+            let present_fill = self.source.get_fill() * ratio;
+            source_fill = source_fill.max(present_fill.min(self.get_low_fill(receiver)));
+        }
+        max_fill.min(source_fill)
+    }
+
+    /// Returns whether the receiver's required copies alone would admit the slots below low water.
+    fn has_withheld_space(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        let reserved_bytes = convert_slots_to_bytes(slot_count);
+        let fill = SpaceReport { reserved_bytes, ..receiver.space }.get_fill();
+        fill < self.get_low_fill(receiver).min(self.get_max_fill(receiver, slot_count))
     }
 
     /// A new incarnation of the leaving node may hold most of the copies already.
@@ -95,7 +130,7 @@ impl OfferRequest<'_> {
             ChangeReason::Replacement => fill <= self.settings.repair_limit,
             _ => convert_slots_to_bytes(slot_count) <= receiver.space.available_bytes,
         };
-        let has_free_space = is_within_limit && fill < self.get_max_fill(slot_count);
+        let has_free_space = is_within_limit && fill < self.get_max_fill(receiver, slot_count);
         (slot_count == 0 || has_free_space || self.is_rejoin(receiver))
             && !receiver.was_size_refused(slot_count)
     }
@@ -174,16 +209,21 @@ impl Receivers {
         let smallest @ (_, min_slots) = smallest.expect("request.groups is not empty");
 
         let mut eligible: Vec<&Receiver> = self.receivers.iter().collect();
-        let mut require = |obstacle, condition: &dyn Fn(&Receiver) -> bool| {
-            eligible.retain(|receiver| condition(receiver));
-            if eligible.is_empty() { Err(obstacle) } else { Ok(()) }
-        };
-        require(Obstacle::NoFailureDomain, &|receiver| {
+        eligible.retain(|receiver| {
             let change = ReplicaSetChange { leaving, joining: receiver.member };
             !members.contains(&receiver.member)
                 && request.domains.permits_change(&request.group, change)
-        })?;
-        require(Obstacle::NoFreeSpace, &|receiver| request.is_admitted(receiver, min_slots))?;
+        });
+        let obstacle =
+            match eligible.iter().any(|other| request.has_withheld_space(other, min_slots)) {
+                true => Obstacle::SpaceWithheld,
+                false if eligible.is_empty() => Obstacle::NoFailureDomain,
+                false => Obstacle::NoFreeSpace,
+            };
+        eligible.retain(|receiver| request.is_admitted(receiver, min_slots));
+        if eligible.is_empty() {
+            return Err(obstacle);
+        }
 
         // The lowest water mark that some receiver stays below excludes all that cross it.
         let Settings { low_water, high_water, .. } = *request.settings;
@@ -212,7 +252,7 @@ impl Receivers {
         let change = ReplicaSetChange { leaving, joining: receiver.member };
         let mut offer =
             Offer { change, reason: goal.reason, groups, max_fill: 0.0, is_deferrable: false };
-        offer.max_fill = request.get_max_fill(offer.count_slots());
+        offer.max_fill = request.get_max_fill(receiver, offer.count_slots());
         if let Some(Receiver { space, .. }) = self.find_receiver(change.joining) {
             let offered_bytes = convert_slots_to_bytes(offer.count_slots());
             space.reserved_bytes = space.reserved_bytes.saturating_add(offered_bytes);

@@ -109,7 +109,7 @@ impl Planner {
         {
             ReclamationForecast::Sufficient
         } else if !self.offers.in_progress().is_empty()
-            || obstacles.values().any(|&obstacle| obstacle == Obstacle::Busy)
+            || obstacles.values().any(|&obstacle| obstacle >= Obstacle::SpaceWithheld)
             || (has_cluster_free_space && are_others_moving)
         {
             ReclamationForecast::Possible

@@ -1,0 +1,97 @@
+//! One full member causes no `ENOSPC` while another node has space for its groups (R13).
+
+use std::time::Duration;
+
+use futures::future::join;
+use qblock_sim::{Cluster, ClusterOptions};
+use qblock_store::SpaceClass;
+use tokio::time::sleep;
+
+use crate::support::{
+    GROUP_ID, OBSERVATION_PERIOD, VOLUME, WRITER, create_volume_and_assign_roles, get_first_page,
+    get_group, get_usage, set_slot_count, sum_counters, wait_until_true, write_block,
+};
+
+/// Slots of a small node, and the part of them below its write limit.
+const SMALL_SLOT_COUNT: u32 = 32;
+const SMALL_LIMIT_SLOTS: u64 = 20;
+
+#[test]
+fn moves_only_group_of_node_that_refuses_writes_and_never_moves_it_back() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        set_slot_count(&cluster, &roles.leaving, SMALL_SLOT_COUNT).await;
+
+        for block_index in 0..2 * SMALL_LIMIT_SLOTS {
+            write_block(&cluster, block_index).await;
+        }
+
+        cluster.wait_until_healed().await;
+        assert!(cluster.list_member_names(GROUP_ID).contains(&roles.joining));
+        let group = get_group(&cluster);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(get_group(&cluster), group);
+    });
+}
+
+#[test]
+fn moves_groups_of_small_node_to_nodes_whose_fill_exceeds_its_write_limit() {
+    let node_slot_counts = vec![200, 200, 200, SMALL_SLOT_COUNT];
+    let options = ClusterOptions { node_slot_counts, group_count: 64, ..Default::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+
+        for stripe_index in 0..180 {
+            write_block(&cluster, stripe_index * 16).await;
+        }
+
+        cluster.wait_until_healed().await;
+        assert!(get_usage(&cluster, "node-0").required_slots >= 160);
+    });
+}
+
+#[test]
+fn keeps_group_that_would_take_receiver_above_low_water_and_fill_of_source() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        set_slot_count(&cluster, &roles.leaving, 100).await;
+        set_slot_count(&cluster, &roles.joining, 101).await;
+        sleep(OBSERVATION_PERIOD).await;
+        let group = get_group(&cluster);
+
+        for block_index in 0..100 {
+            cluster.write(WRITER, VOLUME, get_first_page(block_index)).await.ok();
+        }
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert!(get_usage(&cluster, &roles.first).required_slots < 100);
+        assert_eq!(sum_counters(&cluster, "received_bytes"), 0);
+        assert_eq!(get_group(&cluster), group);
+    });
+}
+
+#[test]
+fn waits_for_receiver_whose_free_space_is_briefly_reserved() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        set_slot_count(&cluster, &roles.leaving, SMALL_SLOT_COUNT).await;
+        let store = cluster.get_node(&roles.joining).unwrap().store().clone();
+        let slot_count = store.count_available_slots(SpaceClass::NewBlock);
+        let reservation = store.reserve(SpaceClass::NewBlock, slot_count).await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+
+        let release = async {
+            wait_until_true(|| sum_counters(&cluster, "out_of_space_count") > 0).await;
+            sleep(Duration::from_secs(4)).await;
+            drop(reservation);
+        };
+        let writes = async {
+            for block_index in 0..2 * SMALL_LIMIT_SLOTS {
+                write_block(&cluster, block_index).await;
+            }
+        };
+        join(writes, release).await;
+
+        assert!(cluster.list_member_names(GROUP_ID).contains(&roles.joining));
+    });
+}
