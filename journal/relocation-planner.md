@@ -66,6 +66,8 @@ beside an empty node. The rule exists to prevent cycles and cascades, and its re
 | --- | --- |
 | Let writes proceed on two members until the missed blocks raise the source's fill enough | If the writes stop first, blocks stay at two copies |
 | Skip the comparison, as a drain does | A node that lacks rows or has many reservations refuses writes at any fill, so moves could cycle |
-| **While the source refuses writes, compare with its fill before the move, and keep the receiver below low water** | Chosen. Both nodes end below the source's earlier fill, so the sorted list of fills falls with each move and none can repeat. A receiver below low water is under no pressure |
+| **While the source refuses writes, compare with its fill before the move, and keep the receiver below high water** | Chosen. Both nodes end below the source's earlier fill, so the sorted list of fills falls with each move and none can repeat. A receiver below high water is under no pressure |
 
-On large nodes a group is 0.3% of the capacity, and a receiver below low water satisfies the original comparison anyway.
+On large nodes a group is 0.3% of the capacity, and a receiver below high water satisfies the original comparison anyway.
+The bound was low water at first. With `--fill-percent 68`, which takes the receivers to 94%, their credits then kept them above it:
+one run had 4 refusals after 20 s each, and two runs with high water had none.

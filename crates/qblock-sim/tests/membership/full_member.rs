@@ -51,7 +51,7 @@ fn moves_groups_of_small_node_to_nodes_whose_fill_exceeds_its_write_limit() {
 }
 
 #[test]
-fn keeps_group_that_would_take_receiver_above_low_water_and_fill_of_source() {
+fn keeps_group_that_would_take_receiver_above_high_water_and_fill_of_source() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
         set_slot_count(&cluster, &roles.leaving, 100).await;

@@ -89,9 +89,9 @@ impl OfferRequest<'_> {
         self.store.compute_write_limit(capacity_slots.try_into().unwrap_or(u32::MAX))
     }
 
-    /// Returns the fill that is as far below the receiver's write limit as low water is configured.
-    fn get_low_fill(&self, receiver: &Receiver) -> f64 {
-        self.get_write_limit(receiver) - (self.settings.write_limit - self.settings.low_water)
+    /// Returns the fill that is as far below the receiver's write limit as `mark` is configured.
+    fn adjust_water_mark(&self, receiver: &Receiver, mark: f64) -> f64 {
+        self.get_write_limit(receiver) - (self.settings.write_limit - mark)
     }
 
     /// R13 compares each fill relative to the node's own write limit, because a small node refuses
@@ -105,8 +105,8 @@ impl OfferRequest<'_> {
         let mut source_fill = self.source.get_fill_without(slot_count) * ratio;
         // Otherwise a node whose groups are all large would refuse writes beside an empty one.
         if reason == ChangeReason::Full && self.is_source_refusing_writes {
-            let present_fill = self.source.get_fill() * ratio;
-            source_fill = source_fill.max(present_fill.min(self.get_low_fill(receiver)));
+            let high_water = self.adjust_water_mark(receiver, self.settings.high_water);
+            source_fill = source_fill.max(high_water.min(self.source.get_fill() * ratio));
         }
         max_fill.min(source_fill)
     }
@@ -115,7 +115,8 @@ impl OfferRequest<'_> {
     fn has_withheld_space(&self, receiver: &Receiver, slot_count: u32) -> bool {
         let reserved_bytes = convert_slots_to_bytes(slot_count);
         let fill = SpaceReport { reserved_bytes, ..receiver.space }.get_fill();
-        fill < self.get_low_fill(receiver).min(self.get_max_fill(receiver, slot_count))
+        let low_water = self.adjust_water_mark(receiver, self.settings.low_water);
+        fill < low_water.min(self.get_max_fill(receiver, slot_count))
     }
 
     /// A new incarnation of the leaving node may hold most of the copies already.
