@@ -38,7 +38,6 @@ impl Default for MembershipConfig {
 #[derive(Clone, Debug, Default)]
 pub(super) struct MembershipCounters {
     pub detected_rollbacks: u64,
-    pub joined_groups: u64,
     pub failed_joins: u64,
     pub aborted_changes: u64,
     /// Size of the slots that joins have filled, whether or not they were activated.
@@ -61,7 +60,6 @@ impl MembershipCounters {
         });
         let totals = [
             ("detected_rollbacks", self.detected_rollbacks),
-            ("joined_groups", self.joined_groups),
             ("failed_joins", self.failed_joins),
             ("aborted_changes", self.aborted_changes),
         ];
