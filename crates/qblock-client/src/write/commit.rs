@@ -52,7 +52,7 @@ impl VolumeState {
                 // A member ignores a mark that overtakes its accept, so the third member gets one
                 // after its reply.
                 round.queue_commit_marks(index, |voter| {
-                    result.is_err() || !voter.is_waiting() || round.needs_early_mark(block, voter)
+                    result.is_err() || !voter.is_waiting() || round.needs_early_mark(voter)
                 });
             }
             round.send_urgent_marks();

@@ -2,10 +2,9 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{Content, PAGE_BYTES};
+use qblock_protocol::PAGE_BYTES;
 use tokio::task::spawn_local;
 
-use super::plan::BlockWrite;
 use super::round::{Round, Voter};
 use crate::volume_state::VolumeState;
 
@@ -46,12 +45,12 @@ impl VolumeState {
 impl Round {
     /// Returns whether `voter` gets a commit mark before it has replied, as well as afterwards.
     ///
-    /// The later mark arrives behind the member's whole backlog. All patches in that backlog would
-    /// be pending at once, exceed their share of the log, and be stored as whole blocks.
-    pub(super) fn needs_early_mark(&self, block: &BlockWrite, voter: &Voter) -> bool {
+    /// The later mark arrives behind the member's whole backlog. All writes in that backlog would
+    /// be pending at once. Patches would exceed their share of the log and be stored as whole blocks,
+    /// and the previous versions of whole blocks would fill the member.
+    pub(super) fn needs_early_mark(&self, voter: &Voter) -> bool {
         let backlog_bytes = self.context.backlog_bytes.borrow();
-        matches!(block.proposal.content, Content::Patch { .. })
-            && backlog_bytes.get(&voter.member.node_id).is_some_and(|&bytes| bytes > 0)
+        backlog_bytes.get(&voter.member.node_id).is_some_and(|&bytes| bytes > 0)
     }
 
     fn count_payload_bytes(&self) -> usize {

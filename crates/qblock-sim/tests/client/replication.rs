@@ -98,6 +98,24 @@ fn logs_backlog_of_patches_on_lagging_member_without_whole_blocks() {
 }
 
 #[test]
+fn admits_backlog_of_overwrites_that_exceeds_free_space_of_lagging_member() {
+    const BLOCK_COUNT: u64 = 120;
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK_COUNT * BLOCK, 0).await;
+        cluster.wait_until_healed().await;
+        cluster.pause_process("node-1");
+
+        for index in 0..BLOCK_COUNT {
+            write_data(&volume, index * BLOCK, BLOCK, index + 1).await;
+        }
+        cluster.resume_process("node-1");
+        cluster.wait_until_healed().await;
+
+        assert_eq!(cluster.get_node("node-1").unwrap().get_counters().out_of_space_count, 0);
+    });
+}
+
+#[test]
 fn sends_whole_block_to_member_that_missed_base_of_patch() {
     run_on_three_nodes(async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
