@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
 use qblock_protocol::{BLOCK_BYTES, Pages, VolumeId};
-use qblock_store::SpaceClass;
+use qblock_store::{SpaceClass, SpaceUsage};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -14,6 +14,9 @@ use crate::context::NodeContext;
 
 /// Time for which a node reports a refusal. Nodes added meanwhile can have changed its prospects.
 const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
+/// The record table counts as nearly full once less than this fraction is free. Copies alone take at
+/// most half of it.
+const FULL_TABLE_DIVISOR: u32 = 8;
 
 /// The latest write that the node refused with no reclamation expected.
 #[derive(Clone, Copy)]
@@ -135,6 +138,15 @@ impl NodeContext {
         })
     }
 
+    fn describe_full_table(&self) -> Option<String> {
+        let SpaceUsage { row_count, max_row_count, .. } = self.store.get_usage();
+        (row_count > max_row_count - max_row_count / FULL_TABLE_DIVISOR).then(|| {
+            "tombstones have nearly filled the record table; delete clones or snapshots whose blocks \
+             were discarded, raise the quota, or start the stopped processes so that a purge can run"
+                .into()
+        })
+    }
+
     /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
         let mut counters = BTreeMap::new();
@@ -147,6 +159,7 @@ impl NodeContext {
             wait_reasons: (self.describe_repair_wait().into_iter())
                 .chain(self.describe_retention_wait())
                 .chain(self.describe_depleted_grant())
+                .chain(self.describe_full_table())
                 .chain(self.describe_insufficient_quota())
                 .collect(),
             needs_map: self.cluster.state().group_count() == 0,

@@ -96,8 +96,9 @@ fn explain_fullness(status: &Status, state: &ClusterState) -> Option<String> {
         status.nodes.iter().any(|node| !node.state.is_running() && node.group_count > 0);
     let first_step = if has_stopped_member { "start or replace the stopped nodes, " } else { "" };
     Some(format!(
-        "new blocks are refused, because no other node has free space for copies from these full nodes: \
-         {}; {first_step}discard data, delete volumes or snapshots, raise quotas or add nodes",
+        "new blocks are refused, because no other node has free space and table rows for copies from \
+         these full nodes: {}; {first_step}delete volumes or snapshots, discard data that no snapshot \
+         shares, raise quotas or add nodes",
         format_node_names(blocked_nodes)?
     ))
 }
@@ -123,10 +124,16 @@ fn can_relocate(
             .filter_map(|&node_id| state.get_node(node_id))
             .all(|partner| domains.permits_pair(partner, target))
     };
+    let stays_below_high_water = |node: &NodeSummary| {
+        let SpaceReport { available_bytes, reserved_bytes, capacity_bytes, .. } = node.space;
+        let free_fraction = (available_bytes + reserved_bytes) as f64 / capacity_bytes as f64;
+        free_fraction - get_share(node) > state.settings().write_limit - state.settings().high_water
+    };
     (status.nodes.iter())
         .filter(|node| node.state == NodeState::Up && !is_full(&node.space))
         .filter(|node| {
             node.space.get_fill() + get_share(node) < source.space.get_fill() - get_share(source)
+                || stays_below_high_water(node)
         })
         .filter_map(|node| state.get_node(node.node_id))
         .any(|target| replica_sets.iter().any(|node_ids| permits_target(node_ids, target)))

@@ -229,6 +229,16 @@ fn renews_grants_until_hiding_discards_have_filled_table() {
 
         let usage = get_usage(&cluster, "node-0");
         assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
+        wait_for_reason(&cluster, "tombstones have nearly filled the record table").await;
+
+        for clone_name in ["clone-0", "clone-1"] {
+            let command = VolumeCommand::Delete { is_forced: true };
+            cluster.administer_volume(clone_name, command).await.unwrap();
+        }
+        wait_until_true(|| get_usage(&cluster, "node-0").row_count + 60 <= usage.row_count).await;
+        let reasons = cluster.get_node("node-0").unwrap().get_report().wait_reasons;
+        assert!(!reasons.iter().any(|reason| reason.contains("tombstones")), "reasons={reasons:?}");
+        write_block(&cluster, 30).await;
     });
 }
 
