@@ -101,3 +101,32 @@ consecutive slots, which walked through the synthetic file's hole at 38 MB/s. Th
 the free slots (`3a29fae`). At `48492f0`, 60 million copies took 31.1 and 31.3 bytes each, close to the
 extrapolated 31.2. The restart's peak rose from 2.07 to 2.52 GB, which we have not explained; the
 second restart, with 50 million copies, peaks at 2.06 GB.
+
+## A p99 of 2.2 s that did not recur
+
+One run at 7f063ad had a write p99 of 2,228 ms during the reclamation and 1,548 ms after it. We suspected the
+[confirmation of rows](row-grants.md), which compares all groups. **Wrong guess:** that run's counters show no confirmation.
+
+Its first 140 s of reclamation were normal, with a p99 of about 9 ms in most seconds. Reads and writes then stalled together for
+30 s, of which 8 s came after the last drop, and recovered within one second. A scan would not start in the middle of
+uniform work and outlast it. We infer that the virtual disk stalled, but that run did not record the disk's latency.
+
+Two further runs had a separate process that wrote a durable page every 50 ms, to tell the two apart. Neither stalled: the
+longest write during the reclamation took 50 and 35 ms.
+
+## Why p99 rises during the reclamation
+
+The second of those runs changed variant every 6 s, so that all variants saw the same machine. Cells are medians of 36 to 40 one-second
+samples, at a08e8d2 with 60 million copies and with builds on other cores.
+
+| Variant | p50, ms | p99, ms |
+| --- | --- | --- |
+| Unchanged | 1.52 | 6.7 |
+| The row map is written in compaction's adaptive batches, instead of 8 pages at a time | 1.58 | 7.5 |
+| A sleep after 3 batches of drops instead of 12 | 1.50 | 7.6 |
+| Both | 1.56 | 7.3 |
+| No drops | 1.29 | 5.1 |
+
+**Neither change helped, so neither was kept.** Slower drops save little I/O. The benchmark scatters the rows, so a few thousand
+drops dirty most of the 2,000 pages of the row map in every log cycle, and the two nodes issue 19,000 disk writes per second instead of 14,000.
+The map's pages lie one per table segment and cannot be merged. A contiguous map would take a few large writes, but changes the stored format.

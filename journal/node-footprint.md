@@ -60,3 +60,23 @@ We expected the allocator to return freed memory after its purge delay of 1 s. I
 every 10,000 allocations on its slow path, which an idle node takes very long to make. The last row also
 starts its 25 s of settling after the verification instead of before it. With 1,000 nodes and the larger release
 build, the result is 27.8 MB.
+
+## A regression that was none
+
+At 7f063ad a request cost 2.9 times as much with 1,000 nodes as with 6, against 2.07 at 48492f0, and an idle node had 30.8 MB resident
+instead of 27.8. The two runs were on different guests. The cost with 1,000 nodes had risen by 8%, and the one with 6 had
+fallen by 24%, so most of the change was in the denominator.
+
+We then alternated two commits on 14 cores, with `--nodes 6,100 --warm-up 15s --duration 6s`:
+
+| | 9ca45ab | 9ddc5f0 |
+| --- | --- | --- |
+| CPU per request with 6 nodes, µs | 967, 852 | 769, 814 |
+| With 100 nodes | 1,321; 1,603 | 1,073; 1,385 |
+| Idle node among 100: RSS, MB | 30.4, 30.4 | 32.2, 31.8 |
+| Its PSS | 11.1, 11.1 | 10.8, 10.4 |
+| Its CPU time per second, ms | 0.63, 0.38 | 0.83, 0.85 |
+| Code in the executable, MB | 22.9 | 24.9 |
+
+Requests became cheaper at both sizes. RSS grew with the executable, which all processes share, and private memory did not grow.
+An idle node does take more CPU time; we did not look for the cause, because 1,000 of them stay under half of the target.
