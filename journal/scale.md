@@ -161,6 +161,64 @@ Pending patches may take an eighth of the log, 4 MiB on these nodes. Beyond that
 more, which delays the commit marks that would free the log. A closed loop limits the writes in flight and
 reaches a higher rate. The two commits ran on different machines, so a regression between them is not excluded.
 
+## Three suspected regressions
+
+Single runs of `7f063ad`, with the `profiling` build and on other machines than those of `8458209`, were worse in
+three figures. We suspected the row grants (R16), credit recall and retained slots. All three guesses were wrong.
+
+| Separate machines | `7f063ad` | `8458209` and `a9a510a` |
+| --- | --- | --- |
+| A machine destroyed at the peak of 60: longest write | 11.5 s | 1.6 s |
+| Repair after the loss of one node | 1.5 GB/s | 2.2 to 2.5 GB/s |
+| High water on 1,000 nodes: p99 during against before | 2.14x | 1.06x to 1.52x |
+| Throughput per node from 6 to 60 machines | 0.92x | 0.88x |
+| p99 of the workstation mix at 34 MB/s per machine | 80 to 160 ms | 1 to 2.7 s |
+
+We compared release builds of `9ca45ab`, from before R16, and `a08e8d2` on the same 20 machines.
+
+**Repair.** A lost node of 8 GiB at 87% took 5.7 s with the old commit and 5.6 s or less with the new one, at a
+sampling interval of 0.5 s. Both copied more than half in the first 1.5 s, and the last tenth at the rate of about one machine.
+
+**High water.** Two clusters of 400 nodes on ten machines each exchanged their commits. Cells are p99 in ms.
+
+| Machines | `9ca45ab`: before, during | `a08e8d2`: before, during | With the fix below |
+| --- | --- | --- | --- |
+| First ten | 23.4, 20.5 (0.87x) | 16.6, 21.9 (1.32x) | 8.1, 11.5 (1.42x) |
+| Second ten | 14.4, 26.1 (1.81x) | 13.4, 26.0 (1.93x) | 27.3, 21.9 (0.80x) |
+
+The ratio follows the machines. In the run with 0.80x, up to 37% of the load generator's machine was steal time before
+the failure, and 1% during it. The new commit moved 1.39, 1.23, 1.60 and 1.30 times the minimum, and the old one 1.31 and
+1.22. The 1.60 includes 91 MiB of early replacement, and 126 MiB that moved 8 s after the recovery, probably a rebalancing.
+
+### The stall after the loss of a machine
+
+With one node of 20 stopped by `SIGSTOP` at the peak, the longest write took 6.4 s with the old commit and 6.8 s with the
+new one. A log of every slow write showed that all 830 slow quorums had the same two members: the stopped one, and the
+node of a machine that later showed 40% steal time. So the 1.6 s run probably had no such machine. There were two mechanisms.
+
+1. The slow node is the third member of most writes, and has up to 30 MB queued on each connection. Once a quorum needs
+   it, each of the write's three round trips waits behind that backlog.
+2. Its commit marks waited for its reply, and then behind the backlog again. It kept both versions of every overwrite
+   in between, which filled the free tenth of 2 GiB in a second. It then refused the writes that had no other quorum.
+   The three runs with more than 2,000 refusals had longest 64 KiB writes of 6.4 to 8.5 s, and the three with fewer than 50
+   had 1.3 to 2.4 s.
+
+For a repeatable slow member, we capped one machine in each of two clusters of ten at 1.5 Gbit/s. Cells are the longest
+64 KiB write in seconds, one run per cluster, and the nodes' refusals for space where they were recorded.
+
+| Variant | 2 GiB nodes | 768 MiB nodes | Refusals, 768 MiB |
+| --- | --- | --- | --- |
+| Early commit marks for patches only | 3.1, 2.1 | 2.9, 3.7 | 2,010; 1,090 |
+| **Early commit marks for all writes** (chosen) | 2.9, 2.8 | 1.7, 2.7 | 62; 47 |
+| The same, and a second connection for writes that need the lagging member | 2.5, 2.0 | 2.4 over both | 26; 53 |
+| A second connection for those writes and for the marks | 1.8, 3.4 | | |
+
+The early mark removes the second mechanism by deleting one condition. `experiments/priority-connection.patch`, the
+last row, addresses the first. It lowered the median machine's p99 from 740 to 900 ms to 390 to 660 ms with 2 GiB nodes,
+but not reliably the longest write: the link's queue is shared, and a write that is already queued stays there. Without any
+change to the marks it gave 8.5 s on the 20 machines. We rejected it, since it adds a connection without credits to the write
+path for that gain. The first mechanism remains.
+
 ## Open
 
 - The congestion above has no fix. A limit on each gateway's patch bytes in flight is the first candidate.
