@@ -105,3 +105,10 @@ From 1,014,000 new seeds at 7f063ad, after two million others had passed.
 | 12817855 | `ENOSPC` with ample space: a new partner's grant took all spare rows before the other grant had shrunk | A grant rises by at most half of the spare rows |
 | 12437131 | The check expected a rollback to be detected whose only witness shared no group with the node. R9 asks only partners | The check counts only partners and gateways |
 | 12867345 | The check read a block 1 ms after the node had found its damage | It first waits for the repair of damage that the node has already flagged |
+
+## A rollback that the check measured too late
+
+Seed 22370083 at 6c5f23f, one of 1,008,000; as many other seeds had passed on a08e8d2. All processes lost power, and a bit of a node's
+last unproven payload flipped during its recovery. The node took that frame for a torn one, and every witness was gone, which is the
+documented rollback limit. The check missed the rollback, because it read the log's end after the start had appended as many entries
+as were lost. It now reads the recovered end, like the check for damage that precedes a start.

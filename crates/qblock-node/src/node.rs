@@ -98,6 +98,11 @@ impl Node {
         self.0.membership.get_member()
     }
 
+    /// Returns the end of the log as this start found it, before the node appended to it.
+    pub fn get_recovered_sequence(&self) -> u64 {
+        self.0.membership.get_recovered_sequence()
+    }
+
     pub fn is_voting(&self, group_id: GroupId) -> bool {
         self.0.get_voting_group(group_id).is_some()
     }

@@ -113,6 +113,10 @@ impl Membership {
         (u64::from(self.identity.boot.get().boot_count) << u32::BITS) + count
     }
 
+    pub fn get_recovered_sequence(&self) -> u64 {
+        self.identity.boot.get().sequence
+    }
+
     pub fn wake_planner(&self) {
         self.wakeups.planner.notify_one();
     }

@@ -12,7 +12,7 @@ use qblock_protocol::{
     BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member, NodeMode, Role,
 };
 use qblock_rpc::{Listener, Network};
-use qblock_store::{LogSequence, RecoveryOutcome, Scope, Store, StoreConfig};
+use qblock_store::{RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
 use tokio::time::sleep_until;
 
@@ -164,7 +164,7 @@ impl Cluster {
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            let witness_roles = self.list_witness_roles(member, recovery.sequence);
+            let witness_roles = self.list_witness_roles(member, recovery.sequence.get());
             let lost_position =
                 damage.rollback.map_or(position, |earlier| earlier.lost_position.max(position));
             let rollback = Some(Rollback { lost_position, has_witness: !witness_roles.is_empty() });
@@ -181,13 +181,14 @@ impl Cluster {
 
     /// A bit that flips during the recovery can cause a rollback that the copy did not show.
     fn detect_late_rollback(&self, host: &Host, node: &Node) {
-        let (damage, recovered) = (host.damage.get(), node.store().get_durable_sequence());
+        let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
         if let (None, Some(lost_position @ (member, sequence))) =
             (damage.rollback, damage.last_position)
             && damage.has_bit_flips
             && node.get_member() == Some(member)
-            && recovered < sequence
+            && recovered < sequence.get()
         {
+            tracing::info!(?sequence, ?recovered, "the log was rolled back during its recovery");
             let has_witness = self.list_witness_roles(member, recovered).contains(&Role::Node);
             host.damage.set(DiskDamage {
                 rollback: Some(Rollback { lost_position, has_witness }),
@@ -235,7 +236,7 @@ impl Cluster {
     }
 
     /// Returns the role of each gateway and partner that has seen a position of `member` after `sequence`.
-    fn list_witness_roles(&self, member: Member, sequence: LogSequence) -> Vec<Role> {
+    fn list_witness_roles(&self, member: Member, sequence: u64) -> Vec<Role> {
         let hosts = self.hosts.borrow();
         let state = self.borrow_state();
         let is_partner = |node: &RunningNode| {
@@ -250,8 +251,7 @@ impl Cluster {
                 .map(|node| node.cluster().clone());
             let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
             let witness = view.get_witness(member.node_id)?;
-            (witness.member == member && witness.position.sequence > sequence.get())
-                .then_some(host.role)
+            (witness.member == member && witness.position.sequence > sequence).then_some(host.role)
         });
         roles.collect()
     }
