@@ -18,7 +18,7 @@ const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
 /// most half of it.
 const FULL_TABLE_DIVISOR: u32 = 8;
 
-/// The latest write that the node refused with no reclamation expected.
+/// The latest write that the node refused with no reclamation expected, or after a long wait.
 #[derive(Clone, Copy)]
 pub(crate) struct SpaceRefusal {
     time: Instant,

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qblock_protocol::message::block::{
     Admission, BlockError, CreditGrant, Proposal, Release, Stage, UpdateCredits, VoteError,
@@ -16,6 +17,10 @@ use super::admission::verify_content;
 use super::validation::validate_proposals;
 use crate::context::NodeContext;
 use crate::rows::RowClaim;
+
+/// A write that still waits for space at this age is about to time out, so the node reports that it
+/// is full although it expects reclamation.
+const FAILING_WRITE_AGE: Duration = Duration::from_secs(15);
 
 pub(super) struct StagedBlock {
     pub content: StagedContent,
@@ -67,6 +72,13 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     }
     node.record_space_demand(&new_keys, age, &results);
     node.count_refusals(&results);
+    let lacks_space = |result| matches!(result, &Err(BlockError::OutOfSpace { .. }));
+    if age >= FAILING_WRITE_AGE
+        && !new_keys.is_empty()
+        && (row_refusal.is_some() || results.iter().any(lacks_space))
+    {
+        node.record_space_refusal();
+    }
     // The sender keeps relying on its credits for the refused blocks.
     let refused_count = results.iter().filter(|result| result.is_err()).count() as u32;
     session.retain_slots(refused_count.min(credit_slots.slot_count()));

@@ -87,6 +87,7 @@ fn refuses_new_blocks_only_while_controller_outage_prevents_purge() {
         assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
         let usage = get_usage(&cluster, "node-0");
         assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
+        assert!(cluster.list_running_nodes().iter().any(|node| node.get_report().is_out_of_space));
         let value = write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
         assert_live_values(&cluster, &[value]).await;
         discard_block(&cluster, VOLUME, LIVE_BLOCK_INDEXES.start).await;
