@@ -200,7 +200,7 @@ node of a machine that later showed 40% steal time. So the 1.6 s run probably ha
    it, each of the write's three round trips waits behind that backlog.
 2. Its commit marks waited for its reply, and then behind the backlog again. It kept both versions of every overwrite
    in between, which filled the free tenth of 2 GiB in a second. It then refused the writes that had no other quorum.
-   The three runs with more than 2,000 refusals had longest 64 KiB writes of 6.4 to 8.5 s, and the three with fewer than 50
+   Over all variants, the three runs with more than 2,000 refusals had longest 64 KiB writes of 6.4 to 8.5 s, and the three with fewer than 50
    had 1.3 to 2.4 s.
 
 For a repeatable slow member, we capped one machine in each of two clusters of ten at 1.5 Gbit/s. Cells are the longest
