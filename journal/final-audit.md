@@ -1,15 +1,94 @@
 # The final audit
 
+A model that had written none of the product listed the promises in the design, the README and `docs/`, read every product
+change since dece114, and recorded client histories under faults on a34f55c, after the last fix. It changed no product code.
+[The manual](../docs/guarantees.md#results) has the totals.
+
+No run lost an acknowledged write within the fault model, returned wrong data or failed a read. **None of the five promises was
+broken. The design's statement that out-of-space means a cluster without room does not hold in two cases.** The manual
+describes both, and neither is fixed.
+
+## Promises and their evidence
+
+A name in code font is a scenario of `scripts/check-scenarios.py`. Checks marked "directed" used a script that is not in the repository.
+
+| Promise | Verdict | Evidence |
+| --- | --- | --- |
+| 1: durable on two nodes | Holds | Histories through 28 kills of all processes and 22 power losses. A missing sync shows only in the simulator |
+| 2: no older version; atomic blocks; hand-over | Holds within the rollback limit | Every history is linearizable; 13 writes got `EIO` and count as indeterminate. 5,622 simulated schedules ended at that limit, unchecked from there on |
+| R5 | Holds | 237,797 reads of a sole writer; the attached reads of `check-availability.py` |
+| 3: readable with a majority, also without controllers | Holds | 157 rounds of `check-availability.py`; 189 full reads during faults; `large-grants` |
+| 4: `ENOSPC` and `EPERM` change nothing | Holds | No refused write was read |
+| `ENOSPC` means that the cluster has no room | **Broken in two cases** | Below. None of the other 36 runs of `check-churn.py`, at 10% to 88% fill, had a refusal |
+| Overwrites and discards continue when full | Holds with its documented limits | The harness's fill cycle; `repair-limit`; `large-grants` |
+| 5: only safe drops; no copy lost to concurrent drops; no space leaks | Holds | Clean `fsck` and a full read after 176 quota changes and 56 drains. The simulator checks each drop |
+| Repair fills no receiver; files fit the quota and are private | Holds | `repair-limit`: the fullest node stopped at 98.0% |
+| Reclamation stalls no write | Holds for deletion; **new blocks can wait for a purge or a replacement** | The longest write took 79 ms in `repair-limit`. In `check-churn.py` it took 1.4 s without a fault and 9.9 s with a paused node |
+| R13: movement stops | Holds | Directed: 8 nodes of 20 to 384 MiB filled to 94%, and moved nothing from 30 to 50 s later |
+| An absent node's groups take 16 GiB; replacement after the grace period | Holds | `large-grants`, with nodes of 64 GiB; `long-outage`, for 5 minutes |
+| Snapshots are consistent and constant; clones; reverts | Holds | 8,312 comparisons |
+| Old connections cannot write after a revert or forced detach | Holds | `fencing`: 8 of each, without concurrent writes |
+| A resent write is not overtaken; a rolling restart causes no error | Holds | `resent-writes`: 40 closed connections; `rolling-restart`: 12 restarts |
+| Wiped, rolled-back and replaced processes rejoin unaided | Holds | 72 wipes and rollbacks; a destroyed machine with two nodes and a controller |
+| A controller rebuild keeps all volumes; a group rebuild lists what may be lost | Holds | `controller-loss`: 6 rebuilds; `group-loss` |
+| Start in any order; no rule depends on a clock | Holds | Power losses of all storage machines; clock steps |
+| Damaged data is never returned, and is repaired | Holds | `bit-flips`: 1,200. Directed: 964 unreadable pages of a loop device under ext4, which failed 736 reads |
+| Import and export; only an admin changes volumes and settings | Holds | `images`; `roles`: 30 refused commands |
+| Data that 9ca45ab wrote opens after the changelog's steps | Holds | `upgrade`, after a stop and after a kill. Directed: also with a full cluster, and with a full record table |
+
+The rollback limit is wider than its name suggests. One flipped bit in a node's last write, together with a power loss of
+every process, [reaches it](simulator-findings.md#a-rollback-that-the-check-measured-too-late).
+
+Not checked: a physical power cut or failing disk; an outage beyond 5 minutes; grants of nodes above 64 GiB, or of more than
+64 nodes; absence floors beyond what the harness creates; TLS for NBD, renewal and revocation; the package and the monitor; QEMU guests;
+the performance figures. The audit ran neither the test suite nor the mutants. In the harness's 64 MiB nodes the reserve is large, so they
+refuse writes at about 80% fill.
+
+## Findings
+
+| Finding | Commit | State on a34f55c |
+| --- | --- | --- |
+| After a quota was cut from 256 to 24 MiB, 244 to 1,248 writes were refused in each of 3 runs at 50% fill, and 9 in 1 of 6 runs at 10% | a08e8d2 | [Fixed](relocation-planner.md#r13-kept-groups-on-a-node-that-refused-writes) by 71e9aa5 and 291c043; 17 of 17 runs pass |
+| Without controllers nothing is purged, so new blocks get `ENOSPC` at 10% fill | All | **Not fixed.** Four nodes of 256 MiB took 1.2 GiB of writes first. On 71e9aa5, three of 4 GiB took 9 GiB |
+| Discards that hide a parent's blocks fill the record tables, with every process running. Six nodes of 256 MiB and 14 discarded clones of 96 MiB refused new blocks in every volume at 28% to 30% fill | 71e9aa5 | **Not fixed.** 6c5f23f names the cause in the status. Deleting three clones ended it |
+| In that state the health was `ok` in 2 of 4 runs | 6c5f23f | Fixed by a34f55c; it was `full` in 5 of 5 runs |
+
+On 291c043, two more runs with a cut quota were refused, at 70% on four nodes and 77% on six. By arithmetic their data reached the write limit of the remaining capacity.
+
+After the upgrade, 9ca45ab fails with "cannot decode the metadata journal". In 1 of 3 runs its `cluster start-process` reported success,
+and that node's log was not kept.
+
+The audit's own checks had four faults:
+
+- `large-grants` left out the 16 MiB written before the outage, and so missed 16 GiB by 2 MiB. It now counts them.
+- The upgrade of a full cluster waited for the health `ok`.
+- The check that movement stops read a counter that nothing incremented. b7981cd removes it.
+- The first run with unreadable pages on a34f55c lacked libfuse, and injected nothing.
+
+## Changes that were read
+
+The verdicts are reasoning.
+
+| Change | Verdict |
+| --- | --- |
+| Early commit marks for a lagging member (9ddc5f0, 16532db) | Safe. A mark is sent only after the quorum, and a member that lacks the ballot ignores it and gets another |
+| R13 compares relative fills, and has an exception for a refusing node (71e9aa5, 291c043) | **Not as strict as the original:** it admits more moves. It keeps the rule's purpose, because both nodes end below the source's earlier fill and the receiver below high water |
+| A write waits for withheld space (71e9aa5) | Safe, but with full record tables a refusal can now take 20 s |
+| Reports of a full table and of a long wait (6c5f23f, a34f55c) | They change only the status |
+| The simulator reads the log's end at recovery (f94780a) | Correct. It excuses one more case, but only after an injected bit flip, and under the same rule as every other rollback |
+
+## The audit of dece114
+
 A model that had written none of the product listed the promises in the design, the README and `docs/`, tried to
 break [R16](row-grants.md) with its own scenarios on real processes, and recorded client histories under faults.
 It made a pass on bbd83c3, and repeated it after each fix: on 7f063ad and on dece114, there with fewer partitions and
-no packet loss. The figures are from [the last pass](../docs/guarantees.md#results). It changed no product code.
+no packet loss. The figures are from the last pass. It changed no product code.
 
 No run on real processes lost an acknowledged write, returned wrong data or failed a read. **The last pass found none of the
 five promises broken, but `ENOSPC` does not always mean that the cluster is full.** One simulated schedule of the second
 pass broke promise 2, which b1b147c fixes.
 
-## Promises and their evidence
+### Promises and their evidence
 
 "Directed" is a scenario of the audit that compares the volumes with a model in memory. Its script is not in the repository.
 
@@ -36,7 +115,7 @@ longer than two minutes; floors beyond their documented limit. Reconnection, imp
 were last checked [on earlier commits](operator-trial.md#directed-checks-on-one-machine). The audit ran neither the test
 suite nor the mutants. In the harness's 64 MiB nodes the reserve is large, so they refuse writes at about 80% fill.
 
-## Directed scenarios
+### Directed scenarios
 
 | Name in the reports | Scenario | Runs | Result |
 | --- | --- | --- | --- |
@@ -53,10 +132,10 @@ suite nor the mutants. In the harness's 64 MiB nodes the reserve is large, so th
 | `EIO` for reads with a majority, while two other nodes were paused and floors were merging | 770f708 | Fixed by 3652d28 |
 | `ENOSPC` at 12% fill during a drain | 3652d28 | Fixed by bbd83c3 |
 | One write refused at 58% fill during an early replacement | bbd83c3 | Not seen since 7f063ad, but it had appeared in only 1 of 26 runs |
-| Two writes refused at 13% fill after a quota was cut from 256 to 24 MiB | 7f063ad | **No confirmed fix**, though two runs on dece114 passed. No receiver admitted a relocation; that they lacked rows is an inference |
-| `ENOSPC` at 7% fill without controllers, because nothing is purged | Also before R16 | **Open** |
+| Two writes refused at 13% fill after a quota was cut from 256 to 24 MiB | 7f063ad | Fixed by 71e9aa5 |
+| `ENOSPC` at 7% fill without controllers, because nothing is purged | Also before R16 | A documented limit |
 
-## Failed schedules
+### Failed schedules
 
 Seeds 12,000,000 to 13,013,999 on 7f063ad had four failures. Another 2,071,000 seeds had none on bbd83c3, which differs
 by one line of the planner. So a clean million is weak evidence against a fault of this frequency.
@@ -71,7 +150,7 @@ The same seeds have no failure on dece114; the audit ran no new ones there.
 
 The last two causes are from [the entry that describes the fixes](simulator-findings.md#four-failures-in-the-audits-schedules).
 
-## Changed checks
+### Changed checks
 
 The audit was the second reader of these. The verdicts are reasoning.
 
