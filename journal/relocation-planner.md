@@ -60,7 +60,8 @@ and each cell is one run of 25 s.
 | Moving even the smallest group would leave the source less full than the receiver | 62; 70 on six nodes | 4 after 20 s each, and 165; 0 and 0 | The exception below |
 
 The third is a counterexample to R13 as it was designed: a node with a single group could never move it, and refused writes
-beside an empty node. The rule exists to prevent cycles and cascades, and its replacement keeps both properties.
+beside an empty node. The replacement admits more moves, so it is as strict only in what the rule exists to
+guarantee: no cycle and no cascade.
 
 | Option (reasoning) | Verdict |
 | --- | --- |

@@ -55,6 +55,17 @@ R10 has the controllers raise an epoch before a purge, so during their outage ev
 | Report `EIO`, since slots are free | QEMU by default pauses a guest on `ENOSPC`, and passes `EIO` to it |
 | **Keep `ENOSPC`, and log the cause on the node** | Chosen. The studio's cluster reaches the limit after 400 TB of discards, or 55 hours at its peak write rate |
 
+## Tombstones that hide a parent
+
+These are never purged, so 14 discarded clones of 96 MiB filled the tables of six nodes of 256 MiB, and every volume got `ENOSPC`
+at 30% fill. The status now names the cause. The studio's cluster would need each of its 3,000 clones to discard about 270 GB
+of its parent's data. Two remedies were not built (reasoning):
+
+| Option | Effect |
+| --- | --- |
+| Refuse such a discard once only the rows of free slots remain | Other volumes keep working, but a write of zeros fails with free space |
+| From that point store a block of zeros instead | `ENOSPC` again means no space, but a discard consumes 64 KiB per block |
+
 ## Order and pace of replacement
 
 Replacement paced every block, including those of which one survivor held the last copy. These are now
