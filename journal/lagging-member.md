@@ -43,3 +43,6 @@ A mark was already allowed to arrive at any time, so no rule changed.
 | 9ddc5f0 | 23,841; 25,990; 24,919; 26,014 | 15, 12, 13, 16 | 6.5, 6.4, 6.5, 6.5 | 0, 0, 0, 0 |
 
 Without the pause the three commits do not differ: 24,500 to 30,500, 23,400 to 27,700 and 23,500 to 26,400 IOPS.
+
+Whole blocks had the same fault in another form: the member kept both versions of each one, and ran out of space. They now get
+the early mark too; [scale.md](scale.md#the-stall-after-the-loss-of-a-machine) has the runs.

@@ -160,6 +160,7 @@ runs on 60 machines:
 Pending patches may take an eighth of the log, 4 MiB on these nodes. Beyond that a 4 KiB write costs 64 KiB or
 more, which delays the commit marks that would free the log. A closed loop limits the writes in flight and
 reaches a higher rate. The two commits ran on different machines, so a regression between them is not excluded.
+[Early commit marks](lagging-member.md) later removed the loop.
 
 ## Three suspected regressions
 
@@ -219,10 +220,32 @@ but not reliably the longest write: the link's queue is shared, and a write that
 change to the marks it gave 8.5 s on the 20 machines. We rejected it, since it adds a connection without credits to the write
 path for that gain. The first mechanism remains.
 
+## The final runs against `9ca45ab`
+
+`a34f55c` reached only 0.67x to 0.80x from 6 to 60 machines, and its longest write after the loss of a machine was still
+13 s. We ran `9ca45ab` once on the same 60 machines (`same-machines-9ca45ab.jsonl`), near the end, when they had become
+about a quarter slower at depth 1 for both commits.
+
+| | `9ca45ab` | `a34f55c`, three runs |
+| --- | --- | --- |
+| 64 KiB: ten clusters of 6; one of 60, MB/s | 6226; 4077 (0.65x) | 6747 to 6999; 4548 to 5421 |
+| Workstation mix, the same | 3525; 2526 (0.72x) | 4254 to 4403; 3160 to 3400 |
+| The mix at 34 MB/s on 60: p99 of the median machine | 1,004 ms | 40 to 54 ms |
+| A machine lost: longest 64 KiB write | 11.7 s | 11.2 to 13.1 s |
+| The same: refusals for space; whole blocks demanded | 14,753; 146,026 | 19 to 900; 44,997 to 65,006 |
+
+By this one run, neither miss is a regression. The machines of `8458209`, with 0.88x and 0.85x, had a third of the bandwidth per stream,
+and a longest write of 1.6 s. The [early commit marks](lagging-member.md) are the likely cure of the congestion and of the refusals.
+**They did not shorten the longest write on 60 machines**: we had expected that from the runs on 20, where it coincided with the refusals.
+
+The CPU shares at the peak were not measured again. At `8458209` about 40% was idle, 20% the tunnel's and 28% qblock's.
+
 ## Open
 
-- The congestion above has no fix. A limit on each gateway's patch bytes in flight is the first candidate.
+- Writes wait behind a slow member's backlog once a quorum needs it. Nothing slows the clients down to that member's
+  rate, and the limit of 64 MiB applies to each gateway thread, so it grows with their number. A limit per node is the next candidate.
+- The loss of throughput from 6 to 60 machines is not isolated.
+- The last tenth of a node's repair takes up to half of its time.
 - Repair does not yield to a saturated network or machine.
-- Resident memory is 2.8 MB above its target. `codegen-units = 1` took 4 MB off the shared code in one run.
 - A second `rack-loss` run and possibly a third `high-water` run of `8458209` were lost with their machine before
   we had read the reports, so their outcome is unknown.
