@@ -4,6 +4,8 @@ import csv
 from dataclasses import astuple, dataclass, fields
 from pathlib import Path
 
+TARGET_P99_MS = 5
+
 
 @dataclass(frozen=True)
 class Measurement:

@@ -9,11 +9,10 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, NullFormatter
 
 from harness.jobs import POISSON_RATES
-from harness.measurement import Measurement
+from harness.measurement import TARGET_P99_MS, Measurement
 from harness.table import list_figures
 
 PLOTTED_JOBS = [*(f"poisson-{rate}" for rate in POISSON_RATES), "write-64k"]
-TARGET_P99_MS = 5
 
 
 def save_plot(measurements: Sequence[Measurement], path: Path) -> None:

@@ -1,11 +1,11 @@
 """The tables of results, in Markdown."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from statistics import median
 
 from harness.cluster import REPLICA_COUNT
-from harness.measurement import Measurement, format_figure
+from harness.measurement import TARGET_P99_MS, Measurement, format_figure
 
 RATE_FIELDS = ("iops", "megabytes_per_second")
 
@@ -66,7 +66,14 @@ def format_markdown(header: Sequence[str], rows: Sequence[Sequence[str]]) -> str
     return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
 
 
+def clear_failed_search(run: Measurement) -> Measurement:
+    """A search in which no rate met `TARGET_P99_MS` reports its last attempt. That counts as 0."""
+    is_failed = run.system == "pressure" and (run.p99_ms or 0) > TARGET_P99_MS
+    return replace(run, megabytes_per_second=0) if is_failed else run
+
+
 def format_tables(measurements: Sequence[Measurement]) -> str:
+    measurements = [clear_failed_search(run) for run in measurements]
     tables = [format_comparison(measurements), format_user_paths(measurements)]
     return "\n\n".join(filter(None, tables))
 
