@@ -4,9 +4,33 @@ The baseline is the first commit that ran the main job: tag `baseline`,
 `f6c136ce9ffe941caf16f0fcc53567640b6d6f76`. Each comparison alternates it with a later commit on an idle
 machine, with `qblock bench pressure` at its defaults (85% full).
 
+## Against a34f55c
+
+The runs are in `benchmarks/results/baseline.csv` and `pressure.csv`. The method is that of the next section.
+
+| Run | MB/s | IOPS | p50, ms | p99 | p99.9 | Maximum | Read p99 | Disk bytes per byte | CPU, s/GB | Demotions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 31.2 | 831 | 1.25 | 4 | 7.71 | 9.09 | 3.23 | 4.87 | 60.4 | 0 |
+| a34f55c | 199 | 5077 | 1.1 | 4.35 | 7.55 | 19.6 | 3.81 | 4.56 | 21.1 | 619 |
+| Baseline | 52.9 | 1445 | 0.863 | 3.31 | 6.14 | 9.92 | 2.27 | 4.89 | 40.3 | 0 |
+| a34f55c | 145 | 3694 | 0.735 | 2.58 | 8.64 | 13.8 | 1.92 | 4.61 | 20.6 | 339 |
+| Baseline | 65.6 | 1627 | 1.01 | 4.93 | 10 | 16.2 | 2.54 | 4.75 | 40 | 0 |
+| a34f55c | None (235) | 6031 | 1.09 | **7.39** | 41 | 57.9 | 3.57 | 4.54 | 19.7 | 558 |
+
+The median rose from 52.9 to 145 MB/s, **2.7 times**, if the third run counts as 0. Saturation rose from 203, 240 and 224 MB/s to
+502, 543 and 530, and CPU time per GB fell by half.
+
+That third run passed a step of 3 s at 466 MB/s. Its confirmations start at that rate and stop at half of it, and all six failed. We did not
+repeat the run, or change the search after seeing it. `compare.py` had taken such a run's last rate as a result, which would have given a
+median of 199; it now counts 0.
+
+Both commits got about two thirds or less of the figures below, on a guest with 2% to 9% steal time instead of under 0.5%. We did not
+alternate a34f55c with bbd83c3, so a change between them is neither shown nor excluded. At 94% full this guest gave 177 MB/s, where bbd83c3 had 23
+on a disk that fell to 324 MB/s with 24 GiB; at 50% the figures were 225 and 257.
+
 ## Against bbd83c3
 
-The runs are in `benchmarks/results/baseline.csv` and `pressure.csv`. c8190ad
+The runs are in the same files at commit 992dfdc. c8190ad
 [changed the benchmark](write-pacing.md#changes-to-the-benchmark), so the baseline was built with the new search:
 
 ```sh
@@ -48,7 +72,7 @@ These are the medians of two separate runs of `benchmarks/compare.py`. Ceph did 
 The disk's limit at 64 KiB fell from 597 to 367 MB/s. Except for the CPU time, the better write ratios thus come mostly from a slower Ceph.
 
 Uniform 4 KiB writes cost 6.07, 9.16 and 10.1 disk bytes per byte, against 6.27, 6.11 and 6.13 before, and their p99 was 26 to 47 ms
-instead of 15 to 17. **That may be a regression, and its cause is not known.**
+instead of 15 to 17. We suspected a regression, but the cause was [older](lagging-member.md).
 The extra bytes did not recur when that job ran alone, without the jobs that precede it. The commits alternated on a guest that was
 also running builds and tests, so the rates are noisy:
 

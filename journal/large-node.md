@@ -130,3 +130,19 @@ samples, at a08e8d2 with 60 million copies and with builds on other cores.
 **Neither change helped, so neither was kept.** Slower drops save little I/O. The benchmark scatters the rows, so a few thousand
 drops dirty most of the 2,000 pages of the row map in every log cycle, and the two nodes issue 19,000 disk writes per second instead of 14,000.
 The map's pages lie one per table segment and cannot be merged. A contiguous map would take a few large writes, but changes the stored format.
+
+At a34f55c, on an otherwise idle guest, the ratio was 1.79 and the longest write took 48 ms. The other process's writes took at most 22 ms.
+The ratio had been 0.92 at 419fd46 and 1.44 at 48492f0, where the p99 before the reclamation was 9.3 and 13.5 ms instead of 5.6.
+
+## Memory per copy by density
+
+Measured at `fc99236` as the difference between stores of 6 and 18 million copies after a restart, and not repeated since:
+
+| `--density` | Copies per layer of a stripe | Bytes per copy |
+| --- | --- | --- |
+| `full` | 16 | 23.9 |
+| `mixed` | 8 on average | 27.5 |
+| `single` | 1 | 74 |
+
+The index exceeds 32 bytes per copy below about five copies per layer of a stripe. A restart packs
+its trees; random insertions can add an estimated 15 bytes per layer of a stripe.

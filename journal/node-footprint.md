@@ -7,7 +7,7 @@ idle node had 35 MB resident, against 25. Neither had been profiled.
 
 The experiments used 8-core virtual machines and the code that became `9405ba1`, `4c8076f` and `12f2399`,
 with a temporary switch for each variant. Smaller clusters kept the rates of `bench footprint` per node and
-per gateway: nine writes a second reach each node. `docs/scale.md` has the figures at full size.
+per gateway: nine writes a second reach each node. `docs/many-nodes.md` has the figures at full size.
 
 ## Where the CPU time goes
 
@@ -79,4 +79,12 @@ We then alternated two commits on 14 cores, with `--nodes 6,100 --warm-up 15s --
 | Code in the executable, MB | 22.9 | 24.9 |
 
 Requests became cheaper at both sizes. RSS grew with the executable, which all processes share, and private memory did not grow.
-An idle node does take more CPU time; we did not look for the cause, because 1,000 of them stay under half of the target.
+The idle CPU time differs here, but not at full size:
+
+| 1,000 nodes, each commit on another guest | 48492f0 | 7f063ad | a34f55c |
+| --- | --- | --- | --- |
+| CPU per request, ms; with 6 nodes | 2.25; 1.09 | 2.43; 0.83 | 1.89; 0.77 |
+| Idle cores of all nodes | 0.48 | 0.66 | 0.46 |
+| Idle node: RSS; PSS, MB | 27.8; 9.2 | 30.8; 9.2 | 29.9; 9.0 |
+
+Ten nodes were last measured at 48492f0: 1.27 ms per request.

@@ -65,3 +65,8 @@ copy node, so chance alone gives a ratio near 1.7.
 The first attempt asked `Store::has_payload`, which does not see cached copies, so the copy node fetched the
 block again for every gateway. We noticed because one run reported more copies than there were blocks in all
 racks. The test now has a client that arrives late.
+
+## Short boot storms
+
+Up to 48492f0, runs of `bench boot-storm` that covered about 300 blocks had a busiest node at 1.8 to 2.4 times the mean in bytes, and one
+of 50 blocks had 8.5. We have not repeated them.
