@@ -46,3 +46,18 @@ Without the pause the three commits do not differ: 24,500 to 30,500, 23,400 to 2
 
 Whole blocks had the same fault in another form: the member kept both versions of each one, and ran out of space. They now get
 the early mark too; [scale.md](scale.md#the-stall-after-the-loss-of-a-machine) has the runs.
+
+## Cost on the main figure
+
+The main figure was 238 MB/s at bbd83c3 and 145 at a34f55c, on different guests. We therefore alternated the two commits on one idle guest.
+
+| | bbd83c3 | a34f55c |
+| --- | --- | --- |
+| The search, MB/s | 98, 238, 229 | 143, 133, 164 |
+| `--rate 7000` (208 MB/s), p50, ms | 1.28, 1.00, 1.41, 0.83, 0.76, 0.81, 0.85 | 1.38, 1.06, 0.88, 1.16, 0.73, 0.85, 0.98 |
+| p99, ms | 4.3, 3.2, **1,475**, 3.9, 2.0, 2.4, 2.5 | 13.1, 3.6, 4.2, 7.0, 2.0, 2.7, 2.7 |
+| CPU, s/GB | 24.1, 21.0, 22.8, 19.1, 17.9, 19.1, 17.9 | 24.1, 22.1, 19.8, 21.0, 17.2, 19.3, 21.2 |
+
+The ranges overlap, but a34f55c is worse in every median: by 10% to 15% at the fixed rate, and by 38% in the search. **A cost of the
+early marks is therefore possible, and was not isolated.** They stay, because they end the loop that turns a short lag into a long one.
+The run with a p99 of 1.5 s may be that loop; its counters were not read.
