@@ -25,6 +25,13 @@ their own share, so under continuous overwrites the last new blocks did not fit.
 They also made a node promise reclamation to a write that could never fit, which then waited 20 s for its
 `ENOSPC`. Running the refill test under load showed this; it has no mutant.
 
+## A refused write's slots refused the next one
+
+The refill test once stopped 11 blocks short, exactly after a refused write of 1 MiB that had staged the last 11 slots. A node did not
+expect any staged slot of the same connection to become free, so a write that arrived before the late `Release` got a final refusal.
+Delaying that message reproduces the symptom; that it caused the failed run is an inference. Such slots now count as transient for
+other writes. Counting all of a connection's other writes would make concurrent ones wait for each other on a full cluster (reasoning).
+
 ## Tombstones fill the record table during an outage
 
 No tombstone is purged while a member is away (R10), and the table has two rows per slot. Once it is

@@ -185,16 +185,20 @@ impl Session {
             ..
         }) = &mut result
         {
-            *is_reclamation_expected &= self.has_other_transient_slots();
+            *is_reclamation_expected &= self.has_other_transient_slots(proposal);
         }
         result.map_err(|error| node.convert_write_error(error))
     }
 
     /// Releasing the new blocks that this connection has staged would not make its request fit.
-    fn has_other_transient_slots(&self) -> bool {
+    /// Those of another write that was refused do count, because its `Release` can arrive late.
+    fn has_other_transient_slots(&self, proposal: &Proposal) -> bool {
         let store = &self.node.store;
         let staged_count = (self.space.borrow().staged.iter())
             .filter(|&(&(key, _), block)| block.has_slot && !store.has_slot(key))
+            .filter(|&(&(_, version), block)| {
+                !block.is_write_refused || version == proposal.record.version
+            })
             .count();
         store.count_transient_slots() as usize > staged_count
     }

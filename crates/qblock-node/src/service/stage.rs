@@ -8,7 +8,7 @@ use qblock_protocol::message::block::{
     Admission, BlockError, CreditGrant, Proposal, Release, Stage, UpdateCredits, VoteError,
     VoteHeader, VoteResult, WriteReply,
 };
-use qblock_protocol::{BlockKey, Content, Version, VolumeEntry};
+use qblock_protocol::{BlockKey, Content, Version, VolumeEntry, VolumeId};
 use qblock_store::{LogSequence, Reservation, SpaceClass, StagedContent, WriteError};
 use tokio::time::Instant;
 
@@ -30,6 +30,8 @@ pub(super) struct StagedBlock {
     pub stage_time: Instant,
     /// The other members' rows for a new key.
     pub claim: Option<RowClaim>,
+    /// Whether another block of its write was refused, so that a `Release` probably follows.
+    pub is_write_refused: bool,
 }
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
@@ -53,6 +55,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     let earlier_demand = node.sum_earlier_demand(age);
     let mut results = Vec::with_capacity(proposals.len());
     let mut row_refusal = None;
+    let write_version = proposals.first().map(|proposal| proposal.record.version);
     for proposal in proposals {
         let Proposal { key, record, stored_epoch, .. } = proposal;
         let mut result = session
@@ -73,11 +76,11 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     node.record_space_demand(&new_keys, age, &results);
     node.count_refusals(&results);
     let lacks_space = |result| matches!(result, &Err(BlockError::OutOfSpace { .. }));
-    if age >= FAILING_WRITE_AGE
-        && !new_keys.is_empty()
-        && (row_refusal.is_some() || results.iter().any(lacks_space))
-    {
-        node.record_space_refusal();
+    if row_refusal.is_some() || results.iter().any(lacks_space) {
+        session.mark_write_refused(header.volume_id, write_version);
+        if age >= FAILING_WRITE_AGE && !new_keys.is_empty() {
+            node.record_space_refusal();
+        }
     }
     // The sender keeps relying on its credits for the refused blocks.
     let refused_count = results.iter().filter(|result| result.is_err()).count() as u32;
@@ -195,10 +198,23 @@ impl Session {
             Content::Omitted | Content::Block(_) => 0,
         };
         let content = self.node.store.stage(content, reservation)?;
-        let block =
-            StagedBlock { content, has_slot, patch_bytes, stage_time: Instant::now(), claim: None };
+        let block = StagedBlock {
+            content,
+            has_slot,
+            patch_bytes,
+            stage_time: Instant::now(),
+            claim: None,
+            is_write_refused: false,
+        };
         self.space.borrow_mut().staged.insert((key, version), block);
         Ok(())
+    }
+
+    /// All blocks of a write have one version, also if several requests have staged them.
+    fn mark_write_refused(&self, volume_id: VolumeId, write_version: Option<Version>) {
+        for (&(key, version), block) in &mut self.space.borrow_mut().staged {
+            block.is_write_refused |= (key.volume_id, Some(version)) == (volume_id, write_version);
+        }
     }
 
     pub(super) fn is_staged(&self, key: BlockKey, version: Version) -> bool {

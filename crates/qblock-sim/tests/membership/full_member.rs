@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_protocol::message::block::Release;
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
 
@@ -93,5 +94,30 @@ fn waits_for_receiver_whose_free_space_is_briefly_reserved() {
         join(writes, release).await;
 
         assert!(cluster.list_member_names(GROUP_ID).contains(&roles.joining));
+    });
+}
+
+#[test]
+fn waits_for_late_release_of_refused_write_of_same_connection() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![SMALL_SLOT_COUNT; 3], ..Default::default() };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        for block_index in 0..16 {
+            write_block(&cluster, block_index).await;
+        }
+        let pages = get_first_page(16).start..get_first_page(32).start;
+        // The first refusal has the nodes find that nothing can be relocated.
+        cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap_err();
+        let held_releases = cluster.network().add_rule(RuleAction::Hold, |message: &Message| {
+            message.is_request::<Release>() && message.is_to("node-2")
+        });
+        cluster.write(WRITER, VOLUME, pages).await.unwrap_err();
+
+        let release = async {
+            sleep(Duration::from_millis(100)).await;
+            cluster.network().remove_rule(held_releases);
+        };
+        join(write_block(&cluster, 16), release).await;
     });
 }
