@@ -130,11 +130,11 @@ impl Planner {
         let store = &self.node.store;
         let outgoing_slots = self.offers.count_outgoing_slots(&self.node);
         let capacity_slots = store.get_usage().capacity_slots;
-        let get_limit = |class| f64::from(store.get_slot_limit(class)) / f64::from(capacity_slots);
+        let repair_slots = store.get_slot_limit(SpaceClass::Repair);
         LocalSpace {
             capacity_slots,
-            write_limit: get_limit(SpaceClass::NewBlock),
-            repair_limit: get_limit(SpaceClass::Repair),
+            write_limit: store.compute_write_limit(capacity_slots),
+            repair_limit: f64::from(repair_slots) / f64::from(capacity_slots),
             required_slots: count_needed_slots(store.get_required_counts())
                 .saturating_sub(outgoing_slots),
         }

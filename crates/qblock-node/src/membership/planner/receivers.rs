@@ -215,15 +215,15 @@ impl Receivers {
             !members.contains(&receiver.member)
                 && request.domains.permits_change(&request.group, change)
         });
-        let obstacle =
-            match eligible.iter().any(|other| request.has_withheld_space(other, min_slots)) {
-                true => Obstacle::SpaceWithheld,
-                false if eligible.is_empty() => Obstacle::NoFailureDomain,
-                false => Obstacle::NoFreeSpace,
-            };
-        eligible.retain(|receiver| request.is_admitted(receiver, min_slots));
         if eligible.is_empty() {
-            return Err(obstacle);
+            return Err(Obstacle::NoFailureDomain);
+        }
+        let (mut eligible, refusing): (Vec<_>, Vec<_>) =
+            eligible.into_iter().partition(|receiver| request.is_admitted(receiver, min_slots));
+        if eligible.is_empty() {
+            let is_withheld =
+                refusing.iter().any(|receiver| request.has_withheld_space(receiver, min_slots));
+            return Err(if is_withheld { Obstacle::SpaceWithheld } else { Obstacle::NoFreeSpace });
         }
 
         // The lowest water mark that some receiver stays below excludes all that cross it.
