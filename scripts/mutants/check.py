@@ -1,5 +1,12 @@
 #!/usr/bin/env python3
-"""Checks that each mutant in mutants.toml makes its named test fail.
+"""Checks that each mutant in rules/*.toml makes its named test fail.
+
+Each table [RULE.NAME] removes one clause of a rule in docs/protocol.md:
+
+test:  'CRATE/TEST_TARGET TEST_NAME', which must pass without the mutant and fail with it.
+edits: ['CRATE/PATH_BELOW_SRC', ANCHOR, REPLACEMENT]. The anchor must match exactly once, white
+       space aside. In the replacement, $ANCHOR is the matched text, and $MUTANT is an expression
+       that is true while this mutant is selected.
 
 All mutants are applied to one copy of the workspace under target/, each guarded by an environment
 variable, so one build serves them all. Each named test must also pass without its mutant.
@@ -40,10 +47,11 @@ class Mutant:
 
 
 def load_mutants() -> list[Mutant]:
-    tables = tomllib.loads(Path(__file__).with_name("mutants.toml").read_text())
+    paths = sorted(Path(__file__).with_name("rules").glob("*.toml"))
     return [
         Mutant(f"{rule}.{name}", **fields)
-        for rule, mutants in tables.items()
+        for path in paths
+        for rule, mutants in tomllib.loads(path.read_text()).items()
         for name, fields in mutants.items()
     ]
 
@@ -72,7 +80,7 @@ def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
                 source[: matches[0].start()] + text + source[matches[0].end() :]
             ).encode()
     if errors:
-        sys.exit("\n".join([*errors, "Update these anchors in scripts/mutants/mutants.toml."]))
+        sys.exit("\n".join([*errors, "Update these anchors in scripts/mutants/rules/."]))
     files[Path("crates/qblock-protocol/src/lib.rs")] += GUARD_SOURCE.encode()
     # Another version gives the mutated crates their own artifacts beside the shared dependencies.
     manifest = Path("Cargo.toml")
