@@ -7,7 +7,7 @@ use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
 /// Version of the frame layout and of all messages. Peers with different versions refuse each other.
-pub const WIRE_FORMAT_VERSION: u32 = 2;
+pub const WIRE_FORMAT_VERSION: u32 = 3;
 
 /// Role named in a process's certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
