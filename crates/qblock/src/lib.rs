@@ -1,16 +1,15 @@
-//! The `qblock` command line, and the launcher of local clusters.
+//! The `qblock` command line.
 
 mod authority;
 mod commands;
 mod config_file;
 mod data_directory;
 mod image;
-pub mod launcher;
 mod monitor;
-mod output;
 mod process_report;
-mod provisioning;
 mod service;
-mod units;
 
 pub use commands::run_command_line;
+use qblock_console::{output, units};
+pub use qblock_launcher as launcher;
+use qblock_launcher::provisioning;

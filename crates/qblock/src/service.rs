@@ -1,15 +1,13 @@
 //! What the long-running commands share: credentials, listening and termination.
 
-use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::select_all;
 use qblock_client::ClusterDirectory;
+pub use qblock_console::listen_for_termination;
 use qblock_protocol::Role;
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::units::parse_duration;
 
@@ -61,15 +59,4 @@ pub fn read_host_name() -> String {
 /// Returns whether `address` has a host, such as 0.0.0.0, to which peers cannot connect.
 pub fn is_wildcard_address(address: &str) -> bool {
     address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified())
-}
-
-/// Installs handlers for SIGTERM, SIGINT and, on a terminal, SIGHUP. The future waits for any.
-pub fn listen_for_termination() -> Result<impl Future<Output = ()> + Send> {
-    // `nohup` redirects standard error, and a handler would override its ignoring of SIGHUP.
-    let hangup = io::stderr().is_terminal().then(SignalKind::hangup);
-    let kinds = [SignalKind::terminate(), SignalKind::interrupt()].into_iter().chain(hangup);
-    let mut signals = kinds.map(signal).collect::<io::Result<Vec<_>>>()?;
-    Ok(async move {
-        select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))).await;
-    })
 }

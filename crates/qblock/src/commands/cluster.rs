@@ -15,12 +15,11 @@ use qblock_protocol::{ClusterState, PAGE_BYTES, REPLICA_COUNT, Role, VolumeId};
 use serde::Serialize;
 
 use super::GlobalOptions;
-use super::node::parse_quota;
 use crate::launcher::{ClusterLayout, LocalCluster};
 use crate::output::start_spinner;
 use crate::provisioning::Provisioner;
 use crate::service::{is_wildcard_address, listen_for_termination};
-use crate::units::{parse_address, parse_label};
+use crate::units::{parse_address, parse_label, parse_quota};
 
 const FIRST_VOLUME_NAME: &str = "quickstart";
 const FIRST_VOLUME_BYTES: u64 = 1 << 30;

@@ -1,7 +1,6 @@
 //! The command line: one module for each noun.
 
 mod authority;
-mod bench;
 mod block;
 mod cluster;
 mod config;
@@ -20,20 +19,18 @@ mod usage;
 mod volume;
 
 use std::io::{IsTerminal, Write, stderr};
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
-use qblock_client::ClusterDirectory;
-use qblock_client::admin::Admin;
+use qblock_console::GlobalOptions;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::LocalRuntime;
 use tracing_subscriber::EnvFilter;
 
 use crate::config_file::append_file_options;
-use crate::output::{OutputFormat, print_line};
+use crate::output::print_line;
 
 /// A replicated block store that serves volumes over NBD
 #[derive(Parser)]
@@ -43,15 +40,6 @@ struct CommandLine {
     command: Command,
     #[command(flatten, next_help_heading = "Global options")]
     options: GlobalOptions,
-}
-
-#[derive(clap::Args)]
-struct GlobalOptions {
-    /// Directory with the cluster's addresses and credentials [default: ~/.local/share/qblock]
-    #[arg(long, global = true, env = "QBLOCK_CLUSTER", value_name = "DIRECTORY")]
-    cluster: Option<PathBuf>,
-    #[command(flatten)]
-    output: OutputFormat,
 }
 
 #[derive(Subcommand)]
@@ -101,7 +89,7 @@ enum Command {
     Monitor(monitor::Command),
     /// Measure throughput and latency through NBD
     #[command(subcommand)]
-    Bench(bench::Command),
+    Bench(qblock_scenarios::Command),
     /// Print a shell completion script
     Completions {
         #[arg(ignore_case = true)]
@@ -130,21 +118,6 @@ impl Command {
             Self::Bench(command) => command.run(options).await,
             Self::Completions { shell } => print_completions(shell),
         }
-    }
-}
-
-impl GlobalOptions {
-    fn get_cluster_path(&self) -> Result<PathBuf> {
-        let get_default = || Some(std::env::home_dir()?.join(".local/share/qblock"));
-        self.cluster.clone().or_else(get_default).context("no home directory; pass --cluster")
-    }
-
-    fn open_directory(&self) -> Result<ClusterDirectory> {
-        Ok(ClusterDirectory::open(&self.get_cluster_path()?)?)
-    }
-
-    fn connect_admin(&self) -> Result<Admin> {
-        Ok(Admin::new(self.open_directory()?.connect(None)?))
     }
 }
 

@@ -7,9 +7,7 @@ use qblock_protocol::message::control::NodeCommand;
 use super::GlobalOptions;
 use super::node_service::{RunArguments, run_node};
 use super::status::format_node_table;
-use crate::units::{format_size, parse_name, parse_size};
-
-const MIN_QUOTA_BYTES: u64 = 16 << 20;
+use crate::units::{format_size, parse_name, parse_quota};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -87,12 +85,4 @@ async fn check_min_quota(options: &GlobalOptions, name: &str, quota_bytes: u64) 
         min_bytes.div_ceil(1 << 20)
     );
     Ok(())
-}
-
-pub fn parse_quota(text: &str) -> Result<u64, String> {
-    let quota_bytes = parse_size(text)?;
-    if quota_bytes < MIN_QUOTA_BYTES {
-        return Err(format!("a quota must be at least {}", format_size(MIN_QUOTA_BYTES)));
-    }
-    Ok(quota_bytes)
 }

@@ -13,7 +13,6 @@ use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 
 use super::GlobalOptions;
-use super::node::parse_quota;
 use crate::config_file::ConfigFileOption;
 use crate::data_directory::DataDirectoryLock;
 use crate::process_report::ProcessReporter;
@@ -21,7 +20,7 @@ use crate::service::{
     PollingOption, is_wildcard_address, listen_for_termination, open_service_directory,
     read_host_name,
 };
-use crate::units::{parse_address, parse_label};
+use crate::units::{parse_address, parse_label, parse_quota};
 
 #[derive(Args)]
 pub struct RunArguments {

@@ -10,6 +10,11 @@ use clap::{Args, value_parser};
 use qblock_bench::{
     LoadGenerator, Pacing, Phase, PhaseReport, RateSearch, RateSearchReport, Workload,
 };
+use qblock_console::output::{OutputFormat, format_fields, start_spinner};
+use qblock_console::units::{
+    format_fraction, format_size, parse_duration, parse_fraction, parse_quota,
+};
+use qblock_launcher::{ClusterLayout, LocalCluster};
 use qblock_protocol::message::control::Setting;
 use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT, Role, Settings};
 use serde::Serialize;
@@ -18,10 +23,6 @@ use super::counters::{compute_mean_fill, sum_nodes};
 use super::report::{ensure_no_errors, format_phases};
 use super::resources::ResourceUsage;
 use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
-use crate::commands::node::parse_quota;
-use crate::launcher::{ClusterLayout, LocalCluster};
-use crate::output::{OutputFormat, format_fields, start_spinner};
-use crate::units::{format_fraction, format_size, parse_duration, parse_fraction};
 
 const TARGET_P99: Duration = Duration::from_millis(5);
 /// Distance from the mean fill to low water, and from low water to high water.

@@ -7,7 +7,7 @@ use qblock_client::admin::{Admin, Status};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use crate::commands::bench::counters::{compute_fill, compute_mean_fill, iter_increases};
+use crate::counters::{compute_fill, compute_mean_fill, iter_increases};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// Above the time for which a node waits before it rebalances.

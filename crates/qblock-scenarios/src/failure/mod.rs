@@ -17,6 +17,9 @@ use clap::{Args, value_parser};
 use futures::future::try_join;
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
 use qblock_client::admin::Status;
+use qblock_console::GlobalOptions;
+use qblock_console::units::{parse_duration, parse_fraction, parse_quota};
+use qblock_launcher::{ClusterLayout, LocalCluster, Signal};
 use qblock_protocol::message::control::Setting;
 use qblock_protocol::{BLOCK_BYTES, ClusterState, REPLICA_COUNT, STRIPE_BYTES};
 use toml::toml;
@@ -30,10 +33,6 @@ use super::testbed::{
     GatewayArguments, TemporaryClusterArguments, Testbed, list_gateways, list_targets,
     run_on_running_cluster,
 };
-use crate::commands::GlobalOptions;
-use crate::commands::node::parse_quota;
-use crate::launcher::{ClusterLayout, LocalCluster, Signal};
-use crate::units::{parse_duration, parse_fraction};
 
 /// Below the time after which a node counts as down, so that its replacement starts then.
 const SHORT_GRACE_PERIOD: Duration = Duration::from_secs(1);

@@ -17,10 +17,8 @@ use std::thread;
 
 use anyhow::{Result, bail};
 use clap::Subcommand;
+use qblock_console::{GlobalOptions, listen_for_termination};
 use tokio::sync::oneshot;
-
-use super::GlobalOptions;
-use crate::service::listen_for_termination;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -44,7 +42,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub(super) async fn run(self, options: &GlobalOptions) -> Result<()> {
+    pub async fn run(self, options: &GlobalOptions) -> Result<()> {
         match self {
             Self::Pressure(arguments) => arguments.run(options.output).await,
             #[cfg(feature = "synthetic")]

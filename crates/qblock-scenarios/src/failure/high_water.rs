@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use qblock_client::admin::{NodeSummary, Status};
+use qblock_console::GlobalOptions;
+use qblock_console::units::{parse_duration, parse_fraction};
 use qblock_protocol::{ClusterState, NodeId};
 use rand::seq::SliceRandom;
 
 use super::{Failure, ScenarioArguments};
-use crate::commands::GlobalOptions;
-use crate::units::{parse_duration, parse_fraction};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -29,7 +29,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub(in crate::commands) async fn run(self, options: &GlobalOptions) -> Result<()> {
+    pub(crate) async fn run(self, options: &GlobalOptions) -> Result<()> {
         let scenario = self.scenario.clone();
         scenario.run(options, move |status, state| self.plan_failure(status, state)).await
     }

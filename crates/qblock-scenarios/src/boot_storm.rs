@@ -7,6 +7,9 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
 use qblock_client::admin::Status;
+use qblock_console::output::{OutputFormat, format_table, start_spinner};
+use qblock_console::units::{format_size, parse_duration, parse_quota, parse_size};
+use qblock_launcher::{ClusterLayout, LocalCluster};
 use qblock_nbd::Address;
 use qblock_protocol::Settings;
 use qblock_protocol::message::control::{Setting, VolumeCommand};
@@ -16,10 +19,6 @@ use toml::toml;
 use super::counters::iter_increases;
 use super::report::ensure_no_errors;
 use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
-use crate::commands::node::parse_quota;
-use crate::launcher::{ClusterLayout, LocalCluster};
-use crate::output::{OutputFormat, format_table, start_spinner};
-use crate::units::{format_size, parse_duration, parse_size};
 
 const SNAPSHOT_NAME: &str = "golden";
 /// The lowest permitted high-water mark, at which nodes drop all their cached copies.

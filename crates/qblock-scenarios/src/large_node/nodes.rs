@@ -7,13 +7,13 @@ use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
 use qblock_client::admin::NodeSummary;
 use qblock_disk::{Backend, open_disk};
+use qblock_launcher::{LocalProcess, Signal};
 use qblock_store::{StoreConfig, SyntheticCopy, write_synthetic_copies};
 use serde::Serialize;
 use tokio::runtime::Builder;
 use tokio::task::LocalSet;
 
-use crate::commands::bench::testbed::Testbed;
-use crate::launcher::{LocalProcess, Signal};
+use crate::testbed::Testbed;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub const WAIT_TIMEOUT: Duration = Duration::from_mins(30);

@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::{Args, ValueEnum, value_parser};
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
+use qblock_console::GlobalOptions;
+use qblock_console::output::start_spinner;
+use qblock_console::units::{parse_duration, parse_fraction, parse_size};
 
 use super::report::format_phases;
 use super::testbed::{GatewayArguments, Testbed, run_on_running_cluster};
-use crate::commands::GlobalOptions;
-use crate::output::start_spinner;
-use crate::units::{parse_duration, parse_fraction, parse_size};
 
 #[derive(Args)]
 pub struct Arguments {

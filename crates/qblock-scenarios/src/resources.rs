@@ -2,10 +2,9 @@
 
 use anyhow::{Context, Result};
 use procfs::process::{FDTarget, Process};
+use qblock_launcher::LocalCluster;
 use qblock_protocol::Role;
 use serde::Serialize;
-
-use crate::launcher::LocalCluster;
 
 #[derive(Clone, Copy, Default)]
 pub struct ResourceUsage {

@@ -6,11 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use qblock_client::{ClusterDescription, ClusterDirectory};
+use qblock_console::units::parse_duration;
 use qblock_controller::choose_group_count;
 use qblock_protocol::{ClusterId, Role};
 use qblock_rpc::{CertificateAuthority, Credentials};
-
-use crate::units::parse_duration;
 
 /// Lifetime of the first admin certificate and of all certificates of a local cluster.
 pub const MAX_CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 366 * 24);

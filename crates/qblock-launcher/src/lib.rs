@@ -5,6 +5,7 @@
 
 mod layout;
 mod process;
+pub mod provisioning;
 mod startup;
 
 use std::collections::BTreeSet;

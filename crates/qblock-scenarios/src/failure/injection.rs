@@ -9,7 +9,7 @@ use qblock_protocol::message::control::NodeCommand;
 use tokio::time::sleep;
 
 use super::timeline::Timeline;
-use crate::commands::bench::counters::compute_fill;
+use crate::counters::compute_fill;
 
 /// The node summaries are those from before the failure.
 #[derive(Default)]

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use qblock_client::admin::Status;
+use qblock_console::GlobalOptions;
 
 use super::{Failure, ScenarioArguments};
-use crate::commands::GlobalOptions;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -14,7 +14,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    pub(in crate::commands) async fn run(self, options: &GlobalOptions) -> Result<()> {
+    pub(crate) async fn run(self, options: &GlobalOptions) -> Result<()> {
         self.scenario.run(options, |status, _| plan_failure(status)).await
     }
 }

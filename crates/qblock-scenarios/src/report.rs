@@ -2,8 +2,7 @@
 
 use anyhow::{Result, bail};
 use qblock_bench::{Pacing, PhaseReport};
-
-use crate::output::format_table;
+use qblock_console::output::format_table;
 
 /// Formats one row per phase. The write latencies are those of writes of at most 64 KiB.
 pub fn format_phases<'a>(phases: impl IntoIterator<Item = &'a PhaseReport>) -> String {

@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
+use qblock_console::GlobalOptions;
+use qblock_console::units::{format_fraction, parse_duration, parse_fraction, parse_size};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK, REPLICA_COUNT, STRIPE_BYTES};
 use serde::Serialize;
@@ -17,8 +19,6 @@ use serde::Serialize;
 use super::counters::{compute_mean_fill, sum_nodes};
 use super::report::format_phases;
 use super::testbed::{GatewayArguments, Testbed, run_on_running_cluster};
-use crate::commands::GlobalOptions;
-use crate::units::{format_fraction, parse_duration, parse_fraction, parse_size};
 
 const MARKER_SUFFIX: &str = "-barrier";
 const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(50);

@@ -12,6 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use qblock_bench::Target;
 use qblock_client::ClusterDirectory;
 use qblock_client::admin::{Admin, AdminError, Status};
+use qblock_console::GlobalOptions;
+use qblock_launcher::{ClusterLayout, LocalCluster};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{AdminCommand, ControlError, Setting, VolumeCommand};
@@ -20,8 +22,6 @@ use tokio::task::LocalSet;
 use toml::Table;
 
 use super::run_interruptible;
-use crate::commands::GlobalOptions;
-use crate::launcher::{ClusterLayout, LocalCluster};
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_COMMAND_COUNT: usize = 64;

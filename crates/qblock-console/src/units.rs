@@ -6,6 +6,7 @@ use bytesize::ByteSize;
 use unicode_normalization::UnicodeNormalization;
 
 const MAX_LABEL_BYTES: usize = 64;
+const MIN_QUOTA_BYTES: u64 = 16 << 20;
 
 /// Parses `256MiB`, `256 mb` or `4T`. `MB` is decimal; a bare `M` is binary, as in `qemu-img`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -18,6 +19,14 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
         Ok(_) => Err("a size must be below 8 EiB".into()),
         Err(_) => Err("expected a size such as 256MiB, 1.5G, 500 MB or 4096".into()),
     }
+}
+
+pub fn parse_quota(text: &str) -> Result<u64, String> {
+    let quota_bytes = parse_size(text)?;
+    if quota_bytes < MIN_QUOTA_BYTES {
+        return Err(format!("a quota must be at least {}", format_size(MIN_QUOTA_BYTES)));
+    }
+    Ok(quota_bytes)
 }
 
 pub fn format_size(size_bytes: u64) -> String {

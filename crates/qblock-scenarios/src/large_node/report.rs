@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::contents::Density;
 use super::nodes::MemoryUsage;
-use crate::commands::bench::report::format_phases;
+use crate::report::format_phases;
 
 #[derive(Serialize)]
 pub struct Restart {

@@ -3,14 +3,14 @@
 use anyhow::{Result, ensure};
 use qblock_bench::PhaseReport;
 use qblock_client::admin::FsckReport;
+use qblock_console::output::format_fields;
+use qblock_console::units::{format_fraction, format_size};
 use qblock_protocol::QUORUM_SIZE;
 use serde::Serialize;
 
 use super::copy_tracker::CopyReport;
 use super::timeline::Sample;
-use crate::commands::bench::report::{ensure_no_errors, format_phases};
-use crate::output::format_fields;
-use crate::units::{format_fraction, format_size};
+use crate::report::{ensure_no_errors, format_phases};
 
 #[derive(Serialize)]
 pub struct Report {

@@ -15,6 +15,9 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Workload};
 use qblock_client::admin::NodeSummary;
+use qblock_console::output::{OutputFormat, start_spinner};
+use qblock_console::units::parse_duration;
+use qblock_launcher::{ClusterLayout, LocalCluster, LocalProcess};
 use qblock_protocol::message::control::{Setting, SpaceReport, VolumeCommand};
 use qblock_protocol::{BLOCK_BYTES, Role, VolumeId};
 use qblock_store::StoreConfig;
@@ -26,9 +29,6 @@ use self::nodes::{
 use self::report::{Report, Restart};
 use super::report::ensure_no_errors;
 use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
-use crate::launcher::{ClusterLayout, LocalCluster, LocalProcess};
-use crate::output::{OutputFormat, start_spinner};
-use crate::units::parse_duration;
 
 /// Groups per node in a cluster of 600 nodes and 65,536 groups.
 const GROUP_COUNT: u32 = 328;
