@@ -14,6 +14,8 @@ use tokio_util::either::Either;
 /// Without probes, a client whose host failed would keep its export open indefinitely.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(15)).with_interval(Duration::from_secs(5));
+/// Probes are not sent while a reply is unacknowledged, so this limit covers both cases.
+const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type Socket = Either<TcpStream, UnixStream>;
 
@@ -60,6 +62,7 @@ impl Listener {
 fn configure_tcp_stream(stream: TcpStream) -> io::Result<Socket> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    SockRef::from(&stream).set_tcp_user_timeout(Some(DEAD_PEER_TIMEOUT))?;
     Ok(Either::Left(stream))
 }
 
@@ -93,5 +96,28 @@ pub(crate) async fn wait_until_ready(socket: &Socket, interest: Interest) -> io:
     match socket {
         Either::Left(stream) => stream.ready(interest).await,
         Either::Right(stream) => stream.ready(interest).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use socket2::SockRef;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::{Listener, Socket};
+
+    #[tokio::test]
+    async fn limits_time_that_reply_stays_unacknowledged() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+
+        let Socket::Left(stream) = Listener::Tcp(listener).accept().await.unwrap() else {
+            panic!()
+        };
+
+        let timeout = SockRef::from(&stream).tcp_user_timeout().unwrap();
+        assert_eq!(timeout, Some(Duration::from_secs(60)));
     }
 }

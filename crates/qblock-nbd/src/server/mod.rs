@@ -5,6 +5,7 @@ mod negotiation;
 mod probe;
 mod reply;
 mod request;
+mod revocation;
 mod session;
 mod tls;
 mod write_tracker;

@@ -1,6 +1,7 @@
 //! TLS with mandatory client certificates.
 
 use std::error::Error;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -13,16 +14,17 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
 
+use super::revocation::{RevocationVerifier, RevokedCertificates};
 use crate::Socket;
 
 /// A connection before or after `OPT_STARTTLS`.
 pub type Stream = Either<Socket, Box<TlsStream<Socket>>>;
 
 #[derive(Debug, thiserror::Error)]
-#[error("cannot load the NBD TLS file {path:?}")]
+#[error("cannot load the NBD TLS file {path:?}: {reason}")]
 pub struct TlsError {
     path: PathBuf,
-    source: Box<dyn Error + Send + Sync>,
+    reason: Box<dyn Error + Send + Sync>,
 }
 
 pub fn get_socket(stream: &mut Stream) -> &mut Socket {
@@ -38,22 +40,27 @@ pub fn get_socket(stream: &mut Stream) -> &mut Socket {
 /// The acceptor admits only clients with an unrevoked certificate issued by `ca-cert.pem`.
 pub fn load_tls_acceptor(directory: &Path) -> Result<TlsAcceptor, TlsError> {
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let roots = load_file(directory, "ca-cert.pem", |path| {
-        let mut roots = RootCertStore::empty();
-        read_pem_objects(path)?.into_iter().try_for_each(|certificate| roots.add(certificate))?;
-        Ok(Arc::new(roots))
+    let revoked = load_file(directory, "ca-crl.pem", |path| match path.symlink_metadata() {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(RevokedCertificates::default()),
+        _ => Ok(RevokedCertificates::from_lists(&read_pem_objects(path)?)?),
     })?;
-    let verifier = load_file(directory, "ca-crl.pem", |path| {
-        let revocation_lists = if path.try_exists()? { read_pem_objects(path)? } else { vec![] };
-        let builder = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        Ok(builder.with_crls(revocation_lists).build()?)
+    let chain_verifier = load_file(directory, "ca-cert.pem", |path| {
+        let mut roots = RootCertStore::empty();
+        for certificate in read_pem_objects(path)? {
+            // The file may include an intermediate authority, which its issuer can revoke.
+            if !revoked.contains(&certificate)? {
+                roots.add(certificate)?;
+            }
+        }
+        Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?)
     })?;
     let key =
         load_file(directory, "server-key.pem", |path| Ok(PrivateKeyDer::from_pem_file(path)?))?;
     let mut config = load_file(directory, "server-cert.pem", |path| {
+        // TLS 1.2 cannot update its keys, so rustls closes its connections after 2^24 records.
         Ok(ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_client_cert_verifier(verifier)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(Arc::new(RevocationVerifier { chain_verifier, revoked }))
             .with_single_cert(read_pem_objects(path)?, key)?)
     })?;
     // NBD clients do not resume sessions.
@@ -67,7 +74,7 @@ fn load_file<T>(
     load: impl FnOnce(&Path) -> Result<T, Box<dyn Error + Send + Sync>>,
 ) -> Result<T, TlsError> {
     let path = directory.join(file_name);
-    load(&path).map_err(|source| TlsError { path, source })
+    load(&path).map_err(|reason| TlsError { path, reason })
 }
 
 fn read_pem_objects<T: PemObject>(path: &Path) -> Result<Vec<T>, pem::Error> {
