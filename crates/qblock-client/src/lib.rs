@@ -40,5 +40,5 @@ pub use counters::{ClientCounters, RequestCounters};
 pub use directory::{ClusterDescription, ClusterDirectory, DirectoryError};
 pub use error::{ErrorKind, VolumeError};
 pub use qblock_protocol::LatencyHistogram;
-pub use read::{Extent, Segment};
+pub use read::{ChangeExtent, Extent, Segment};
 pub use volume::{MAX_REQUEST_BYTES, Volume};

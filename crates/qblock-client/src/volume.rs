@@ -6,15 +6,16 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
 use crate::attachment::DetachMode;
 use crate::counters::RequestKind;
-use crate::read::{Reader, concatenate_segments};
+use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
 use crate::volume_state::VolumeState;
-use crate::{Client, ErrorKind, Extent, Segment, VolumeError};
+use crate::{ChangeExtent, Client, ErrorKind, Extent, Segment, VolumeError};
 
 /// Largest length of a read or write.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -38,6 +39,7 @@ pub struct Volume {
     open_epoch: AttachEpoch,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
+    last_change_list: Cell<Option<ChangeList>>,
 }
 
 impl Volume {
@@ -55,7 +57,16 @@ impl Volume {
             }
         };
         let (open_epoch, is_parent_expected) = (entry.attach_epoch, Cell::new(true));
-        Self { client, state, target, initial_size_bytes, open_epoch, is_parent_expected }
+        let last_change_list = Cell::new(None);
+        Self {
+            client,
+            state,
+            target,
+            initial_size_bytes,
+            open_epoch,
+            is_parent_expected,
+            last_change_list,
+        }
     }
 
     pub fn volume_id(&self) -> VolumeId {
@@ -132,6 +143,34 @@ impl Volume {
     pub async fn list_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, VolumeError> {
         let Some(range) = self.check_range(offset, length)? else { return Ok(Vec::new()) };
         Ok(Box::pin(self.prepare_read(&range).await?.list_extents(range)).await?)
+    }
+
+    /// Returns the names of the snapshots that [`Self::list_changes`] accepts. A volume has none.
+    pub fn list_earlier_snapshots(&self) -> Vec<String> {
+        let entry = self.state.context.get_volume(self.volume_id()).unwrap_or_default();
+        iter_earlier_snapshots(&entry, self.target).map(|snapshot| snapshot.name.clone()).collect()
+    }
+
+    /// Like [`Self::list_extents`], but returns at most `max_count` extents, which mark the 64 KiB
+    /// blocks that were written or discarded between an earlier snapshot and this one.
+    pub async fn list_changes(
+        &self,
+        snapshot_name: &str,
+        offset: u64,
+        length: u64,
+        max_count: usize,
+    ) -> Result<Vec<ChangeExtent>, VolumeError> {
+        let Some(range) = self.check_range(offset, length)? else { return Ok(Vec::new()) };
+        let entry = self.state.context.get_volume(self.volume_id())?;
+        let base = (iter_earlier_snapshots(&entry, self.target))
+            .find(|snapshot| snapshot.name == snapshot_name)
+            .ok_or_else(|| ControlError::SnapshotNotFound {
+                name: entry.name.clone(),
+                snapshot_name: snapshot_name.to_owned(),
+            })?;
+        let reader = self.prepare_read(&range).await?;
+        Ok(Box::pin(reader.list_changes(base.layer_id, range, max_count, &self.last_change_list))
+            .await?)
     }
 
     /// Takes the attachment now instead of at the first write.

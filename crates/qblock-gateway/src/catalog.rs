@@ -48,7 +48,7 @@ impl ExportCatalog for ConnectionCatalog<'_> {
             Some((last_name, export)) if last_name == name => export,
             _ => self.open_export(name).await?,
         };
-        let info = export.info;
+        let info = export.info.clone();
         self.last_export.replace(Some((name.to_owned(), export)));
         Ok(info)
     }

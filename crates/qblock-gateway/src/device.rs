@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_client::{ErrorKind, Volume, VolumeError};
-use qblock_nbd::{BlockDevice, ErrorCode, ExportInfo, Extent, RequestError, Segment};
+use qblock_nbd::{BlockDevice, DirtyExtent, ErrorCode, ExportInfo, Extent, RequestError, Segment};
 use qblock_protocol::BLOCK_BYTES;
 use tokio::time::Instant;
 
@@ -40,6 +40,7 @@ impl<'a> VolumeDevice<'a> {
             is_read_only: self.volume.is_read_only(),
             preferred_block_bytes: BLOCK_BYTES as u32,
             advertised_max_payload_bytes: ADVERTISED_MAX_PAYLOAD_BYTES,
+            dirty_bitmap_names: self.volume.list_earlier_snapshots(),
         }
     }
 
@@ -89,6 +90,23 @@ impl BlockDevice for VolumeDevice<'_> {
         let extents = result.map_err(|error| self.report_error(&error))?;
         Ok((extents.iter())
             .map(|extent| Extent { length: extent.length_bytes as u32, is_hole: extent.is_hole })
+            .collect())
+    }
+
+    async fn list_dirty_extents(
+        &self,
+        bitmap_name: &str,
+        offset: u64,
+        length: u32,
+        max_count: usize,
+    ) -> Result<Vec<DirtyExtent>, RequestError> {
+        let result = self.volume.list_changes(bitmap_name, offset, length.into(), max_count).await;
+        let extents = result.map_err(|error| self.report_error(&error))?;
+        Ok((extents.iter())
+            .map(|extent| DirtyExtent {
+                length: extent.length_bytes as u32,
+                is_dirty: extent.is_changed,
+            })
             .collect())
     }
 }

@@ -27,6 +27,16 @@ pub trait BlockDevice {
         offset: u64,
         length: u32,
     ) -> impl Future<Output = Result<Vec<Extent>, RequestError>>;
+
+    /// Like [`Self::list_extents`], for one of the export's dirty bitmaps. Adjacent extents differ,
+    /// and there are at most `max_count`.
+    fn list_dirty_extents(
+        &self,
+        bitmap_name: &str,
+        offset: u64,
+        length: u32,
+        max_count: usize,
+    ) -> impl Future<Output = Result<Vec<DirtyExtent>, RequestError>>;
 }
 
 /// Part of the result of a read.
@@ -52,6 +62,13 @@ pub struct Extent {
     pub length: u32,
     /// The range is unallocated and reads as zeros.
     pub is_hole: bool,
+}
+
+/// State of a byte range in a dirty bitmap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DirtyExtent {
+    pub length: u32,
+    pub is_dirty: bool,
 }
 
 /// Error numbers that the protocol defines. They equal Linux's `errno` values.

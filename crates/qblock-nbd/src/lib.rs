@@ -12,7 +12,7 @@ mod transport;
 mod wire;
 
 pub use client::{ClientError, NbdClient};
-pub use device::{BlockDevice, ErrorCode, Extent, RequestError, Segment};
+pub use device::{BlockDevice, DirtyExtent, ErrorCode, Extent, RequestError, Segment};
 pub use server::{
     ExportCatalog, ExportInfo, Session, TlsError, WriteTracker, load_tls_acceptor, negotiate,
 };

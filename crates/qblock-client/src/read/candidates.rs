@@ -16,7 +16,7 @@ use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
     StripeIndex, compute_group_id,
 };
-use qblock_quorum::{CallError, QuorumError};
+use qblock_quorum::{CallError, QuorumError, ReadTarget};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, timeout_at};
 
@@ -50,6 +50,7 @@ impl Candidates {
 /// The progress of listing one volume.
 struct Listing<'a> {
     reader: Reader<'a>,
+    base_layer_id: Option<LayerId>,
     start_index: u32,
     candidates: Candidates,
     /// Groups for which no attempt has had enough replies.
@@ -64,7 +65,7 @@ impl Reader<'_> {
     ) -> Result<Candidates, QuorumError> {
         // A volume that does not exist ends the chain, and its own listing reports the error.
         let readers = iter::successors(Some(self), |reader| reader.get_parent_reader().ok()?);
-        let listings = readers.map(|reader| reader.list_volume(stripe_indexes.clone()));
+        let listings = readers.map(|reader| reader.list_volume(stripe_indexes.clone(), None));
         let mut union = Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end };
         for Candidates { block_masks, end_index } in try_join_all(listings).await? {
             union.merge(block_masks, end_index);
@@ -72,7 +73,12 @@ impl Reader<'_> {
         Ok(union)
     }
 
-    async fn list_volume(self, stripe_indexes: Range<u32>) -> Result<Candidates, QuorumError> {
+    /// With `base_layer_id`, lists the blocks that may differ from that snapshot instead.
+    pub(super) async fn list_volume(
+        self,
+        stripe_indexes: Range<u32>,
+        base_layer_id: Option<LayerId>,
+    ) -> Result<Candidates, QuorumError> {
         let group_count = self.context.cluster.state().group_count();
         if group_count == 0 {
             return Err(QuorumError::NotInitialized);
@@ -81,6 +87,7 @@ impl Reader<'_> {
             |index| compute_group_id(self.volume_id, StripeIndex::new(index), group_count);
         let mut listing = Listing {
             reader: self,
+            base_layer_id,
             start_index: stripe_indexes.start,
             candidates: Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end },
             remaining_group_ids: if stripe_indexes.len() > 4 * group_count as usize {
@@ -111,6 +118,9 @@ impl Listing<'_> {
         let cluster = &reader.context.cluster;
         let volume = reader.context.get_volume(reader.volume_id)?;
         let top_layer_id = reader.target.find_top_layer(&volume)?;
+        if let Some(layer_id) = self.base_layer_id {
+            ReadTarget::Snapshot(layer_id).find_top_layer(&volume)?;
+        }
         let is_unclean = volume.is_chain_unclean(top_layer_id);
         let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
         let requests = self.create_requests(top_layer_id)?;
@@ -160,6 +170,7 @@ impl Listing<'_> {
             volume_id,
             attach_epoch: context.get_volume(volume_id)?.attach_epoch,
             top_layer_id,
+            base_layer_id: self.base_layer_id,
             groups: Vec::new(),
             stripe_indexes: StripeIndex::new(self.start_index)
                 ..StripeIndex::new(self.candidates.end_index),

@@ -1,9 +1,11 @@
 //! The read path: byte ranges (`segments`), parents (`chain`), one volume's layers (`layers`),
-//! cached payload (`cache`, `coalescing`, `copies`) and allocation (`candidates`, `extents`).
+//! cached payload (`cache`, `coalescing`, `copies`) and allocation (`candidates`, `extents`,
+//! `changes`).
 
 mod cache;
 mod candidates;
 mod chain;
+mod changes;
 mod coalescing;
 mod copies;
 mod extents;
@@ -19,6 +21,8 @@ use qblock_quorum::ReadTarget;
 use smallvec::SmallVec;
 
 pub(crate) use self::cache::ReadCache;
+pub use self::changes::ChangeExtent;
+pub(crate) use self::changes::{ChangeList, iter_earlier_snapshots};
 pub use self::extents::Extent;
 pub use self::segments::Segment;
 pub(crate) use self::segments::concatenate_segments;

@@ -1,9 +1,7 @@
 //! Exports, and the properties that negotiation fixes for a connection.
 
+use super::block_status::MetadataContext;
 use crate::wire::export_flag;
-
-/// Identifier of `base:allocation`, the only metadata context.
-pub const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// The exports that a server offers. An `Err` is a message that is sent to the client.
 pub trait ExportCatalog {
@@ -13,7 +11,7 @@ pub trait ExportCatalog {
     fn find_export(&self, name: &str) -> impl Future<Output = Result<ExportInfo, String>>;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportInfo {
     pub size_bytes: u64,
     pub is_read_only: bool,
@@ -21,14 +19,16 @@ pub struct ExportInfo {
     pub preferred_block_bytes: u32,
     /// Requests above it are still served, up to [`MAX_PAYLOAD_BYTES`](crate::MAX_PAYLOAD_BYTES).
     pub advertised_max_payload_bytes: u32,
+    /// Each is offered as the metadata context `qemu:dirty-bitmap:NAME`.
+    pub dirty_bitmap_names: Vec<String>,
 }
 
 /// Result of negotiation that the transmission phase depends on.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct SessionParameters {
     pub export: ExportInfo,
     pub has_structured_replies: bool,
-    pub has_allocation_context: bool,
+    pub contexts: Vec<MetadataContext>,
 }
 
 impl SessionParameters {

@@ -1,5 +1,6 @@
 //! The server side: negotiation, then transmission.
 
+mod block_status;
 mod export;
 mod negotiation;
 mod probe;

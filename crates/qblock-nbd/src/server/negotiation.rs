@@ -1,20 +1,20 @@
 //! The handshake and option phase.
 
-use std::io;
+use std::{io, iter};
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::export::{ALLOCATION_CONTEXT_ID, ExportCatalog, SessionParameters};
+use super::block_status::{MetadataContext, get_context_id};
+use super::export::{ExportCatalog, SessionParameters};
 use super::session::Session;
 use super::tls::Stream;
 use crate::Socket;
 use crate::wire::{
-    ALLOCATION_CONTEXT, INIT_MAGIC, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, OPTION_MAGIC,
-    OPTION_REPLY_MAGIC, check_magic, create_protocol_error, encode_string, handshake_flag, info,
-    option, option_reply,
+    INIT_MAGIC, MAX_PAYLOAD_BYTES, MAX_STRING_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, check_magic,
+    create_protocol_error, encode_string, handshake_flag, info, option, option_reply,
 };
 
 const MAX_OPTION_BYTES: u32 = 64 << 10;
@@ -38,7 +38,7 @@ pub async fn negotiate<C: ExportCatalog>(
         tls_state,
         needs_padding,
         has_structured_replies: false,
-        allocation_context_export: None,
+        selection: None,
         output: Vec::new(),
     };
     while let Some((option, payload)) = read_option(&mut stream).await? {
@@ -155,8 +155,8 @@ struct Negotiation<'a, C> {
     tls_state: TlsState<'a>,
     needs_padding: bool,
     has_structured_replies: bool,
-    /// Name of the export for which `base:allocation` is selected.
-    allocation_context_export: Option<Vec<u8>>,
+    /// The selected metadata contexts, and the name of their export.
+    selection: Option<(Vec<u8>, Vec<MetadataContext>)>,
     output: Vec<u8>,
 }
 
@@ -174,7 +174,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         }
         if option == option::SET_META_CONTEXT {
             // Even a failed attempt replaces the previous selection.
-            self.allocation_context_export = None;
+            self.selection = None;
         }
         let payload = payload.ok_or_else(|| {
             let message = format!("the option's length exceeds {MAX_OPTION_BYTES} bytes");
@@ -249,8 +249,11 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         let export = (self.catalog.find_export(text).await)
             .map_err(|message| OptionError::new(option_reply::ERR_UNKNOWN, message))?;
         let has_structured_replies = self.has_structured_replies;
-        let has_allocation_context = self.allocation_context_export.as_deref() == Some(name);
-        Ok(SessionParameters { export, has_structured_replies, has_allocation_context })
+        let contexts = match &self.selection {
+            Some((selected_name, contexts)) if selected_name == name => contexts.clone(),
+            _ => Vec::new(),
+        };
+        Ok(SessionParameters { export, has_structured_replies, contexts })
     }
 
     async fn select_export(&mut self, name: &[u8]) -> Result<Transition<'a>, OptionError> {
@@ -293,20 +296,24 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         }
         let name = take_string(&mut payload)?;
         let query_count = payload.try_get_u32().map_err(|_| OptionError::new_malformed())?;
-        let mut has_match = is_listing && query_count == 0;
-        for _ in 0..query_count {
-            let query = take_string(&mut payload)?;
-            has_match |= query == ALLOCATION_CONTEXT || (is_listing && query == b"base:");
-        }
+        let queries: Vec<_> =
+            (0..query_count).map(|_| take_string(&mut payload)).collect::<Result<_, _>>()?;
         check_empty(payload)?;
-        self.find_export(name).await?;
-        if has_match {
-            let context_id = if is_listing { 0 } else { ALLOCATION_CONTEXT_ID };
-            let context = [&context_id.to_be_bytes(), ALLOCATION_CONTEXT].concat();
-            self.push_reply(option, option_reply::META_CONTEXT, &context);
-            if !is_listing {
-                self.allocation_context_export = Some(name.to_vec());
-            }
+        let bitmap_names = self.find_export(name).await?.export.dirty_bitmap_names;
+        let contexts: Vec<_> = iter::once(MetadataContext::Allocation)
+            .chain(bitmap_names.into_iter().map(MetadataContext::DirtyBitmap))
+            .filter(|context| {
+                (is_listing && queries.is_empty())
+                    || queries.iter().any(|query| context.matches_query(query, is_listing))
+            })
+            .collect();
+        for (index, context) in contexts.iter().enumerate() {
+            let context_id = if is_listing { 0 } else { get_context_id(index) };
+            let reply = [&context_id.to_be_bytes()[..], &context.encode_name()].concat();
+            self.push_reply(option, option_reply::META_CONTEXT, &reply);
+        }
+        if !is_listing {
+            self.selection = Some((name.to_vec(), contexts));
         }
         Ok(())
     }

@@ -4,14 +4,11 @@ use std::mem;
 
 use bytes::{BufMut, BytesMut};
 
-use super::export::ALLOCATION_CONTEXT_ID;
+use super::block_status::{Descriptor, get_context_id};
 use crate::transport::OutputQueue;
-use crate::wire::{
-    RequestHeader, SIMPLE_REPLY_MAGIC, STATE_ZERO_HOLE, STRUCTURED_REPLY_MAGIC, chunk, command_flag,
-};
-use crate::{Extent, RequestError, Segment};
+use crate::wire::{RequestHeader, SIMPLE_REPLY_MAGIC, STRUCTURED_REPLY_MAGIC, chunk, command_flag};
+use crate::{RequestError, Segment};
 
-const MAX_EXTENT_COUNT: usize = 1 << 20;
 /// The specification permits 4,096 bytes, but QEMU disconnects if a chunk other than data exceeds
 /// 1,000.
 const MAX_ERROR_MESSAGE_BYTES: usize = 900;
@@ -19,7 +16,8 @@ const MAX_ERROR_MESSAGE_BYTES: usize = 900;
 pub enum Response {
     Empty,
     Segments(Vec<Segment>),
-    Extents(Vec<Extent>),
+    /// One list for each selected metadata context.
+    BlockStatus(Vec<Vec<Descriptor>>),
 }
 
 /// The unsent replies of one connection.
@@ -45,7 +43,7 @@ impl ReplyQueue {
             }
             Ok(Response::Empty) => encoder.put_simple_header(0),
             Ok(Response::Segments(segments)) => encoder.put_segments(segments, is_structured),
-            Ok(Response::Extents(extents)) => encoder.put_extents(extents),
+            Ok(Response::BlockStatus(lists)) => encoder.put_block_status(&lists),
             Err(error) if is_structured => encoder.put_error_chunk(&error),
             Err(error) => encoder.put_simple_header(error.code as u32),
         }
@@ -150,22 +148,15 @@ impl ReplyEncoder<'_> {
         }
     }
 
-    fn put_extents(&mut self, mut extents: Vec<Extent>) {
-        extents.dedup_by(|next, previous| {
-            let is_same_state = next.is_hole == previous.is_hole;
-            if is_same_state {
-                previous.length += next.length;
+    fn put_block_status(&mut self, lists: &[Vec<Descriptor>]) {
+        for (index, descriptors) in lists.iter().enumerate() {
+            let (is_last, length) = (index + 1 == lists.len(), 4 + 8 * descriptors.len());
+            let buffer = self.put_chunk_header(chunk::BLOCK_STATUS, is_last, length);
+            buffer.put_u32(get_context_id(index));
+            for &(length, flags) in descriptors {
+                buffer.put_u32(length);
+                buffer.put_u32(flags);
             }
-            is_same_state
-        });
-        let is_single = self.header.flags & command_flag::REQ_ONE != 0;
-        extents.truncate(if is_single { 1 } else { MAX_EXTENT_COUNT });
-        assert!(!extents.is_empty(), "header={:?}", self.header);
-        let buffer = self.put_chunk_header(chunk::BLOCK_STATUS, true, 4 + 8 * extents.len());
-        buffer.put_u32(ALLOCATION_CONTEXT_ID);
-        for extent in extents {
-            buffer.put_u32(extent.length);
-            buffer.put_u32(if extent.is_hole { STATE_ZERO_HOLE } else { 0 });
         }
     }
 }

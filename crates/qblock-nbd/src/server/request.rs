@@ -81,7 +81,7 @@ pub fn validate_request(
         command::READ if parameters.has_structured_replies => command_flag::DF,
         command::READ | command::WRITE | command::FLUSH | command::TRIM | command::CACHE => 0,
         command::WRITE_ZEROES => command_flag::NO_HOLE | command_flag::FAST_ZERO,
-        command::BLOCK_STATUS if parameters.has_allocation_context => command_flag::REQ_ONE,
+        command::BLOCK_STATUS if !parameters.contexts.is_empty() => command_flag::REQ_ONE,
         _ => {
             let message = format!("command={command} is unknown or was not negotiated");
             return reject(ErrorCode::InvalidArgument, message);

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncWriteExt, Interest};
@@ -61,11 +62,11 @@ impl Session {
     pub(super) fn new(stream: Stream, parameters: SessionParameters) -> Self {
         Self {
             stream,
+            replies: ReplyQueue::new(parameters.has_structured_replies),
             parameters,
             input: BytesMut::new(),
             input_state: InputState::Open,
             decoder: RequestDecoder::default(),
-            replies: ReplyQueue::new(parameters.has_structured_replies),
             in_flight_bytes: 0,
         }
     }
@@ -92,7 +93,7 @@ impl Session {
         wait_until_ready(socket, Interest::WRITABLE).await?;
         let connection = &write_tracker.add_connection();
 
-        let parameters = self.parameters;
+        let parameters = &self.parameters.clone();
         let start_request = |request: Request| {
             let header = request.header;
             let registration =
@@ -100,7 +101,7 @@ impl Session {
             async move {
                 let _registration = registration;
                 connection.wait_for_earlier_writes(&header).await;
-                (header, execute_request(device, request, &parameters).await)
+                (header, execute_request(device, request, parameters).await)
             }
         };
         let mut requests =
@@ -236,7 +237,9 @@ async fn execute_request(
     match command {
         command::READ => return device.read(offset, length).await.map(Response::Segments),
         command::BLOCK_STATUS => {
-            return device.list_extents(offset, length).await.map(Response::Extents);
+            let contexts = parameters.contexts.iter();
+            let lists = contexts.map(|context| context.list_descriptors(device, &header));
+            return try_join_all(lists).await.map(Response::BlockStatus);
         }
         command::WRITE => device.write(offset, payload).await?,
         command::TRIM | command::WRITE_ZEROES => device.discard(offset, length).await?,

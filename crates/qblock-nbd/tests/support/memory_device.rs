@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use qblock_nbd::{BlockDevice, Extent, RequestError, Segment};
+use qblock_nbd::{BlockDevice, DirtyExtent, Extent, RequestError, Segment};
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
 pub const DEVICE_BYTES: u64 = 64 << 20;
@@ -80,5 +80,15 @@ impl BlockDevice for MemoryDevice {
             is_hole: !pages.contains_key(&index),
         });
         Ok(extents.collect())
+    }
+
+    async fn list_dirty_extents(
+        &self,
+        bitmap_name: &str,
+        _: u64,
+        _: u32,
+        _: usize,
+    ) -> Result<Vec<DirtyExtent>, RequestError> {
+        panic!("the export does not offer bitmap_name={bitmap_name:?}");
     }
 }

@@ -121,6 +121,7 @@ impl ExportCatalog for TestServer {
             is_read_only: name == "read-only",
             preferred_block_bytes: 64 << 10,
             advertised_max_payload_bytes: 2 << 20,
+            dirty_bitmap_names: Vec::new(),
         })
     }
 }

@@ -125,7 +125,9 @@ pub(super) async fn handle_list_stripes(
     let node = &session.node;
     let check_epochs = || {
         let volume = node.check_fence(request.volume_id, request.attach_epoch)?;
-        check_top_layer(node, &volume, request.top_layer_id)?;
+        for layer_id in [request.top_layer_id].into_iter().chain(request.base_layer_id) {
+            check_top_layer(node, &volume, layer_id)?;
+        }
         let headers = (request.groups.iter())
             .map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
         match headers.clone().try_for_each(|header| node.check_group(header)) {
@@ -172,9 +174,15 @@ async fn list_stripes(
                 return StripeList { block_masks, end_index: stripe_index };
             }
             let is_final = state.is_committed && volume.is_stable(state.ballot);
-            if (state.record.kind == RecordKind::Payload || !is_final)
-                && group_ids.contains(&node.compute_group_id(key))
-            {
+            let is_listed = match request.base_layer_id {
+                None => state.record.kind == RecordKind::Payload || !is_final,
+                Some(base_layer_id) => {
+                    (state.record.kind != RecordKind::Absent || !is_final)
+                        && volume.is_in_chain(key.layer_id, base_layer_id)
+                            != volume.is_in_chain(key.layer_id, request.top_layer_id)
+                }
+            };
+            if is_listed && group_ids.contains(&node.compute_group_id(key)) {
                 let block_bit = 1 << key.block_index.to_stripe_offset();
                 match block_masks.last_mut() {
                     Some((last_index, mask)) if *last_index == stripe_index => *mask |= block_bit,

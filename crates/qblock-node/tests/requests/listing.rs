@@ -15,6 +15,7 @@ fn lists_payloads_and_pending_tombstones_in_stripe_range() {
         let header = cluster.create_header();
         let [first, second, end] = [1, 2, 3].map(StripeIndex::new);
         let request = ListStripes {
+            base_layer_id: None,
             volume_id: VOLUME_ID,
             attach_epoch: header.attach_epoch,
             top_layer_id: Default::default(),

@@ -361,6 +361,9 @@ pub struct ListStripes {
     pub attach_epoch: AttachEpoch,
     /// Refused with `SenderBehind` unless it is the head or a snapshot, as in a [`Read`].
     pub top_layer_id: LayerId,
+    /// A snapshot, checked likewise. Lists only the layers that one of the two can see and the
+    /// other cannot, and tombstones too.
+    pub base_layer_id: Option<LayerId>,
     /// Groups to list, each checked like a `VoteHeader`.
     pub groups: Vec<(GroupId, GroupEpoch)>,
     pub stripe_indexes: Range<StripeIndex>,
