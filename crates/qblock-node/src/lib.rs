@@ -3,20 +3,26 @@
 //! `service` answers clients. `reclamation`, `resolution`, `repair`, `rows` and `membership` run
 //! in the background. All of them share one `NodeContext` on one thread.
 
+mod activity;
 mod config;
 mod context;
 mod entries;
 mod error;
+mod events;
 mod floors;
+mod identity;
 mod journal;
+mod log;
 mod membership;
 mod node;
 mod pacer;
 mod reclamation;
 mod repair;
+mod replica;
 mod report;
 mod resolution;
 mod rows;
+mod scheduler;
 mod service;
 mod ticket_lock;
 mod voting;

@@ -67,7 +67,7 @@ impl Node {
         tokio::select! {
             biased;
             failure = node.store.wait_for_failure() => failure.into(),
-            error = node.run_journal_writer() => error.into(),
+            error = node.log.run_journal_writer() => error.into(),
             error = membership::run(node.clone()) => error,
         }
     }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
-use qblock_protocol::{BLOCK_BYTES, Pages, VolumeId};
 use qblock_store::{SpaceClass, SpaceUsage};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -83,33 +83,9 @@ pub(crate) fn convert_slots_to_bytes(slot_count: u32) -> u64 {
 }
 
 impl NodeContext {
-    pub fn record_read(&self, volume_id: VolumeId, read_bytes: usize) {
-        let mut counters = self.counters.borrow_mut();
-        counters.read_count += 1;
-        counters.read_bytes += read_bytes as u64;
-        let mut volume_activity = self.volume_activity.borrow_mut();
-        let activity = volume_activity.entry(volume_id).or_default();
-        activity.read_count += 1;
-        activity.read_bytes += read_bytes as u64;
-    }
-
-    pub fn record_transfer(&self, pages: &Pages) {
-        self.counters.borrow_mut().transferred_bytes += pages.data().len() as u64;
-    }
-
-    pub fn record_write(&self, volume_id: VolumeId, written_bytes: usize) {
-        let mut counters = self.counters.borrow_mut();
-        counters.write_count += 1;
-        counters.written_bytes += written_bytes as u64;
-        let mut volume_activity = self.volume_activity.borrow_mut();
-        let activity = volume_activity.entry(volume_id).or_default();
-        activity.write_count += 1;
-        activity.written_bytes += written_bytes as u64;
-    }
-
     pub fn record_space_refusal(&self) {
         if !self.is_out_of_space() {
-            self.report_changed.notify_waiters();
+            self.events.report_changed.notify_waiters();
         }
         let refusal = SpaceRefusal { time: Instant::now(), free_slots: self.count_free_slots() };
         self.space_refusal.set(Some(refusal));

@@ -40,7 +40,7 @@ pub(crate) async fn run_resolution(node: Rc<NodeContext>) {
         if resolve_due_entries(&node, &mut sightings).await {
             sleep(node.add_jitter(node.config.retry_delay)).await;
         } else {
-            node.wait_for_event(&node.resolution_needed, node.config.pending_timeout).await;
+            node.wait_for_event(&node.events.resolution_needed, node.config.pending_timeout).await;
         }
     }
 }

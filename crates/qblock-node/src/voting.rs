@@ -3,6 +3,7 @@
 //! A check holds only until the next `await`. Callers repeat it in the step that uses the store.
 
 use std::cmp::Ordering;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use qblock_protocol::message::block::{Vote, VoteError, VoteHeader};
@@ -10,14 +11,32 @@ use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
     AttachEpoch, BlockKey, GroupEntry, GroupId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId,
 };
+use qblock_quorum::Cluster;
 use qblock_store::LogSequence;
 use smallvec::SmallVec;
 
-use crate::context::NodeContext;
+use crate::identity::Identity;
+use crate::log::DurableLog;
 
-impl NodeContext {
+pub(crate) struct Voter {
+    group_count: u32,
+    cluster: Rc<Cluster>,
+    identity: Rc<Identity>,
+    log: Rc<DurableLog>,
+}
+
+impl Voter {
+    pub fn new(
+        group_count: u32,
+        cluster: Rc<Cluster>,
+        identity: Rc<Identity>,
+        log: Rc<DurableLog>,
+    ) -> Self {
+        Self { group_count, cluster, identity, log }
+    }
+
     pub fn compute_group_id(&self, key: BlockKey) -> GroupId {
-        key.compute_group_id(self.config.store.group_count)
+        key.compute_group_id(self.group_count)
     }
 
     /// Returns the group's current entry if this node votes in it.
@@ -26,12 +45,12 @@ impl NodeContext {
             .state()
             .get_group(group_id)
             .copied()
-            .filter(|group| self.membership.may_vote(group))
+            .filter(|group| self.identity.may_vote(group))
     }
 
     /// Returns the voters of `group` other than this node.
     pub fn list_voting_partners(&self, group: &GroupEntry) -> SmallVec<[NodeId; REPLICA_COUNT]> {
-        let member = self.membership.get_member();
+        let member = self.identity.get_member();
         group
             .iter_voters()
             .filter(|&voter| Some(voter) != member)
@@ -48,7 +67,7 @@ impl NodeContext {
     /// Like [`Self::is_voting_in`], with the reason for a refusal.
     pub fn check_group(&self, header: GroupHeader) -> Result<(), VoteError> {
         let GroupHeader { group_id, group_epoch } = header;
-        let group_count = self.config.store.group_count;
+        let group_count = self.group_count;
         if group_id.get() >= group_count {
             return Err(VoteError::Invalid(format!(
                 "group_id={group_id} is not below group_count={group_count}"
@@ -59,7 +78,7 @@ impl NodeContext {
         match group_epoch.cmp(&group.epoch) {
             Ordering::Less => Err(self.create_sender_behind(Some(group_id), None)),
             Ordering::Greater => Err(VoteError::NodeBehind),
-            Ordering::Equal if self.membership.may_vote(group) => Ok(()),
+            Ordering::Equal if self.identity.may_vote(group) => Ok(()),
             Ordering::Equal => Err(VoteError::Abstained),
         }
     }
@@ -105,7 +124,7 @@ impl NodeContext {
 
     /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.
     pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
-        self.wait_until_durable(sequence).await;
-        Vote { position: self.membership.get_position(), value }
+        self.log.wait_until_durable(sequence).await;
+        Vote { position: self.identity.get_position(), value }
     }
 }

@@ -117,7 +117,7 @@ async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallibl
         }
         last_failure = failure;
         let delay = node.align_delay(membership.config.heartbeat_interval);
-        timeout(delay, node.report_changed.notified()).await.ok();
+        timeout(delay, node.events.report_changed.notified()).await.ok();
     }
 }
 

@@ -1,58 +1,12 @@
-//! The node's incarnation, and the conditions under which it may vote (R9).
+//! Starts and ends the node's incarnations (R9).
 
-use std::cell::{Cell, RefCell};
-
+use qblock_protocol::Member;
 use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness};
-use qblock_protocol::{Member, REPLICA_COUNT};
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
-use rustc_hash::FxHashSet;
-use tokio::sync::Notify;
 
 use super::metadata::{MetadataChange, Registration};
 use crate::context::NodeContext;
-
-/// Progress of the check that the disk was not rolled back before this start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum RollbackCheck {
-    #[default]
-    Pending,
-    /// Every reachable controller and partner has been asked for its witness.
-    Completed,
-    /// The incarnation was requested after this start, so it has no history to lose.
-    NotRequired,
-}
-
-#[derive(Default)]
-pub(super) struct Identity {
-    /// `None` while the node needs a new incarnation.
-    pub member: Cell<Option<Member>>,
-    pub member_lost: Notify,
-    pub boot: Cell<LogPosition>,
-    pub rollback_check: Cell<RollbackCheck>,
-    /// Partners whose witness of this node has been compared since this start.
-    pub compared_members: RefCell<FxHashSet<Member>>,
-}
-
-impl Identity {
-    /// Returns whether this node is one of `members` and has compared its log with another one.
-    pub fn is_trusted_member(&self, members: &[Member; REPLICA_COUNT]) -> bool {
-        self.member.get().is_some_and(|member| members.contains(&member))
-            && match self.rollback_check.get() {
-                RollbackCheck::Pending => false,
-                RollbackCheck::Completed => members.iter().any(|&member| self.is_compared(member)),
-                RollbackCheck::NotRequired => true,
-            }
-    }
-
-    pub fn is_compared(&self, partner: Member) -> bool {
-        self.compared_members.borrow().contains(&partner)
-    }
-
-    /// Returns the node's member once the rollback check is over.
-    pub fn get_checked_member(&self) -> Option<Member> {
-        self.member.get().filter(|_| self.rollback_check.get() != RollbackCheck::Pending)
-    }
-}
+use crate::identity::RollbackCheck;
 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(super) async fn record_boot(

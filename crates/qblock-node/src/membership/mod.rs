@@ -40,13 +40,13 @@ use self::admission::Joins;
 pub use self::config::MembershipConfig;
 use self::config::MembershipCounters;
 use self::groups::LocalGroups;
-use self::identity::Identity;
 pub(crate) use self::metadata::{Metadata, MetadataChange};
 use self::planner::PlannerSignals;
 pub(crate) use self::planner::ReclamationForecast;
 pub(crate) use self::witness::save_witnesses;
 use crate::NodeError;
 use crate::context::NodeContext;
+use crate::identity::Identity;
 use crate::service::Session;
 
 /// Number of times that [`retry_on_timeout`] sends a request.
@@ -55,7 +55,7 @@ const CALL_ATTEMPT_COUNT: usize = 3;
 pub(crate) struct Membership {
     config: MembershipConfig,
     store: Store,
-    identity: Identity,
+    identity: Rc<Identity>,
     groups: RefCell<LocalGroups>,
     abort_deadlines: RefCell<BTreeMap<ChangeId, Instant>>,
     joins: Joins,
@@ -77,11 +77,11 @@ struct Wakeups {
 }
 
 impl Membership {
-    pub fn new(config: MembershipConfig, store: Store) -> Self {
+    pub fn new(config: MembershipConfig, store: Store, identity: Rc<Identity>) -> Self {
         Self {
             config,
             store,
-            identity: Identity::default(),
+            identity,
             groups: RefCell::default(),
             abort_deadlines: RefCell::default(),
             joins: Joins::default(),
@@ -94,8 +94,7 @@ impl Membership {
 
     /// Returns whether this node may vote on the blocks of `group` (R7, R9).
     pub fn may_vote(&self, group: &GroupEntry) -> bool {
-        self.get_member().is_some_and(|member| group.is_voter(member))
-            && self.identity.is_trusted_member(&group.members)
+        self.identity.may_vote(group)
     }
 
     /// Returns `None` while the node needs a new incarnation.
@@ -110,7 +109,7 @@ impl Membership {
 
     /// Extends a count since this start to a number above those of all earlier starts.
     pub fn add_boot_prefix(&self, count: u64) -> u64 {
-        (u64::from(self.identity.boot.get().boot_count) << u32::BITS) + count
+        self.identity.add_boot_prefix(count)
     }
 
     pub fn get_recovered_sequence(&self) -> u64 {
@@ -123,18 +122,17 @@ impl Membership {
 
     /// Returns the durable end of the log, which includes the journal.
     pub fn get_position(&self) -> LogPosition {
-        let sequence = self.store.get_durable_sequence().get();
-        LogPosition { sequence, ..self.identity.boot.get() }
+        self.identity.get_position()
     }
 
     /// Returns `None` until the rollback check is over, because the receiver would replace the
     /// witness that the check needs.
     fn get_witness(&self) -> Option<Witness> {
-        Some(Witness { member: self.identity.get_checked_member()?, position: self.get_position() })
+        self.identity.get_witness()
     }
 
     fn is_own_node(&self, node_id: NodeId) -> bool {
-        self.get_member().is_some_and(|member| member.node_id == node_id)
+        self.identity.is_own_node(node_id)
     }
 
     /// Returns the other nodes' members in this node's groups.

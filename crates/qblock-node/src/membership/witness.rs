@@ -12,10 +12,11 @@ use qblock_protocol::{Member, NodeId};
 use tokio::time::{sleep, timeout};
 
 use super::health::{MemberHealth, get_member_health};
-use super::identity::{RollbackCheck, check_witness, check_witness_durably};
+use super::identity::{check_witness, check_witness_durably};
 use super::metadata::MetadataChange;
 use super::retry_on_timeout;
 use crate::context::NodeContext;
+use crate::identity::RollbackCheck;
 
 /// Heartbeat intervals between attempts to reach a partner on which no vote depends. Such a partner
 /// calls this node when it starts.

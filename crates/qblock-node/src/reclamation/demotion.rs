@@ -26,7 +26,7 @@ impl NodeContext {
         let usage = self.store.get_usage();
         self.check_grant_drift(&usage);
         if usage.surplus_slots + usage.cached_slots > 0 && self.is_above_high_water(&usage) {
-            self.reclamation.demotion_needed.notify_one();
+            self.events.demotion_needed.notify_one();
         }
     }
 
@@ -43,8 +43,7 @@ pub(crate) async fn run_demotion(node: Rc<NodeContext>) {
             }
         }
         // No event reports that another program has filled the filesystem.
-        node.wait_for_event(&node.reclamation.demotion_needed, node.config.maintenance_interval)
-            .await;
+        node.wait_for_event(&node.events.demotion_needed, node.config.maintenance_interval).await;
     }
 }
 

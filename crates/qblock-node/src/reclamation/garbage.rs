@@ -9,8 +9,8 @@ use qblock_protocol::{StripeIndex, VolumeId};
 use qblock_store::{DropEvidence, Scope};
 
 use super::DROP_BATCH_SIZE;
-use super::reachability::count_merged_layers;
 use crate::context::NodeContext;
+use crate::entries::count_merged_layers;
 use crate::journal::Change;
 
 pub(crate) async fn run_garbage_collection(node: Rc<NodeContext>) {
@@ -25,7 +25,7 @@ pub(crate) async fn run_garbage_collection(node: Rc<NodeContext>) {
             sweep_merged_layers(&node, volume_id).await;
         }
         node.reclamation.is_collecting.set(false);
-        node.reclamation.collection_needed.notified().await;
+        node.events.collection_needed.notified().await;
     }
 }
 
@@ -47,7 +47,7 @@ async fn drop_deleted_volume(node: &NodeContext, volume_id: VolumeId) {
 
 async fn sweep_merged_layers(node: &NodeContext, volume_id: VolumeId) {
     let volume = node.cluster.state().get_volume(volume_id).cloned();
-    if let Some(volume) = volume.filter(|volume| node.needs_layer_sweep(volume)) {
+    if let Some(volume) = volume.filter(|volume| node.entries.needs_layer_sweep(volume)) {
         let scope = Scope::Volume(volume_id, StripeIndex::ZERO..StripeIndex::MAX);
         node.drop_unreachable_entries(&scope).await;
         let merged_layer_count = count_merged_layers(&volume);
@@ -62,7 +62,11 @@ impl NodeContext {
         loop {
             self.wait_for_log_space(DROP_BATCH_SIZE, 0).await;
             let entries = self.store.list_entries(scope, after, DROP_BATCH_SIZE);
-            if entries.iter().try_for_each(|&(key, _)| self.drop_if_unreachable(key)).is_ok() {
+            if entries
+                .iter()
+                .try_for_each(|&(key, _)| self.entries.drop_if_unreachable(key))
+                .is_ok()
+            {
                 let Some(&(last_key, _)) = entries.get(DROP_BATCH_SIZE - 1) else { return };
                 after = Some(last_key);
             }

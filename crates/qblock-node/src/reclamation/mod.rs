@@ -2,12 +2,10 @@
 
 mod demotion;
 mod garbage;
-mod reachability;
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -22,8 +20,6 @@ const SLEEP_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub(crate) struct Reclamation {
-    pub demotion_needed: Notify,
-    pub collection_needed: Notify,
     /// Set while entries of deleted volumes or unreachable layers are being dropped.
     pub is_collecting: Cell<bool>,
     batch_count: Cell<u32>,

@@ -31,7 +31,6 @@ use crate::service::Session;
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    pub payload_needed: Notify,
     /// Set from a restart until the first digest comparison has ended.
     pub may_have_missed_discards: Cell<bool>,
     payload_queue: RefCell<PayloadQueue>,

@@ -51,7 +51,7 @@ impl NodeContext {
             let is_damaged = state.payload_status == PayloadStatus::Damaged;
             let group_id = self.compute_group_id(key);
             self.repair.payload_queue.borrow_mut().insert(group_id, key, is_damaged);
-            self.repair.payload_needed.notify_one();
+            self.events.payload_needed.notify_one();
         }
     }
 
@@ -104,6 +104,10 @@ pub(crate) async fn run_payload_repair(node: Rc<NodeContext>) {
     let queue = &node.repair.payload_queue;
     let mut next_reload_time = Instant::now();
     loop {
+        node.events
+            .take_incomplete_keys()
+            .into_iter()
+            .for_each(|key| node.queue_payload_repair(key));
         let repairs = select_repairs(&node);
         if !repairs.is_empty() {
             join_all(repairs.into_iter().map(|repair| complete_repair(&node, repair))).await;
@@ -116,7 +120,7 @@ pub(crate) async fn run_payload_repair(node: Rc<NodeContext>) {
             reload_queue(&node).await;
             next_reload_time = Instant::now() + node.config.maintenance_interval;
         } else if incomplete_count == 0 {
-            node.wait_for_event(&node.repair.payload_needed, node.config.maintenance_interval)
+            node.wait_for_event(&node.events.payload_needed, node.config.maintenance_interval)
                 .await;
         } else {
             if node.store.count_available_slots(SpaceClass::Repair) == 0 {

@@ -36,7 +36,7 @@ pub(super) async fn handle_raise_floor(
             return Err(node.check_header(header).err().unwrap_or(VoteError::Abstained));
         }
         if needs_floor(node, header)? {
-            node.floors_added.notify_one();
+            node.events.floors_added.notify_one();
             if !node.has_floor_space() {
                 return Err(VoteError::FloorOutOfSpace);
             }
@@ -98,7 +98,7 @@ impl NodeContext {
         for (volume_id, floor) in floors {
             if floor != self.journal.get_floor(volume_id, group_id) {
                 self.journal.append(Change::Floor { volume_id, group_id, floor });
-                self.floors_added.notify_one();
+                self.events.floors_added.notify_one();
             }
         }
     }
@@ -116,7 +116,7 @@ pub(crate) async fn run_floor_merging(node: Rc<NodeContext>) {
     let is_due = || node.journal.floors().count_floors() > max_count;
     loop {
         while !is_due() {
-            node.floors_added.notified().await;
+            node.events.floors_added.notified().await;
         }
         let mut volumes = Vec::from_iter(node.journal.floors().iter_volumes());
         volumes.sort_by_key(|&(_, floor_count)| floor_count);

@@ -116,7 +116,7 @@ pub(super) async fn handle_get_volume_usage(
             required_bytes: convert_slots_to_bytes(counts.slot_count),
         });
     }
-    for (&volume_id, &activity) in node.volume_activity.borrow().iter() {
+    for (volume_id, activity) in node.activity.list_volumes() {
         usages.entry(volume_id).or_default().activity = activity;
     }
     (usages.into_iter())

@@ -1,13 +1,22 @@
 //! Operations on one key that combine the store with the floors, the catalog and the repair queue.
 //!
-//! Each mutation here must follow `wait_for_log_space` for `MUTATIONS_PER_COMMIT` mutations.
+//! Each mutation here must follow `DurableLog::wait_for_space` for `MUTATIONS_PER_COMMIT` mutations.
+
+mod reachability;
+
+use std::cell::RefCell;
+use std::rc::Rc;
 
 use qblock_protocol::message::repair::Entry;
-use qblock_protocol::{Ballot, BlockKey, BlockState, PageMask, Pages, Version};
-use qblock_store::{ReadError, Reservation, Scope, WriteError};
+use qblock_protocol::{Ballot, BlockKey, BlockState, GroupId, PageMask, Pages, Version};
+use qblock_quorum::Cluster;
+use qblock_store::{ReadError, Reservation, Scope, Store, WriteError};
 use tokio::task::yield_now;
 
-use crate::context::NodeContext;
+pub(crate) use self::reachability::count_merged_layers;
+use crate::NodeCounters;
+use crate::events::Events;
+use crate::journal::Journal;
 
 /// Log space for one commit and for dropping the layer that it hides.
 pub(crate) const MUTATIONS_PER_COMMIT: usize = 2;
@@ -24,7 +33,20 @@ pub(crate) fn is_floor_ballot(ballot: Ballot) -> bool {
     ballot == Ballot::from_fence(ballot.attach_epoch)
 }
 
-impl NodeContext {
+pub(crate) struct Entries {
+    pub(crate) group_count: u32,
+    pub(crate) store: Store,
+    pub(crate) cluster: Rc<Cluster>,
+    pub(crate) journal: Rc<Journal>,
+    pub(crate) counters: Rc<RefCell<NodeCounters>>,
+    pub(crate) events: Rc<Events>,
+}
+
+impl Entries {
+    fn compute_group_id(&self, key: BlockKey) -> GroupId {
+        key.compute_group_id(self.group_count)
+    }
+
     /// Returns the key's entry, or the state that its absence floor implies.
     pub fn get_block_state(&self, key: BlockKey) -> BlockState {
         self.store.get_state(key).unwrap_or_else(|| {
@@ -91,7 +113,7 @@ impl NodeContext {
                 )?;
                 self.counters.borrow_mut().repaired_record_count += 1;
                 self.drop_hidden_layers(key);
-                self.queue_payload_repair(key);
+                self.events.report_incomplete_key(key);
             }
         }
         Ok(())
@@ -125,7 +147,7 @@ impl NodeContext {
 
     fn handle_read_error(&self, error: &ReadError) {
         if let ReadError::Damaged { key, .. } = *error {
-            self.queue_payload_repair(key);
+            self.events.report_incomplete_key(key);
         }
     }
 }

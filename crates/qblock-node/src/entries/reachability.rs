@@ -4,20 +4,20 @@ use qblock_protocol::{BlockIndex, BlockKey, LayerId, RecordKind, VolumeEntry};
 use qblock_store::{DropError, DropEvidence};
 use smallvec::SmallVec;
 
-use crate::context::NodeContext;
+use super::Entries;
 use crate::journal::Change;
 
 /// Returns the number of layers at which no read starts. Only they can hold unreachable entries.
 ///
 /// Each snapshot deletion and each revert adds one, and nothing lowers the number.
-pub(super) fn count_merged_layers(volume: &VolumeEntry) -> u32 {
+pub(crate) fn count_merged_layers(volume: &VolumeEntry) -> u32 {
     let mut layer_ids: SmallVec<[LayerId; 8]> = volume.iter_top_layers().collect();
     layer_ids.sort_unstable();
     layer_ids.dedup();
     volume.head_layer_id.get().saturating_sub(layer_ids.len() as u32 - 1)
 }
 
-impl NodeContext {
+impl Entries {
     /// Returns whether the volume is known to exist and its head or a snapshot can see `key`.
     pub fn is_reachable(&self, key: BlockKey) -> bool {
         let state = self.cluster.state();
@@ -44,13 +44,13 @@ impl NodeContext {
                 && self.drop_if_unreachable(BlockKey { layer_id, ..key }).is_err()
             {
                 self.journal.append(Change::SweptLayers { volume_id, merged_layer_count: 0 });
-                self.reclamation.collection_needed.notify_one();
+                self.events.collection_needed.notify_one();
             }
         }
     }
 
     /// Keeps the entries of a volume that the catalog does not list, which is no evidence (R11).
-    pub(super) fn drop_if_unreachable(&self, key: BlockKey) -> Result<(), DropError> {
+    pub fn drop_if_unreachable(&self, key: BlockKey) -> Result<(), DropError> {
         if let Some(volume) = self.cluster.state().get_volume(key.volume_id)
             && !self.is_reachable_in(volume, key)
             && let Some(candidate) = self.store.select_entry(key)

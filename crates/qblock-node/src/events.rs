@@ -1,0 +1,32 @@
+//! The events by which one part of the node starts the background work of another, without
+//! depending on it.
+
+use std::cell::RefCell;
+
+use qblock_protocol::BlockKey;
+use tokio::sync::Notify;
+
+/// Each event has one task that waits for it.
+#[derive(Default)]
+pub(crate) struct Events {
+    pub demotion_needed: Notify,
+    pub collection_needed: Notify,
+    pub resolution_needed: Notify,
+    pub payload_needed: Notify,
+    pub floors_added: Notify,
+    /// Sends the next heartbeat at once.
+    pub report_changed: Notify,
+    incomplete_keys: RefCell<Vec<BlockKey>>,
+}
+
+impl Events {
+    /// Has repair fetch the payload of `key` if it is missing or damaged.
+    pub fn report_incomplete_key(&self, key: BlockKey) {
+        self.incomplete_keys.borrow_mut().push(key);
+        self.payload_needed.notify_one();
+    }
+
+    pub fn take_incomplete_keys(&self) -> Vec<BlockKey> {
+        self.incomplete_keys.take()
+    }
+}

@@ -1,0 +1,115 @@
+//! The order in which the store's mutations, the cluster state and the metadata become durable.
+//!
+//! A change of the cluster state or metadata takes effect in memory at once and is queued for the
+//! journal. Every store mutation follows [`DurableLog::wait_for_space`], which logs the queue
+//! first, so no crash keeps a mutation without the state that permitted it.
+
+use std::future::pending;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_quorum::Cluster;
+use qblock_store::{JournalError, LogSequence, Store, WriteError};
+use tokio::time::sleep;
+
+use crate::journal::Journal;
+use crate::ticket_lock::TicketLock;
+
+/// Delay before a journal write that the store refused as busy is repeated.
+const JOURNAL_RETRY_DELAY: Duration = Duration::from_millis(1);
+
+/// No wait returns after a failure that stops the node.
+pub(crate) struct DurableLog {
+    store: Store,
+    cluster: Rc<Cluster>,
+    journal: Rc<Journal>,
+    /// Held by the first of the client requests that wait for log space.
+    queue: TicketLock,
+}
+
+impl DurableLog {
+    pub fn new(store: Store, cluster: Rc<Cluster>, journal: Rc<Journal>) -> Self {
+        Self { store, cluster, journal, queue: TicketLock::default() }
+    }
+
+    /// Logs the queued journal changes, then waits like `Store::wait_for_log_space`.
+    pub async fn wait_for_space(&self, mutation_count: usize, data_bytes: usize) {
+        loop {
+            self.wait_until_journal_logged().await;
+            suspend_on_error(self.store.wait_for_log_space(mutation_count, data_bytes).await).await;
+            if self.journal.get_queued_bytes() == 0 {
+                return;
+            }
+        }
+    }
+
+    /// Like [`Self::wait_for_space`], but callers continue in the order of their calls. A patch
+    /// that overtook its base would be refused, and a mark that overtook its accept would be lost.
+    pub async fn queue_for_space(&self, mutation_count: usize, data_bytes: usize) {
+        let _guard = self.queue.lock().await;
+        self.wait_for_space(mutation_count, data_bytes).await;
+    }
+
+    /// Waits until `sequence` and the present cluster state and metadata are durable.
+    pub async fn wait_until_durable(&self, sequence: LogSequence) {
+        self.wait_until_journal_logged().await;
+        let sequence = sequence.max(self.journal.get_sequence());
+        suspend_on_error(self.store.wait_until_durable(sequence).await).await;
+    }
+
+    /// Waits until the present cluster state and metadata are durable.
+    pub async fn wait_until_metadata_durable(&self) {
+        self.wait_until_durable(LogSequence::default()).await;
+    }
+
+    /// Waits until the present entries, cluster state and metadata are durable.
+    pub async fn wait_until_all_durable(&self) {
+        self.wait_until_durable(self.store.get_latest_sequence()).await;
+    }
+
+    /// Waits until the commit marks are durable too, which no other wait covers.
+    pub async fn wait_until_marks_durable(&self) {
+        suspend_on_error(self.store.flush().await).await;
+    }
+
+    /// Makes changes durable that no request waits for. Returns the error that stops the node.
+    pub async fn run_journal_writer(&self) -> JournalError {
+        loop {
+            if let Err(error) = self.log_journal_changes().await {
+                return error;
+            }
+            if let Err(failure) = self.store.wait_until_durable(self.journal.get_sequence()).await {
+                return WriteError::from(failure).into();
+            }
+            self.journal.wait_for_change().await;
+        }
+    }
+
+    async fn wait_until_journal_logged(&self) {
+        if self.journal.get_queued_bytes() > 0 {
+            // Boxed to keep the futures of the request handlers small.
+            suspend_on_error(Box::pin(self.log_journal_changes()).await).await;
+        }
+    }
+
+    async fn log_journal_changes(&self) -> Result<(), JournalError> {
+        while let queued_bytes @ 1.. = self.journal.get_queued_bytes() {
+            self.store.wait_for_log_space(1, queued_bytes).await.map_err(WriteError::from)?;
+            let result = self.journal.write_queue(&self.store, &self.cluster.state());
+            match result {
+                Err(JournalError::Write(WriteError::Busy { .. })) => {
+                    sleep(JOURNAL_RETRY_DELAY).await;
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `Node::run` reports the error. Nothing becomes durable after it, so no reply may follow.
+async fn suspend_on_error<E>(result: Result<(), E>) {
+    if result.is_err() {
+        pending().await
+    }
+}

@@ -1,0 +1,64 @@
+//! The parts that every subsystem of the node builds on. None of them depends on a subsystem.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use qblock_quorum::Cluster;
+use qblock_store::Store;
+
+use crate::activity::Activity;
+use crate::entries::Entries;
+use crate::events::Events;
+use crate::identity::Identity;
+use crate::journal::Journal;
+use crate::log::DurableLog;
+use crate::scheduler::Scheduler;
+use crate::voting::Voter;
+use crate::{NodeConfig, NodeCounters};
+
+/// It has no logic, and none of a subsystem's state. Code that needs few parts takes only those.
+pub(crate) struct Replica {
+    pub config: NodeConfig,
+    pub store: Store,
+    pub cluster: Rc<Cluster>,
+    pub journal: Rc<Journal>,
+    pub log: Rc<DurableLog>,
+    pub identity: Rc<Identity>,
+    pub voter: Voter,
+    pub entries: Entries,
+    pub scheduler: Scheduler,
+    pub events: Rc<Events>,
+    pub counters: Rc<RefCell<NodeCounters>>,
+    pub activity: Activity,
+}
+
+impl Replica {
+    pub fn new(config: NodeConfig, store: Store, cluster: Rc<Cluster>, journal: Journal) -> Self {
+        let group_count = config.store.group_count;
+        let journal = Rc::new(journal);
+        let log = Rc::new(DurableLog::new(store.clone(), cluster.clone(), journal.clone()));
+        let identity = Rc::new(Identity::new(store.clone()));
+        let (events, counters) = (Rc::<Events>::default(), Rc::<RefCell<_>>::default());
+        Self {
+            voter: Voter::new(group_count, cluster.clone(), identity.clone(), log.clone()),
+            entries: Entries {
+                group_count,
+                store: store.clone(),
+                cluster: cluster.clone(),
+                journal: journal.clone(),
+                counters: counters.clone(),
+                events: events.clone(),
+            },
+            scheduler: Scheduler::new(cluster.clone(), config.membership.heartbeat_interval),
+            activity: Activity::new(counters.clone()),
+            config,
+            store,
+            cluster,
+            journal,
+            log,
+            identity,
+            events,
+            counters,
+        }
+    }
+}
