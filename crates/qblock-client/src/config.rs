@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::PAGES_PER_BLOCK;
+use qblock_protocol::timeouts::SPACE_TIMEOUT;
 
 /// How a write reserves space before its records are accepted (R2).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,7 +59,7 @@ impl Default for ClientConfig {
             name: "client".to_owned(),
             write_path: WritePath::default(),
             max_patch_pages: PAGES_PER_BLOCK - 1,
-            space_timeout: Duration::from_secs(20),
+            space_timeout: SPACE_TIMEOUT,
             third_reservation_timeout: Duration::from_millis(20),
             exhausted_member_timeout: Duration::from_secs(2),
             reserve_share_blocks: 32,

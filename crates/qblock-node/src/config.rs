@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::NodeDescription;
+use qblock_protocol::timeouts::{CREDIT_TIMEOUT, PENDING_TIMEOUT, STAGE_TIMEOUT};
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 
@@ -50,9 +51,9 @@ impl NodeConfig {
             membership: MembershipConfig::default(),
             maintenance_interval: Duration::from_secs(5),
             retry_delay: Duration::from_secs(1),
-            pending_timeout: Duration::from_secs(2),
-            stage_timeout: Duration::from_secs(10),
-            credit_timeout: Duration::from_secs(2),
+            pending_timeout: PENDING_TIMEOUT,
+            stage_timeout: STAGE_TIMEOUT,
+            credit_timeout: CREDIT_TIMEOUT,
             floor_merge_fraction: 0.5,
             max_logged_patch_pages: PAGES_PER_BLOCK,
             foreground_latency_target: Duration::from_millis(3),

@@ -14,6 +14,7 @@ pub mod proposer;
 mod record;
 pub mod shared_payload;
 mod state;
+pub mod timeouts;
 
 pub use acceptor::{BallotRejected, BlockState, PayloadStatus};
 pub use geometry::{

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep_until};
 
 const INITIAL_DELAY: Duration = Duration::from_millis(1);
-const MAX_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Backoff {
     deadline: Instant,
@@ -24,7 +24,7 @@ impl Backoff {
     /// Sleeps before the next attempt. Returns `false` if the deadline has passed.
     pub async fn wait_for_retry(&mut self) -> bool {
         let delay = self.delay.mul_f64(self.random.random_range(0.5..1.0));
-        self.delay = (self.delay * 2).min(MAX_DELAY);
+        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
         sleep_until(self.deadline.min(Instant::now() + delay)).await;
         Instant::now() < self.deadline
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
 use qblock_protocol::{ClusterState, GroupId, NodeId, StateUpdate};
 use qblock_rpc::Network;
 use rand::rngs::SmallRng;
@@ -42,8 +43,8 @@ impl Default for ClusterConfig {
             controller_addresses: Vec::new(),
             node_addresses: Vec::new(),
             rack: None,
-            call_timeout: Duration::from_secs(5),
-            quorum_timeout: Duration::from_secs(60),
+            call_timeout: CALL_TIMEOUT,
+            quorum_timeout: QUORUM_TIMEOUT,
             controller_timeout: Duration::from_secs(15),
             min_hedge_delay: Duration::from_millis(3),
             commit_delay: Duration::from_millis(20),

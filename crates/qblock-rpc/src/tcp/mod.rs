@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use qblock_protocol::Role;
+use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -40,8 +41,6 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The kernel detects a dead peer, so an idle connection never wakes the process.
 const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(2));
-/// A connection fails when the peer's kernel has acknowledged nothing for this long.
-const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// One thread's access to the cluster over TCP.
 #[derive(Clone)]

@@ -13,8 +13,6 @@ use tokio::time::{Instant, sleep};
 
 use super::{Direction, Message, Packet, SimulatedNetwork};
 
-/// Time after which TCP keepalive closes a connection whose peer is silent.
-pub(crate) const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_ATTEMPT_COUNT: u32 = 10;
 

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
+pub(crate) use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_rpc::Frame;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::endpoint::Binding;
-pub(crate) use self::endpoint::{DEAD_PEER_TIMEOUT, Endpoint};
+pub(crate) use self::endpoint::Endpoint;
 pub use self::message::Message;
 
 /// Page checksums precede the pages, so a prefix of a body identifies it well enough.

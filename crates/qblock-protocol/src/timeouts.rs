@@ -1,0 +1,49 @@
+//! The timeouts on which more than one crate relies, and their order.
+//!
+//! No safety rule depends on one of them. A wrong order costs availability.
+
+use std::time::Duration;
+
+/// Longest delay between two attempts of an operation.
+pub const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Age at which a node resolves a pending record itself.
+pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Age at which a node revokes credits that are recalled, or spent without a request.
+pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time without progress after which a call fails.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Age at which a node may drop staged content.
+pub const STAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time without an acknowledgement from the peer's kernel after which a connection fails.
+pub const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
+/// Time for which a write waits for space that a node expects to free.
+pub const SPACE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Time for which a request is retried while it has no quorum.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Time for which a third copy should wait in a gateway. A longer wait slows the volume's writes.
+pub const TARGET_REPLICA_LAG: Duration = Duration::from_millis(250);
+/// Time for which third copies are kept for a node that answers nothing.
+pub const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns whether each of `durations` is shorter than the next, for `const` assertions.
+pub const fn is_ascending(durations: &[Duration]) -> bool {
+    match durations {
+        [first, rest @ ..] if !rest.is_empty() => {
+            first.as_nanos() < rest[0].as_nanos() && is_ascending(rest)
+        }
+        _ => true,
+    }
+}
+
+// A queued third copy arrives before the node has taken back the credits that it spent.
+const _: () = assert!(is_ascending(&[TARGET_REPLICA_LAG, SILENT_MEMBER_TIMEOUT, CREDIT_TIMEOUT]));
+// A write that waits for a silent member keeps what it has staged on the others.
+const _: () = assert!(is_ascending(&[CALL_TIMEOUT, STAGE_TIMEOUT]));
+// The space of a failed client is free again before a write that waits for it gives up.
+const _: () = assert!(is_ascending(&[CREDIT_TIMEOUT, STAGE_TIMEOUT, SPACE_TIMEOUT]));
+// A live client repeats its accept before a node resolves the record.
+const _: () = assert!(is_ascending(&[MAX_RETRY_DELAY, PENDING_TIMEOUT]));
+// A request outlasts a dead connection, and a lack of space is not reported as an I/O error.
+const _: () =
+    assert!(is_ascending(&[CALL_TIMEOUT, DEAD_PEER_TIMEOUT, SPACE_TIMEOUT, QUORUM_TIMEOUT]));
