@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::AttachEpoch;
+use qblock_protocol::message::block::Shortage;
 use qblock_protocol::message::control::ControlError;
 use qblock_quorum::{CallError, ControllersUnavailable, QuorumError};
 
@@ -38,10 +39,15 @@ pub enum VolumeError {
     #[error("the volume was reverted or detached by force after it was opened; open it again")]
     StaleHandle,
     #[error(
-        "out of space on node {node_name:?}; `qblock status` shows whether a node or controller must \
-         return, or else discard data, delete volumes or add nodes"
+        "out of space on node {node_name:?}: {shortage}; {}", get_remedy(.shortage)
     )]
-    OutOfSpace { node_name: String },
+    OutOfSpace { node_name: String, shortage: Shortage },
+    #[error(
+        "out of space in pool {pool_name:?}: used_bytes={used_bytes} has reached \
+         quota_bytes={quota_bytes}; discard data, delete volumes or snapshots, or raise the quota \
+         with `qblock pool set`"
+    )]
+    PoolFull { pool_name: String, used_bytes: u64, quota_bytes: u64 },
     #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
     ClusterUnreachable(CallError),
     #[error("the controllers did not attach the volume within timeout={timeout:?}")]
@@ -60,6 +66,17 @@ pub enum VolumeError {
     Indeterminate(Box<VolumeError>),
 }
 
+fn get_remedy(shortage: &Shortage) -> &'static str {
+    match shortage {
+        Shortage::Slots { .. } => "discard data, delete volumes or snapshots, or add nodes",
+        Shortage::Rows { .. } => "delete volumes or snapshots, or add nodes",
+        Shortage::RowGrant { .. } => {
+            "if the node is down, start it or remove it; otherwise add nodes"
+        }
+        Shortage::Buffers => "check the node's disk",
+    }
+}
+
 impl VolumeError {
     pub fn kind(&self) -> ErrorKind {
         match self {
@@ -76,7 +93,7 @@ impl VolumeError {
                 | ControlError::VolumeIncomplete { .. }
                 | ControlError::SnapshotNotFound { .. },
             ) => ErrorKind::NotFound,
-            Self::OutOfSpace { .. } => ErrorKind::OutOfSpace,
+            Self::OutOfSpace { .. } | Self::PoolFull { .. } => ErrorKind::OutOfSpace,
             _ => ErrorKind::Io,
         }
     }

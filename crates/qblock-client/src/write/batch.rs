@@ -13,6 +13,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::edit::{BlockEdit, collect_edits};
+use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::reserve::{AttemptError, Retry};
 use crate::VolumeError;
@@ -57,7 +58,12 @@ impl VolumeState {
         let result = self.apply_requests(&batch.requests).await;
         // Some of the merged requests may fit by themselves, or come from a newer handle.
         let needs_separate_attempts = batch.requests.len() > 1
-            && matches!(result, Err(VolumeError::OutOfSpace { .. } | VolumeError::StaleHandle));
+            && matches!(
+                result,
+                Err(VolumeError::OutOfSpace { .. }
+                    | VolumeError::PoolFull { .. }
+                    | VolumeError::StaleHandle)
+            );
         if !needs_separate_attempts {
             self.context.counters.borrow_mut().merged_request_count +=
                 batch.requests.len() as u64 - 1;
@@ -105,7 +111,9 @@ impl VolumeState {
             };
             let needs_delay = match error {
                 // A block with an unknown base counts as new, and overwrites have other limits.
-                VolumeError::OutOfSpace { .. } if !needs_all_bases => {
+                VolumeError::OutOfSpace { .. } | VolumeError::PoolFull { .. }
+                    if !needs_all_bases =>
+                {
                     needs_all_bases = true;
                     false
                 }
@@ -155,6 +163,9 @@ impl VolumeState {
     ) -> Result<(), AttemptError> {
         let (attachment, _drain_guard) = self.acquire_attachment(open_epoch, deadline).await?;
         let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
+        if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
+            self.check_pool_quota()?;
+        }
         let part_lock = self.context.pacer.pace_write(edits, &mut stripes);
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
         Ok(self.commit_stripes(&attachment, rounds, part_lock).await?)

@@ -11,6 +11,7 @@ mod edit;
 mod indeterminate;
 mod pacing;
 mod plan;
+mod pool_quota;
 mod queue;
 mod reserve;
 mod round;

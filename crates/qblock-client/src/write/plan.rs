@@ -25,6 +25,11 @@ pub(super) struct BlockWrite {
 }
 
 impl BlockWrite {
+    /// Returns whether the head layer may own one more block afterwards.
+    pub fn adds_payload(&self) -> bool {
+        !self.is_overwrite && self.proposal.record.kind == RecordKind::Payload
+    }
+
     /// A tombstone that frees a payload needs no space (R14).
     pub fn needs_space(&self) -> bool {
         !self.is_overwrite || self.proposal.record.kind == RecordKind::Payload

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::{BlockError, Release};
+use qblock_protocol::message::block::{BlockError, Release, Shortage};
 use qblock_protocol::{NodeId, QUORUM_SIZE, REPLICA_COUNT, RecordKind, ReservationEpoch};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
@@ -146,7 +146,10 @@ impl Round {
                 } else {
                     Retry::Never
                 };
-                Err(AttemptError { error: self.create_space_error(refusal.node_id), retry })
+                Err(AttemptError {
+                    error: self.create_space_error(refusal.node_id, refusal.to_shortage()),
+                    retry,
+                })
             }
             _ => Ok(()),
         }
@@ -176,14 +179,14 @@ impl Round {
             self.wait_for_third_reservation(start_time.elapsed()).await;
         }
         match (result, self.find_space_refusal()) {
-            (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, _))) => {
+            (Ok(()), None | Some((Retry::AfterRecovery | Retry::AfterOverwrites, ..))) => {
                 self.check_granted_rows(phase)
             }
             (Err(error @ QuorumError::StateChanged), _) | (Err(error), None) => {
                 Err(AttemptError { error: error.into(), retry: Retry::AfterRecovery })
             }
-            (_, Some((retry, node_id))) => {
-                Err(AttemptError { error: self.create_space_error(node_id), retry })
+            (_, Some((retry, node_id, shortage))) => {
+                Err(AttemptError { error: self.create_space_error(node_id, shortage), retry })
             }
         }
     }
@@ -213,10 +216,13 @@ impl Round {
     }
 
     /// Returns the worst out-of-space refusal, with the node that made it.
-    fn find_space_refusal(&self) -> Option<(Retry, NodeId)> {
+    fn find_space_refusal(&self) -> Option<(Retry, NodeId, Shortage)> {
         let mut refusals = Vec::new();
         for (index, block) in self.iter_blocks() {
             for voter in &self.voters {
+                let Some(BlockError::OutOfSpace { shortage, .. }) = voter.get_refusal(index) else {
+                    continue;
+                };
                 let retry = match voter.get_refusal(index) {
                     // An overwrite needs no additional space on the majority that holds the block.
                     Some(BlockError::OutOfSpace { .. }) if block.is_overwrite => {
@@ -236,16 +242,20 @@ impl Round {
                     Some(BlockError::OutOfSpace { .. }) => Retry::Never,
                     _ => continue,
                 };
-                refusals.push((retry, voter.member.node_id));
+                refusals.push((retry, voter.member.node_id, shortage));
             }
         }
         refusals.into_iter().min()
     }
 
-    fn create_space_error(&self, node_id: NodeId) -> VolumeError {
+    fn create_space_error(&self, node_id: NodeId, shortage: Shortage) -> VolumeError {
+        let node_id = match shortage {
+            Shortage::RowGrant { grantor_id, .. } => grantor_id,
+            _ => node_id,
+        };
         let state = self.context.cluster.state();
         let node_name = state.get_node(node_id).map(|node| node.name.clone());
-        VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default() }
+        VolumeError::OutOfSpace { node_name: node_name.unwrap_or_default(), shortage }
     }
 
     /// Releases now, and again after each late reply, because a node can handle a `Release` while

@@ -78,7 +78,13 @@ impl NodeContext {
                 if !is_grant_expected {
                     self.record_space_refusal();
                 }
-                return Err(RowRefusal { is_grant_expected, node_id: grantor.node_id });
+                let granted_rows = (self.get_valid_balance(grantor))
+                    .map_or(0, |balance| balance.borrow().granted_count);
+                return Err(RowRefusal {
+                    is_grant_expected,
+                    node_id: grantor.node_id,
+                    granted_rows,
+                });
             }
         }
         Ok(claim)

@@ -1,6 +1,8 @@
 //! Decides whether a proposal may be stored, and from which space (R2, R3, R14).
 
-use qblock_protocol::message::block::{Admission, BlockError, Proposal, RowRefusal, VoteHeader};
+use qblock_protocol::message::block::{
+    Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
+};
 use qblock_protocol::{
     Ballot, BallotRejected, BlockKey, BlockState, Content, GroupEpoch, RecordKind, VolumeEntry,
 };
@@ -12,8 +14,11 @@ use crate::membership::ReclamationForecast;
 use crate::rows::RowClaim;
 
 /// The sender retries, or completes the write on the other members.
-const BUSY: BlockError =
-    BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true };
+const BUSY: BlockError = BlockError::OutOfSpace {
+    shortage: Shortage::Buffers,
+    is_reclamation_expected: true,
+    is_repair_expected: true,
+};
 
 /// `None` if the key was not new.
 pub(super) type ClaimResult = Result<Option<RowClaim>, RowRefusal>;
@@ -130,7 +135,21 @@ impl NodeContext {
     pub(super) fn refuse_for_space(&self, is_local_reclamation_expected: bool) -> BlockError {
         self.reclaim_session_space();
         let forecast = self.request_reclamation(is_local_reclamation_expected);
+        let usage = self.store.get_usage();
+        let lacks_rows =
+            self.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
+        let shortage = if lacks_rows {
+            Shortage::Rows {
+                used_rows: usage.row_count,
+                granted_rows: usage.promised_row_count,
+                max_rows: usage.max_row_count,
+            }
+        } else {
+            let used_slots = usage.required_slots + usage.reserved_slots;
+            Shortage::Slots { used_slots, capacity_slots: usage.capacity_slots }
+        };
         BlockError::OutOfSpace {
+            shortage,
             is_reclamation_expected: forecast != ReclamationForecast::None,
             is_repair_expected: forecast == ReclamationForecast::Sufficient,
         }
@@ -196,8 +215,9 @@ impl Session {
         let store = &self.node.store;
         let staged_count = (self.space.borrow().staged.iter())
             .filter(|&(&(key, _), block)| block.has_slot && !store.has_slot(key))
-            .filter(|&(&(_, version), block)| {
-                !block.is_write_refused || version == proposal.record.version
+            .filter(|&(&(key, version), block)| {
+                !block.is_write_refused
+                    || (key.volume_id, version) == (proposal.key.volume_id, proposal.record.version)
             })
             .count();
         store.count_transient_slots() as usize > staged_count

@@ -68,11 +68,12 @@ impl NodeContext {
         results: &[Result<(), BlockError>],
     ) {
         let Some(&key) = new_keys.first().filter(|_| age >= PRECEDENCE_AGE) else { return };
-        let has_refusal = |is_reclamation_expected| {
-            results.contains(&Err(BlockError::OutOfSpace {
-                is_reclamation_expected,
-                is_repair_expected: false,
-            }))
+        let has_refusal = |is_expected| {
+            results.iter().any(|result| {
+                matches!(*result, Err(BlockError::OutOfSpace {
+                    is_reclamation_expected, is_repair_expected: false, ..
+                }) if is_reclamation_expected == is_expected)
+            })
         };
         let mut writes = self.sessions.space_queue.0.borrow_mut();
         writes.remove(&key);

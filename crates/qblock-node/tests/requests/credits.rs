@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Admission, BlockError, PollCreditRecall, UpdateCredits};
+use qblock_protocol::message::block::{
+    Admission, BlockError, PollCreditRecall, Shortage, UpdateCredits,
+};
 use qblock_rpc::Connection;
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
@@ -64,13 +66,16 @@ fn revokes_idle_credits_early_only_when_client_ignores_their_recall() {
 
         let first_result = cluster.send_stage(0, &proposal).await;
 
-        assert_eq!(
-            first_result,
-            Err(BlockError::OutOfSpace { is_reclamation_expected: true, is_repair_expected: true })
-        );
+        let shortage = Shortage::Slots { used_slots: 64 - RESERVE_SLOTS, capacity_slots: 64 };
+        let refusal = Err(BlockError::OutOfSpace {
+            shortage,
+            is_reclamation_expected: true,
+            is_repair_expected: true,
+        });
+        assert_eq!(first_result, refusal);
         assert!(idle_connection.call(&PollCreditRecall).await.unwrap());
         sleep(Duration::from_secs(1)).await;
-        assert!(cluster.send_stage(0, &proposal).await.is_err());
+        assert_eq!(cluster.send_stage(0, &proposal).await, refusal);
         assert_eq!(cluster.node(0).get_counters().credit_revocation_count, 1);
         wait_until(|| idle_connection.is_closed()).await;
         assert_eq!(cluster.send_stage(0, &proposal).await, Ok(()));

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release};
+use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release, Shortage};
 use qblock_protocol::{Content, PageMask};
 use tokio::time::sleep;
 
@@ -64,6 +64,7 @@ fn expects_no_reclamation_when_own_staged_blocks_fill_the_node() {
         assert_eq!(
             result,
             Err(BlockError::OutOfSpace {
+                shortage: Shortage::Slots { used_slots: 32 - RESERVE_SLOTS, capacity_slots: 32 },
                 is_reclamation_expected: false,
                 is_repair_expected: false
             })

@@ -116,8 +116,8 @@ pub enum BlockError {
     /// `is_reclamation_expected` is set while drops, returned credits or relocation can free space.
     /// `is_repair_expected` is set if that space also covers all blocks that the node misses, so
     /// that a write may proceed on the other members instead of waiting.
-    #[error("out of space: is_reclamation_expected={is_reclamation_expected}")]
-    OutOfSpace { is_reclamation_expected: bool, is_repair_expected: bool },
+    #[error("out of space: {shortage}")]
+    OutOfSpace { shortage: Shortage, is_reclamation_expected: bool, is_repair_expected: bool },
     /// The node lacks the patch's base or the omitted payload, or the pages failed verification.
     #[error("the node needs the whole block")]
     BlockRequired,
@@ -128,6 +128,26 @@ pub enum BlockError {
     /// The sender repeats the write in two phases.
     #[error("the write relies on a reservation that another member has ended")]
     ReservationFenced,
+}
+
+/// The resource that a node lacks for a block, with its amounts.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum Shortage {
+    #[error(
+        "no slot is free for the block: used_slots={used_slots} of capacity_slots={capacity_slots}, and the rest is the recovery reserve"
+    )]
+    Slots { used_slots: u32, capacity_slots: u32 },
+    #[error(
+        "the record table is full: used_rows={used_rows} and granted_rows={granted_rows} of max_rows={max_rows}"
+    )]
+    Rows { used_rows: u32, granted_rows: u32, max_rows: u32 },
+    /// Names the grantor, not the node that refuses (R16).
+    #[error("its partners have spent the granted_rows={granted_rows} that it keeps for new blocks")]
+    RowGrant { grantor_id: NodeId, granted_rows: u32 },
+    #[error("its log or staging memory is full at the moment")]
+    Buffers,
 }
 
 /// Reads blocks of one stripe through the layer chain that starts at `top_layer_id`.
@@ -260,12 +280,20 @@ pub struct RowRefusal {
     /// Whether the member may soon grant more rows, or be replaced.
     pub is_grant_expected: bool,
     pub node_id: NodeId,
+    pub granted_rows: u32,
+}
+
+impl RowRefusal {
+    pub fn to_shortage(self) -> Shortage {
+        Shortage::RowGrant { grantor_id: self.node_id, granted_rows: self.granted_rows }
+    }
 }
 
 impl From<RowRefusal> for BlockError {
     fn from(refusal: RowRefusal) -> Self {
-        let is_reclamation_expected = refusal.is_grant_expected;
-        Self::OutOfSpace { is_reclamation_expected, is_repair_expected: false }
+        let (shortage, is_reclamation_expected) =
+            (refusal.to_shortage(), refusal.is_grant_expected);
+        Self::OutOfSpace { shortage, is_reclamation_expected, is_repair_expected: false }
     }
 }
 
