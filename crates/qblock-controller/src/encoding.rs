@@ -11,13 +11,15 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Must change with the encoding of any stored type, and with the effect of any command.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     #[error("the checksum does not match, so the data is damaged or of another kind")]
     Damaged,
-    #[error("the data has format_version={0}, and this program reads version {FORMAT_VERSION}")]
+    #[error(
+        "the data has format_version={0}, and this program reads versions 1 to {FORMAT_VERSION}"
+    )]
     UnsupportedVersion(u32),
     #[error("the data is not a value of the expected type: {0}")]
     Malformed(#[from] postcard::Error),
@@ -36,12 +38,22 @@ pub(crate) fn encode_as_hex(value: &impl Serialize) -> String {
     encode_value(value).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+/// Decodes a type whose encoding in version 1 is valid in the current version.
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode_and_migrate(bytes, |value: T| value)
+}
+
+/// Decodes a type that version 1 stored as `V1`.
+pub(crate) fn decode_and_migrate<V1: DeserializeOwned, T: DeserializeOwned>(
+    bytes: &[u8],
+    migrate: impl FnOnce(V1) -> T,
+) -> Result<T, DecodeError> {
     let (version, body) = (bytes.split_first_chunk())
         .filter(|(checksum, rest)| u32::from_le_bytes(**checksum) == crc32_iscsi(rest))
         .and_then(|(_, rest)| rest.split_first_chunk())
         .ok_or(DecodeError::Damaged)?;
     match u32::from_le_bytes(*version) {
+        1 => Ok(migrate(postcard::from_bytes(body)?)),
         FORMAT_VERSION => Ok(postcard::from_bytes(body)?),
         version => Err(DecodeError::UnsupportedVersion(version)),
     }

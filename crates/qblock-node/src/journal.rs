@@ -2,6 +2,7 @@
 //!
 //! A snapshot and a record have one layout: the format version, then a sequence of `Item`s, all
 //! encoded with postcard. A snapshot holds the whole state and contents; a record holds changes.
+//! Each has its own version, so records of version 1 stay until a snapshot replaces them.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
@@ -10,7 +11,7 @@ use std::mem;
 use bytes::Bytes;
 use qblock_protocol::message::block::FenceReservations;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupId, NodeId, Revision, StateUpdate, VolumeId,
+    AttachEpoch, ClusterState, GroupId, NodeId, Revision, StateUpdate, StateUpdateV1, VolumeId,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, Store};
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
 use crate::rows::{LedgerChange, RowLedger};
 
-const JOURNAL_FORMAT_VERSION: u32 = 1;
+const JOURNAL_FORMAT_VERSION: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Item<S, C, D> {
@@ -31,6 +32,8 @@ enum Item<S, C, D> {
 }
 
 type OwnedItem = Item<StateUpdate, Contents, Change>;
+/// An item of format version 1. Its `Contents` and `Change` are valid in the current version.
+type ItemV1 = Item<StateUpdateV1, Contents, Change>;
 type BorrowedItem<'a> = Item<&'a StateUpdate, &'a Contents, &'a Change>;
 
 #[derive(Serialize, Deserialize)]
@@ -131,7 +134,7 @@ impl Journal {
         let mut contents = Contents::default();
         for record in recovery.journal_snapshot.iter().chain(&recovery.journal_records) {
             let (stored_version, mut remainder) = postcard::take_from_bytes(record)?;
-            if stored_version != JOURNAL_FORMAT_VERSION {
+            if !(1..=JOURNAL_FORMAT_VERSION).contains(&stored_version) {
                 let supported_version = JOURNAL_FORMAT_VERSION;
                 return Err(NodeError::UnsupportedJournalVersion {
                     stored_version,
@@ -139,8 +142,8 @@ impl Journal {
                 });
             }
             while !remainder.is_empty() {
-                let item: OwnedItem;
-                (item, remainder) = postcard::take_from_bytes(remainder)?;
+                let item;
+                (item, remainder) = decode_item(stored_version, remainder)?;
                 match item {
                     Item::State(update) => {
                         contents.apply_state(&update);
@@ -240,6 +243,20 @@ impl Journal {
     }
 }
 
+/// Returns the first item of `bytes` in its current form, and the remaining bytes.
+fn decode_item(stored_version: u32, bytes: &[u8]) -> postcard::Result<(OwnedItem, &[u8])> {
+    if stored_version == JOURNAL_FORMAT_VERSION {
+        return postcard::take_from_bytes(bytes);
+    }
+    let (item, remainder) = postcard::take_from_bytes::<ItemV1>(bytes)?;
+    let item = match item {
+        Item::State(update) => Item::State(update.into()),
+        Item::Contents(contents) => Item::Contents(contents),
+        Item::Change(change) => Item::Change(change),
+    };
+    Ok((item, remainder))
+}
+
 fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
     let result = if record.is_empty() {
         postcard::to_stdvec(&(JOURNAL_FORMAT_VERSION, item))
@@ -268,8 +285,8 @@ mod tests {
     const FLOOR: AttachEpoch = AttachEpoch::new(9);
     #[rustfmt::skip]
     const GOLDEN_RECORD: &[u8] = &[
-        1,                         // format version
-        0, 0, 5, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
+        2,                         // format version
+        0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
         2, 1, 7, 8, 9,             // floor
         2, 2, 7, 3,                // swept layers
         2, 0, 1, 4, 5, 6,          // boot
@@ -283,7 +300,7 @@ mod tests {
     ];
     #[rustfmt::skip]
     const GOLDEN_SNAPSHOT: &[u8] = &[
-        1,                         // format version
+        2,                         // format version
         0, 0, 0, 1, 0,             // whole state, with settings at revision 0
     ];
     #[rustfmt::skip]
@@ -344,12 +361,37 @@ mod tests {
     }
 
     #[test]
+    fn recovers_record_of_format_version_1() {
+        #[rustfmt::skip]
+        let record = [
+            1,                             // format version
+            0, 0, 5, 0, 0, 0, 0, 0, 0, 0,  // state update to revision 5
+            1, 1, 7, 1, 8, 9, 1, 7, 3,     // contents: floors and swept layers
+            0, 1, 4, 5, 6, 0, 0,           // contents: membership
+            40, 1, 2, 2, 3, 11,            // contents: reservation bound and fences
+            2, 3, 40,                      // reservation bound
+            2, 4, 2, 3, 11,                // reservation fence
+            2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
+            2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
+            2, 5, 1, 2,                    // removal of the issued rows
+            2, 5, 3, 1, 2, 15,             // unconfirmed rows
+            2, 6, 7, 10, 1, 1, 8, 9,       // default floor with one exception
+        ];
+
+        let journal = recover_journal(&record).unwrap();
+
+        assert_eq!(journal.get_floor(VOLUME_ID, GROUP_ID), FLOOR);
+        assert_eq!(journal.get_floor(VOLUME_ID, GroupId::ZERO), FLOOR.next());
+        assert_eq!(journal.get_swept_layer_count(VOLUME_ID), 3);
+    }
+
+    #[test]
     fn refuses_journal_of_another_format_version() {
-        let result = recover_journal(&[2]);
+        let result = recover_journal(&[3]);
 
         assert!(matches!(
             result,
-            Err(NodeError::UnsupportedJournalVersion { stored_version: 2, .. })
+            Err(NodeError::UnsupportedJournalVersion { stored_version: 3, .. })
         ));
     }
 }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
-use qblock_store::{SpaceClass, SpaceUsage};
+use qblock_protocol::{BLOCK_BYTES, ClusterState};
+use qblock_store::{SpaceClass, SpaceUsage, Store};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -142,6 +142,7 @@ impl NodeContext {
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(self.store.get_max_snapshot_bytes() / 16 * 15),
             min_quota_bytes: self.store.get_min_quota_bytes(),
+            pool_bytes: sum_pool_bytes(&self.store, &self.cluster.state()),
             counters,
             ..NodeReport::default()
         };
@@ -163,6 +164,19 @@ impl NodeContext {
             available_bytes: convert_slots_to_bytes(available_slots),
         }
     }
+}
+
+fn sum_pool_bytes(store: &Store, state: &ClusterState) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::<&String, u64>::new();
+    if !state.pools().is_empty() {
+        for (volume_id, _, counts) in store.list_layer_counts() {
+            if let Some(name) = state.get_volume(volume_id).and_then(|volume| volume.pool.as_ref())
+            {
+                *totals.entry(name).or_default() += convert_slots_to_bytes(counts.slot_count);
+            }
+        }
+    }
+    totals.into_iter().map(|(name, bytes)| (name.clone(), bytes)).collect()
 }
 
 /// Adds the numbers in `value` to `counters`. The names of nested fields are joined by `_`.

@@ -32,6 +32,7 @@ pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, FailureDomains, GroupEntry, Holder, Liveness,
-    Member, NodeEntry, NodeMode, Parent, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised,
-    Revocations, Settings, Snapshot, StateUpdate, VolumeEntry,
+    Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+    Revised, Revocations, Settings, Snapshot, StateUpdate, StateUpdateV1, VolumeEntry,
+    VolumeLimits,
 };

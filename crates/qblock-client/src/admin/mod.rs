@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, ListProcesses,
-    NodeCommand, ProcessStatus, VolumeCommand,
+    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, ListPools,
+    ListProcesses, NodeCommand, PoolStatus, ProcessStatus, VolumeCommand,
 };
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
@@ -87,7 +87,16 @@ impl Admin {
     ///
     /// Returns the volume that the command created, or else the one that it named.
     pub async fn run_command(&self, command: AdminCommand) -> Result<Option<VolumeId>, AdminError> {
-        let request = Administer { request_id: self.cluster.generate_random(), command };
+        self.run_command_in_pool(command, None).await
+    }
+
+    /// Like [`Self::run_command`]. A volume that `command` creates belongs to `pool`.
+    pub async fn run_command_in_pool(
+        &self,
+        command: AdminCommand,
+        pool: Option<String>,
+    ) -> Result<Option<VolumeId>, AdminError> {
+        let request = Administer { request_id: self.cluster.generate_random(), command, pool };
         let reply = self.call_leader(&request).await?;
         self.cluster.merge_state(reply.update.clone());
         self.push_change(&request.command, reply.update).await;
@@ -135,6 +144,10 @@ impl Admin {
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
         let volume = self.fetch_state().await?.find_volume(name).cloned();
         volume.ok_or_else(|| ControlError::VolumeNotFound { name: name.into() }.into())
+    }
+
+    pub async fn fetch_pools(&self) -> Result<Vec<PoolStatus>, AdminError> {
+        self.query_leader(&ListPools).await
     }
 
     /// Lists the running and recently stopped processes. A new leader learns them within seconds.

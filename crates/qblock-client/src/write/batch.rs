@@ -164,7 +164,7 @@ impl VolumeState {
         let (attachment, _drain_guard) = self.acquire_attachment(open_epoch, deadline).await?;
         let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
         if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
-            self.check_pool_quota()?;
+            self.check_pool_quota(edits).await?;
         }
         let part_lock = self.context.pacer.pace_write(edits, &mut stripes);
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;

@@ -1,11 +1,56 @@
-//! The quota of a volume's pool.
+//! Refusal of new blocks in a pool that has reached its quota.
 
+use futures::future::try_join_all;
+use qblock_protocol::message::block::BlockQuery;
+use qblock_protocol::{PageMask, Pool, RecordKind, VolumeEntry};
+use qblock_quorum::{BlockValue, ReadTarget};
+
+use super::edit::BlockEdit;
 use crate::VolumeError;
 use crate::volume_state::VolumeState;
 
 impl VolumeState {
-    /// Admits a write that adds blocks, before it reserves space or sends an accept.
-    pub(super) fn check_pool_quota(&self) -> Result<(), VolumeError> {
-        Ok(())
+    /// Fails if the pool is full and one of `edits` would add to its usage. A discard
+    /// always passes. This sends no message unless the pool is full.
+    pub(super) async fn check_pool_quota(&self, edits: &[BlockEdit]) -> Result<(), VolumeError> {
+        let Err(error) = self.check_pool_space() else { return Ok(()) };
+        let create_query =
+            |block_index| BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
+        let queries: Vec<_> = edits
+            .iter()
+            .filter(|edit| !edit.is_zero)
+            .map(|edit| create_query(edit.block_index))
+            .collect();
+        let reads = queries
+            .chunk_by(|left, right| {
+                left.block_index.to_stripe_index() == right.block_index.to_stripe_index()
+            })
+            .map(|queries| {
+                self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, queries)
+            });
+        let stripes = Box::pin(try_join_all(reads)).await?;
+        let is_overwrite = stripes.iter().all(|stripe| {
+            stripe.blocks.iter().all(|block| is_freed_by_overwrite(&stripe.volume, block))
+        });
+        if is_overwrite { Ok(()) } else { Err(error) }
     }
+
+    /// Fails if the cached state shows that the volume's pool is full.
+    pub fn check_pool_space(&self) -> Result<(), VolumeError> {
+        let state = self.context.cluster.state();
+        let name = state.get_volume(self.volume_id).and_then(|volume| volume.pool.as_ref());
+        match name.and_then(|name| state.pools().get_key_value(name)) {
+            Some((
+                name,
+                &Pool { quota_bytes: Some(quota_bytes), exceeded_bytes: Some(used_bytes) },
+            )) => Err(VolumeError::PoolFull { pool_name: name.clone(), used_bytes, quota_bytes }),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_freed_by_overwrite(volume: &VolumeEntry, block: &BlockValue) -> bool {
+    let mut snapshots = volume.snapshots.iter();
+    block.record.kind == RecordKind::Payload
+        && !snapshots.any(|snapshot| volume.is_in_chain(block.key.layer_id, snapshot.layer_id))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, ControlError, Hold, HoldScope, VolumeCommand,
+    AdminCommand, Administer, ControlError, Hold, HoldScope, VolumeCommand,
 };
 use qblock_protocol::{Role, VolumeEntry};
 
@@ -32,9 +32,10 @@ impl StateMachine {
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
         let AdminRequest { request, unix_seconds, silent_attachment } = request;
-        self.run_once(request.request_id, |machine| match request.command {
+        let Administer { request_id, command, pool } = request;
+        self.run_once(request_id, |machine| match command {
             AdminCommand::CreateVolume { name, size_bytes, is_multi_attach, is_incomplete } => {
-                let volume = VolumeEntry { name, size_bytes, ..VolumeEntry::default() };
+                let volume = VolumeEntry { name, size_bytes, pool, ..VolumeEntry::default() };
                 machine.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
             }
             AdminCommand::CompleteVolume { volume_id, size_bytes } => {
@@ -43,12 +44,13 @@ impl StateMachine {
             AdminCommand::AbortImport { volume_id } => {
                 let name = machine.get_incomplete_volume(volume_id)?.name.clone();
                 let command = VolumeCommand::Delete { is_forced: false };
-                machine.apply_volume_command(name, command, unix_seconds, silent_attachment)
+                machine.apply_volume_command(name, command, None, unix_seconds, silent_attachment)
             }
             AdminCommand::Volume { name, command } => {
-                machine.apply_volume_command(name, command, unix_seconds, silent_attachment)
+                machine.apply_volume_command(name, command, pool, unix_seconds, silent_attachment)
             }
             AdminCommand::Node { name, command } => machine.apply_node_command(&name, command),
+            AdminCommand::Pool { name, command } => machine.apply_pool_command(name, command),
             AdminCommand::ChangeSetting(setting) => {
                 let settings = apply_setting(machine.cluster().settings().clone(), setting)?;
                 machine.state.publish_settings(settings);
@@ -95,6 +97,9 @@ impl StateMachine {
             role != Role::Node || self.find_current_node(name).is_err(),
             "node {name:?} belongs to the cluster; `qblock node remove` also revokes it"
         );
+        if role == Role::Gateway {
+            self.gateway_names.remove(name);
+        }
         self.state.publish_revocation(role, name);
         Ok(Output::Done)
     }

@@ -3,7 +3,9 @@
 use std::iter::successors;
 
 use qblock_protocol::message::control::{ControlError, HolderAction, VolumeCommand};
-use qblock_protocol::{AttachEpoch, Parent, Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
+};
 
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name, validate_volume_size};
@@ -24,6 +26,7 @@ impl StateMachine {
         if self.state.find_volume(&volume.name).is_some() {
             return Err(ControlError::VolumeExists { name: volume.name });
         }
+        volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
         self.check_catalog_limit()?;
         self.last_volume_id = self.last_volume_id.next();
         self.state.publish_volumes([VolumeEntry { volume_id: self.last_volume_id, ..volume }]);
@@ -54,6 +57,7 @@ impl StateMachine {
         &mut self,
         name: String,
         command: VolumeCommand,
+        pool: Option<String>,
         unix_seconds: u64,
         silent_attachment: Option<(VolumeId, AttachEpoch)>,
     ) -> CommandResult {
@@ -76,12 +80,23 @@ impl StateMachine {
                 return Ok(Output::Volume(volume_id));
             }
             VolumeCommand::Clone { snapshot_name, clone_name, is_multi_attach } => {
-                return self.clone_snapshot(&volume, &snapshot_name, clone_name, is_multi_attach);
+                let clone = VolumeEntry {
+                    name: clone_name,
+                    is_multi_attach,
+                    pool,
+                    ..VolumeEntry::default()
+                };
+                return self.clone_snapshot(&volume, &snapshot_name, clone);
             }
             VolumeCommand::Transfer { gateway_name } => {
                 return self.permit_transfer(&volume, gateway_name);
             }
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
+            VolumeCommand::Set { max_iops, max_bandwidth, pool } => {
+                set_limits(&mut volume.limits, max_iops, max_bandwidth)?;
+                volume.pool = pool.unwrap_or(volume.pool);
+                volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
+            }
             VolumeCommand::ForceDetach => {
                 self.raise_attach_epoch(&mut volume);
                 volume.forced_detach_epoch = volume.attach_epoch;
@@ -125,8 +140,7 @@ impl StateMachine {
         &mut self,
         volume: &VolumeEntry,
         snapshot_name: &str,
-        clone_name: String,
-        is_multi_attach: bool,
+        clone: VolumeEntry,
     ) -> CommandResult {
         let snapshot = get_snapshot(volume, snapshot_name)?;
         let ancestors =
@@ -138,11 +152,9 @@ impl StateMachine {
             volume.name
         );
         self.create_volume(VolumeEntry {
-            name: clone_name,
             size_bytes: snapshot.size_bytes,
-            is_multi_attach,
             parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
-            ..VolumeEntry::default()
+            ..clone
         })
     }
 
@@ -232,6 +244,22 @@ fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), Contro
         volume.size_bytes
     );
     volume.size_bytes = size_bytes;
+    Ok(())
+}
+
+fn set_limits(
+    limits: &mut VolumeLimits,
+    max_iops: Option<u64>,
+    max_bandwidth: Option<u64>,
+) -> Result<(), ControlError> {
+    limits.max_iops = max_iops.or(limits.max_iops).filter(|&limit| limit > 0);
+    limits.max_bandwidth = max_bandwidth.or(limits.max_bandwidth).filter(|&limit| limit > 0);
+    let bytes_per_second = limits.max_bandwidth.unwrap_or(u64::MAX);
+    ensure_argument!(
+        bytes_per_second >= BLOCK_BYTES as u64,
+        "a bandwidth of {bytes_per_second} bytes per second is less than one block of 64 KiB; add \
+         a unit, as in 100MiB, or give 0 for no limit"
+    );
     Ok(())
 }
 

@@ -7,11 +7,16 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupEpoch, GroupId, Liveness, Member, NodeId, REPLICA_COUNT,
-    Revision, VolumeId,
+    Revision, StateUpdateV1, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
+use super::version_1::AdminRequestV1;
+
 /// `sender` is the node that sent a request, or `None` for an administrator.
+///
+/// A controller replays its log at each start, so every variant keeps its position, encoding and
+/// effect. Only logs of format version 1 contain those that end in `V1`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     RegisterNode {
@@ -40,13 +45,13 @@ pub(crate) enum Command {
     /// Detaches any holder of the expected epoch uncleanly.
     Attach(Attach),
     Detach(Detach),
-    RenewAttachment {
+    RenewAttachmentV1 {
         detach: Detach,
-        snapshots: Vec<AdminRequest>,
+        snapshots: Vec<AdminRequestV1>,
     },
     /// Clears the unclean marks that were set at or before this revision.
     ClearUncleanMarks(Revision),
-    Administer(AdminRequest),
+    AdministerV1(AdminRequestV1),
     /// Records a refusal by the leader, so that a delayed duplicate of the request is refused too.
     RefuseRequest {
         request_id: u64,
@@ -57,8 +62,21 @@ pub(crate) enum Command {
         node_name: String,
         revision: Revision,
     },
+    RestoreV1(Box<StateUpdateV1>),
     /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
     Restore(Box<ClusterState>),
+    RenewAttachment {
+        detach: Detach,
+        snapshots: Vec<AdminRequest>,
+    },
+    Administer(AdminRequest),
+    /// Records the measured usage of the named pools.
+    SetPoolUsage(Vec<(String, u64)>),
+    /// Adds a gateway to those that are expected to run, or removes it.
+    SetGatewayPresence {
+        name: String,
+        is_present: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,4 +103,5 @@ pub(crate) enum Output {
         attach_epoch: AttachEpoch,
         action: HolderAction,
     },
+    Pools,
 }

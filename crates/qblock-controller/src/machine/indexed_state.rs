@@ -6,7 +6,7 @@ use std::sync::Arc;
 use postcard::ser_flavors::Size;
 use postcard::serialize_with_flavor;
 use qblock_protocol::{
-    ClusterState, DeletedVolumes, GroupEntry, GroupId, NodeEntry, NodeId, Revised, Revision,
+    ClusterState, DeletedVolumes, GroupEntry, GroupId, NodeEntry, NodeId, Pools, Revised, Revision,
     Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
@@ -55,7 +55,8 @@ impl IndexedState {
     pub fn estimate_encoded_bytes(&self) -> u64 {
         let node_sizes = self.cluster.iter_nodes().map(measure_encoded_bytes);
         let map_bytes = self.cluster.group_count() as usize * ENCODED_GROUP_BYTES;
-        (node_sizes.sum::<usize>() + map_bytes + self.catalog_bytes) as u64
+        let pool_bytes = measure_encoded_bytes(self.cluster.pools());
+        (node_sizes.sum::<usize>() + map_bytes + pool_bytes + self.catalog_bytes) as u64
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -80,6 +81,7 @@ impl IndexedState {
                 .filter(|volume| volume.revision == update.revision);
             result.volumes.extend(volumes.cloned());
             result.settings = update.settings.clone().or(result.settings);
+            result.pools = update.pools.clone().or(result.pools);
             if let Some(deleted) = &update.deleted_volumes {
                 let merged = result.deleted_volumes.get_or_insert_default();
                 merged.revision = deleted.revision;
@@ -97,6 +99,11 @@ impl IndexedState {
     pub(super) fn publish_settings(&mut self, value: Settings) {
         let settings = Some(Revised { revision: self.get_next_revision(), value });
         self.publish_update(StateUpdate { settings, ..StateUpdate::default() });
+    }
+
+    pub(super) fn publish_pools(&mut self, value: Pools) {
+        let pools = Some(Revised { revision: self.get_next_revision(), value });
+        self.publish_update(StateUpdate { pools, ..StateUpdate::default() });
     }
 
     pub(super) fn publish_nodes(&mut self, mut nodes: Vec<NodeEntry>) {

@@ -7,21 +7,24 @@ mod command;
 mod group;
 mod indexed_state;
 mod node;
+mod pool;
 mod restore;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod version_1;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qblock_protocol::message::control::{ControlError, HoldScope};
-use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, VolumeId};
+use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, StateUpdate, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
 pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
+pub(crate) use self::version_1::StateMachineV1;
 use crate::witness::WitnessTable;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,11 +48,13 @@ pub(crate) struct StateMachine {
     result_order: VecDeque<u64>,
     /// Set once a node has shown a revision that this state has not issued.
     loss_evidence: Option<String>,
+    /// Gateways that are expected to run.
+    gateway_names: BTreeSet<String>,
 }
 
 impl StateMachine {
     pub fn apply_command(&mut self, command: Command) -> CommandResult {
-        if !matches!(command, Command::Restore(_)) {
+        if !matches!(command, Command::Restore(_) | Command::RestoreV1(_)) {
             self.check_not_lost()?;
         }
         match command {
@@ -83,6 +88,18 @@ impl StateMachine {
                 self.check_revision(&node_name, revision)?;
             }
             Command::Restore(cluster) => self.restore_state(*cluster)?,
+            Command::SetPoolUsage(usages) => self.set_pool_usage(usages),
+            Command::SetGatewayPresence { name, is_present: true } => {
+                self.gateway_names.insert(name);
+            }
+            Command::SetGatewayPresence { name, is_present: false } => {
+                self.gateway_names.remove(&name);
+            }
+            Command::RenewAttachmentV1 { detach, snapshots } => {
+                self.renew_attachment(detach, snapshots.into_iter().map(Into::into).collect())?;
+            }
+            Command::AdministerV1(request) => return self.apply_admin_request(request.into()),
+            Command::RestoreV1(state) => self.restore_state(StateUpdate::from(*state).into())?,
         }
         Ok(Output::Done)
     }
@@ -97,6 +114,11 @@ impl StateMachine {
 
     pub fn witnesses(&self) -> &WitnessTable {
         &self.witnesses
+    }
+
+    #[allow(dead_code)]
+    pub fn iter_gateway_names(&self) -> impl Iterator<Item = &String> {
+        self.gateway_names.iter()
     }
 
     pub fn are_groups_placed(&self) -> bool {

@@ -9,8 +9,8 @@ use qblock_protocol::{
     AttachEpoch, GroupEpoch, GroupId, Holder, Incarnation, Member, NodeId, VolumeId,
 };
 
-use super::{AdminRequest, Command, StateMachine};
-use crate::encoding::{decode_value, encode_as_hex, encode_value};
+use super::{AdminRequest, Command, StateMachine, StateMachineV1};
+use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value};
 
 /// Returns commands that together fill every collection of the state.
 fn create_commands() -> Vec<Command> {
@@ -51,7 +51,7 @@ fn create_commands() -> Vec<Command> {
         groups: vec![(GroupId::ZERO, GroupEpoch::new(1))],
     });
     commands.extend((0..).zip(admin_commands).map(|(request_id, command)| {
-        let request = Administer { request_id, command };
+        let request = Administer { request_id, command, pool: None };
         Command::Administer(AdminRequest { request, unix_seconds: 1000, silent_attachment: None })
     }));
     commands.extend([2, 3].map(|epoch| {
@@ -78,12 +78,34 @@ fn apply_commands(commands: Vec<Command>) -> StateMachine {
 
 /// The file has one line for each command, and a last line for the resulting state.
 #[test]
-fn encodes_commands_and_their_result_as_in_format_version_1() {
+fn encodes_commands_and_their_result_as_in_format_version_2() {
     let mut lines: Vec<_> = create_commands().iter().map(encode_as_hex).collect();
     lines.push(encode_as_hex(&apply_commands(create_commands())));
 
     let actual = lines.join("\n") + "\n";
-    assert!(actual == include_str!("../../tests/golden/machine-v1.hex"), "actual:\n{actual}");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/machine-v2.hex");
+    if std::env::var_os("QBLOCK_UPDATE_GOLDEN").is_some() {
+        std::fs::write(path, &actual).unwrap();
+    }
+    assert!(actual == std::fs::read_to_string(path).unwrap(), "actual:\n{actual}");
+}
+
+fn parse_hex(line: &str) -> Vec<u8> {
+    let parse_byte = |index| u8::from_str_radix(&line[index..index + 2], 16).unwrap();
+    (0..line.len()).step_by(2).map(parse_byte).collect()
+}
+
+#[test]
+fn reaches_migrated_snapshot_by_replaying_log_of_format_version_1() {
+    let mut lines: Vec<_> =
+        include_str!("../../tests/golden/machine-v1.hex").lines().map(parse_hex).collect();
+    let migrate = |machine: StateMachineV1| StateMachine::from(machine);
+    let migrated = decode_and_migrate(&lines.pop().unwrap(), migrate).unwrap();
+
+    let replayed = apply_commands(lines.iter().map(|line| decode_value(line).unwrap()).collect());
+
+    assert_eq!(encode_as_hex(&replayed), encode_as_hex(&migrated));
+    assert_eq!(migrated.state().find_volume("v").unwrap().snapshots[0].name, "s");
 }
 
 #[test]

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::TypeConfig;
 use super::database::{DatabaseError, Mutation};
 use super::storage::Storage;
-use crate::encoding::{DecodeError, decode_value, encode_value};
-use crate::machine::{Output, StateMachine};
+use crate::encoding::{DecodeError, decode_and_migrate, decode_value, encode_value};
+use crate::machine::{Output, StateMachine, StateMachineV1};
 
 /// Its data is an encoded [`AppliedState`].
 pub(super) type Snapshot = SnapshotOf<TypeConfig, Bytes>;
@@ -27,6 +27,12 @@ struct AppliedState {
     last_log_id: Option<LogIdOf<TypeConfig>>,
     last_membership: StoredMembershipOf<TypeConfig>,
     machine: StateMachine,
+}
+
+fn decode_state(bytes: &[u8]) -> Result<AppliedState, DecodeError> {
+    decode_and_migrate(bytes, |(last_log_id, last_membership, machine): (_, _, StateMachineV1)| {
+        AppliedState { last_log_id, last_membership, machine: machine.into() }
+    })
 }
 
 /// Verifies `bytes`, and reads the snapshot's metadata from the first two fields.
@@ -44,7 +50,7 @@ pub(super) struct StateStore {
 impl StateStore {
     /// Starts from the stored snapshot.
     pub fn new(storage: Rc<Storage>) -> Result<Self, DatabaseError> {
-        let state = storage.borrow_contents().snapshot.as_deref().map(decode_value).transpose()?;
+        let state = storage.borrow_contents().snapshot.as_deref().map(decode_state).transpose()?;
         Ok(Self { storage, state: Rc::new(RefCell::new(state.unwrap_or_default())) })
     }
 
@@ -118,7 +124,7 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         _: &SnapshotMetaOf<TypeConfig>,
         bytes: Bytes,
     ) -> io::Result<()> {
-        let state = decode_value(&bytes).map_err(io::Error::other)?;
+        let state = decode_state(&bytes).map_err(io::Error::other)?;
         self.storage.write_durably(vec![Mutation::ReplaceSnapshot(bytes)]).await?;
         self.state.replace(state);
         Ok(())

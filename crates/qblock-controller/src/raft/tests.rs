@@ -30,7 +30,7 @@ async fn passes_storage_test_suite_of_openraft() {
 
 /// The bytes include openraft's own types, so an upgrade of it can change them.
 #[test]
-fn encodes_metadata_and_entry_as_in_format_version_1() {
+fn encodes_metadata_and_entry_as_in_format_versions_1_and_2() {
     let vote = VoteOf::<TypeConfig>::new_committed(2, 7);
     let log_id = LogId::new(vote.leader_id, 9);
     let mut metadata =
@@ -43,26 +43,24 @@ fn encodes_metadata_and_entry_as_in_format_version_1() {
     let encoded =
         [encode_as_hex(&metadata), encode_as_hex(&EntryOf::<TypeConfig> { log_id, payload })];
 
+    // The first 8 bytes are the checksum and the version.
     assert_eq!(
-        encoded,
-        [
-            "88644a47010000000701000000010005010801000500010207010102070900",
-            "50dfddaf01000000020709020101070107016e0161"
-        ]
+        encoded.each_ref().map(|hex| &hex[16..]),
+        ["0701000000010005010801000500010207010102070900", "020709020101070107016e0161"]
     );
 }
 
 #[test]
 fn refuses_database_of_later_format_version_without_treating_it_as_damaged() {
     let directory = TempDir::new().unwrap();
-    let version = 2u32.to_le_bytes();
+    let version = 3u32.to_le_bytes();
     let metadata = [crc_fast::crc32_iscsi(&version).to_le_bytes(), version].concat();
     Database::open(directory.path()).unwrap().write_batch(&metadata, Vec::new()).unwrap();
 
     let error = Storage::open(directory.path()).err();
 
     let Some(DatabaseError::Io(error)) = error else { panic!("error={error:?}") };
-    assert!(error.to_string().contains("format_version=2"), "error={error}");
+    assert!(error.to_string().contains("format_version=3"), "error={error}");
 }
 
 #[test]

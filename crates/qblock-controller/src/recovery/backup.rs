@@ -1,12 +1,12 @@
 //! A copy of the cluster map, the catalog and the settings, as a file's content.
 
 use qblock_protocol::message::control::FetchLatestState;
-use qblock_protocol::{ClusterId, ClusterState, Revision};
+use qblock_protocol::{ClusterId, ClusterState, Revision, StateUpdate, StateUpdateV1};
 use qblock_quorum::Cluster;
 use serde::{Deserialize, Serialize};
 
 use super::RecoveryError;
-use crate::encoding::{decode_value, encode_value};
+use crate::encoding::{decode_and_migrate, encode_value};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Backup {
@@ -26,7 +26,10 @@ impl Backup {
 
     /// Fails unless `bytes` is an intact backup of the cluster `expected`.
     pub fn from_bytes(bytes: &[u8], expected: ClusterId) -> Result<Self, RecoveryError> {
-        let backup: Self = decode_value(bytes)?;
+        let backup = decode_and_migrate(bytes, |(cluster_id, state): (_, StateUpdateV1)| Self {
+            cluster_id,
+            state: StateUpdate::from(state).into(),
+        })?;
         if backup.cluster_id != expected {
             return Err(RecoveryError::OtherCluster { expected, actual: backup.cluster_id });
         }

@@ -170,6 +170,7 @@ impl Leader {
         match output {
             Output::Node(member) => update.nodes.extend(state.get_node(member.node_id).cloned()),
             Output::Settings => update.settings = state.create_update(Revision::ZERO).settings,
+            Output::Pools => update.pools = state.create_update(Revision::ZERO).pools,
             _ => {}
         }
         if is_revocation {

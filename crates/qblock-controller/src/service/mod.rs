@@ -6,6 +6,7 @@ mod group;
 mod leader;
 mod liveness;
 mod node;
+mod pool;
 mod process;
 mod rates;
 mod replica;
@@ -104,6 +105,7 @@ impl Service {
             .add_leader_route(Leader::handle_administer)
             .add_leader_route(Leader::handle_report_process)
             .add_leader_route(Leader::handle_list_processes)
+            .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)

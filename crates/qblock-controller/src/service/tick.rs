@@ -16,6 +16,7 @@ impl Leader {
             Self::plan_liveness,
             Self::plan_mark_clearing,
             Self::plan_witnesses,
+            Self::plan_pool_usage,
         ] {
             if let Some(command) = plan_command(self) {
                 self.commit(command).await?;

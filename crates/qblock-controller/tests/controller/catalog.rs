@@ -16,7 +16,8 @@ const DELETE: VolumeCommand = VolumeCommand::Delete { is_forced: false };
 async fn ignores_delayed_duplicate_of_creation_after_deletion() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;
-        let request = Administer { request_id: 7, command: build_creation("disk", false) };
+        let request =
+            Administer { request_id: 7, command: build_creation("disk", false), pool: None };
         let first_id = cluster.0.call_leader(&request).await.unwrap().volume_id.unwrap();
         cluster.change_volume("disk", DELETE).await.unwrap();
         cluster.log.rotate_leader();
@@ -61,7 +62,7 @@ async fn refuses_delayed_duplicate_of_refused_deletion() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;
         let command = AdminCommand::Volume { name: "disk".into(), command: DELETE };
-        let request = Administer { request_id: 7, command };
+        let request = Administer { request_id: 7, command, pool: None };
         let first_error = cluster.0.call_leader(&request).await.unwrap_err();
         cluster.create_volume("disk").await;
 
@@ -221,7 +222,7 @@ async fn refuses_volume_deletion_by_node_or_gateway() {
         let cluster = TestCluster::start(3, 4).await;
         cluster.create_volume("disk").await;
         let command = AdminCommand::Volume { name: "disk".into(), command: DELETE };
-        let request = Administer { request_id: 7, command };
+        let request = Administer { request_id: 7, command, pool: None };
 
         for role in [Role::Node, Role::Gateway] {
             for connection in

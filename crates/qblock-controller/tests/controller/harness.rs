@@ -137,7 +137,8 @@ impl TestAdmin {
         &self,
         command: AdminCommand,
     ) -> Result<Option<VolumeId>, ControlError> {
-        let request = Administer { request_id: self.0.cluster.generate_random(), command };
+        let request =
+            Administer { request_id: self.0.cluster.generate_random(), command, pool: None };
         Ok(self.0.call_leader(&request).await?.volume_id)
     }
 

@@ -37,7 +37,7 @@ pub(super) async fn handle_push_state(session: Rc<Session>, PushState { mut upda
     // No request depends on a deletion, setting or revocation, so only their authors may push them.
     if !matches!(role, Role::Controller | Role::Admin) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
-        update.revision = Revision::ZERO;
+        (update.pools, update.revision) = (None, Revision::ZERO);
     }
     if role == Role::Gateway {
         if node.cluster.state().group_count() > 0 && !is_safe_update(&node.cluster.state(), &update)

@@ -7,9 +7,11 @@ mod deleted;
 mod failure_domain;
 mod group;
 mod node;
+mod pool;
 mod revocations;
 mod settings;
 mod update;
+mod version_1;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -24,10 +26,12 @@ pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };
 pub use self::node::{Liveness, NodeEntry, NodeMode};
+pub use self::pool::{Pool, Pools};
 pub use self::revocations::Revocations;
 pub use self::settings::Settings;
 pub use self::update::{Revised, StateUpdate};
-pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry};
+pub use self::version_1::StateUpdateV1;
+pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits};
 use crate::{GroupId, NodeId, Revision, VolumeId};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
@@ -48,6 +52,7 @@ pub struct ClusterState {
     volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
     deleted_volumes: Revised<DeletedVolumes>,
     revocations: Revised<Revocations>,
+    pools: Revised<Pools>,
 }
 
 impl ClusterState {
@@ -67,6 +72,10 @@ impl ClusterState {
 
     pub fn revocations(&self) -> &Revocations {
         &self.revocations.value
+    }
+
+    pub fn pools(&self) -> &Pools {
+        &self.pools.value
     }
 
     /// Zero until the controllers have placed the groups.
@@ -150,6 +159,7 @@ impl ClusterState {
             deleted_volumes: is_changed(self.deleted_volumes.revision)
                 .then(|| self.deleted_volumes.clone()),
             revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
+            pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
         }
     }
 
@@ -188,6 +198,10 @@ impl ClusterState {
         update.settings.take_if(|settings| settings.revision <= self.settings.revision);
         if let Some(settings) = &update.settings {
             self.settings = settings.clone();
+        }
+        update.pools.take_if(|pools| pools.revision <= self.pools.revision);
+        if let Some(pools) = &update.pools {
+            self.pools = pools.clone();
         }
         update.nodes.retain(|node| {
             let is_newer =

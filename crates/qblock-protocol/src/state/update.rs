@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DeletedVolumes, GroupEntry, NodeEntry, Revocations, Settings, VolumeEntry};
+use super::{DeletedVolumes, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry};
 use crate::{GroupId, Revision};
 
 /// A value with the revision at which the controllers last changed it.
@@ -29,6 +29,7 @@ pub struct StateUpdate {
     pub volumes: Vec<Arc<VolumeEntry>>,
     pub deleted_volumes: Option<Revised<DeletedVolumes>>,
     pub revocations: Option<Revised<Revocations>>,
+    pub pools: Option<Revised<Pools>>,
 }
 
 impl StateUpdate {
@@ -41,6 +42,7 @@ impl StateUpdate {
             && self.volumes.is_empty()
             && self.deleted_volumes.is_none()
             && self.revocations.is_none()
+            && self.pools.is_none()
     }
 
     pub(super) fn find_highest_revision(&self) -> Revision {
@@ -50,6 +52,7 @@ impl StateUpdate {
             .chain(self.settings.iter().map(|settings| settings.revision))
             .chain(self.deleted_volumes.iter().map(|deleted| deleted.revision))
             .chain(self.revocations.iter().map(|revocations| revocations.revision))
+            .chain(self.pools.iter().map(|pools| pools.revision))
             .fold(self.revision, Revision::max)
     }
 }

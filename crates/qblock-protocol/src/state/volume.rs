@@ -1,6 +1,6 @@
 //! A volume's catalog entry, and reachability across its layers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +23,21 @@ pub struct Parent {
 }
 
 /// The client that may write under a volume's current attach epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holder {
     /// Name of the gateway or other client. A restarted gateway keeps it.
     pub name: String,
     /// Random value that distinguishes the client instances of one name.
     pub session_id: u64,
+}
+
+/// Upper bounds of a volume's request rate, which each gateway enforces. Each is above zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeLimits {
+    /// Requests per second.
+    pub max_iops: Option<u64>,
+    /// Bytes read and written per second.
+    pub max_bandwidth: Option<u64>,
 }
 
 /// Every change of `head_layer_id` or `branches`, and every unclean detach, raises `attach_epoch`.
@@ -60,6 +69,13 @@ pub struct VolumeEntry {
     pub branches: BTreeMap<LayerId, LayerId>,
     pub snapshots: Vec<Snapshot>,
     pub parent: Option<Parent>,
+    /// Whether the volume had a parent, whose blocks were copied into layer 0 after its seal.
+    pub is_flattened: bool,
+    /// Gateways on which a revert or detach was forced. They cannot attach until an unlock.
+    pub locked_gateways: BTreeSet<String>,
+    /// Name of the pool whose quota the volume's blocks count against.
+    pub pool: Option<String>,
+    pub limits: VolumeLimits,
 }
 
 impl VolumeEntry {

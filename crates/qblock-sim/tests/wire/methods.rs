@@ -50,6 +50,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, FenceReservations, ReadThrough, PollCreditRecall;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
+        ListPools,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, PrepareRebuild, RestoreState, RemoveController;

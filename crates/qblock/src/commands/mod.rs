@@ -13,6 +13,7 @@ mod maintenance;
 mod monitor;
 mod node;
 mod node_service;
+mod pool;
 mod snapshot;
 mod status;
 mod usage;
@@ -53,6 +54,9 @@ enum Command {
     /// Create, list, revert to and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Create, list and delete pools, and set their quotas
+    #[command(subcommand)]
+    Pool(pool::Command),
     /// Show the cluster's health, the reasons for it, and each node's space
     Status,
     /// Read every node's actual copies and count the missing and corrupt ones
@@ -103,6 +107,7 @@ impl Command {
             Self::Cluster(command) => command.run(options).await,
             Self::Volume(command) => command.run(options).await,
             Self::Snapshot(command) => command.run(options).await,
+            Self::Pool(command) => command.run(options).await,
             Self::Status => status::print_status(options).await,
             Self::Fsck => fsck::check_cluster(options).await,
             Self::Block(command) => command.run(options).await,

@@ -1,9 +1,9 @@
 //! `qblock volume`.
 
 use anyhow::{Result, ensure};
-use clap::Subcommand;
+use clap::{ArgGroup, Subcommand};
 use qblock_client::admin::Admin;
-use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::{AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId};
 use serde::Serialize;
 
@@ -26,6 +26,9 @@ pub enum Command {
         /// Let several gateways write in turn, instead of refusing all but the first
         #[arg(long)]
         multi_attach: bool,
+        /// Pool whose quota the volume's blocks count against
+        #[arg(long, value_parser = parse_name)]
+        pool: Option<String>,
     },
     /// List the volumes
     List,
@@ -55,6 +58,24 @@ pub enum Command {
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
+    /// Limit a volume's request rate, or move it to a pool
+    #[command(group = ArgGroup::new("values").required(true).multiple(true))]
+    Set {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Requests per second; 0 removes the limit
+        #[arg(long, value_name = "COUNT", group = "values")]
+        max_iops: Option<u64>,
+        /// Bytes read and written per second, such as 100MiB; 0 removes the limit
+        #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth, group = "values")]
+        max_bandwidth: Option<u64>,
+        /// Pool whose quota the volume's blocks count against
+        #[arg(long, value_parser = parse_name, group = "values")]
+        pool: Option<String>,
+        /// Take the volume out of its pool
+        #[arg(long, conflicts_with = "pool", group = "values")]
+        no_pool: bool,
+    },
     /// Create a writable volume that shares the blocks of a snapshot
     Clone {
         #[arg(value_name = "NAME@SNAPSHOT")]
@@ -64,6 +85,9 @@ pub enum Command {
         /// Let several gateways write in turn, instead of refusing all but the first
         #[arg(long)]
         multi_attach: bool,
+        /// Pool whose quota the volume's blocks count against
+        #[arg(long, value_parser = parse_name)]
+        pool: Option<String>,
     },
     /// Create a volume from a raw image
     Import(ImportOptions),
@@ -94,8 +118,14 @@ impl Command {
             Self::List => return print_volume_list(options, &admin).await,
             Self::Info { name } => return print_volume_info(options, &admin, &name).await,
             Self::Usage(arguments) => return print_usage(options, &admin, arguments).await,
-            Self::Create { name, size, multi_attach } => {
-                admin.create_volume(&name, size, multi_attach).await?;
+            Self::Create { name, size, multi_attach, pool } => {
+                let command = AdminCommand::CreateVolume {
+                    name: name.clone(),
+                    size_bytes: size,
+                    is_multi_attach: multi_attach,
+                    is_incomplete: false,
+                };
+                admin.run_command_in_pool(command, pool).await?;
                 format!("Created volume {name:?} of {}.", format_size(size))
             }
             Self::Delete { name, yes, force } => {
@@ -107,13 +137,20 @@ impl Command {
                 admin.change_volume(&name, VolumeCommand::Resize { size_bytes: size }).await?;
                 format!("Resized volume {name:?} to {}.", format_size(size))
             }
-            Self::Clone { source, new_name, multi_attach } => {
+            Self::Set { name, max_iops, max_bandwidth, pool, no_pool } => {
+                let pool = (no_pool || pool.is_some()).then_some(pool);
+                let command = VolumeCommand::Set { max_iops, max_bandwidth, pool };
+                admin.change_volume(&name, command).await?;
+                format!("Changed volume {name:?}.")
+            }
+            Self::Clone { source, new_name, multi_attach, pool } => {
                 let command = VolumeCommand::Clone {
                     snapshot_name: source.snapshot.clone(),
                     clone_name: new_name.clone(),
                     is_multi_attach: multi_attach,
                 };
-                admin.change_volume(&source.volume, command).await?;
+                let command = AdminCommand::Volume { name: source.volume.clone(), command };
+                admin.run_command_in_pool(command, pool).await?;
                 format!("Created volume {new_name:?} as a clone of {source}.")
             }
             Self::Import(import_options) => import_volume(&admin, import_options).await?,
@@ -135,6 +172,10 @@ impl Command {
     }
 }
 
+fn parse_bandwidth(text: &str) -> Result<u64, String> {
+    parse_size(text.trim().trim_end_matches("/s"))
+}
+
 #[derive(Serialize)]
 struct VolumeReport {
     name: String,
@@ -150,6 +191,10 @@ struct VolumeReport {
     /// `NAME@SNAPSHOT` if the volume is a clone.
     parent: Option<String>,
     snapshots: Vec<String>,
+    pool: Option<String>,
+    max_iops: Option<u64>,
+    /// Bytes per second.
+    max_bandwidth: Option<u64>,
 }
 
 impl VolumeReport {
@@ -171,6 +216,9 @@ impl VolumeReport {
             attach_epoch: volume.attach_epoch,
             parent,
             snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
+            pool: volume.pool.clone(),
+            max_iops: volume.limits.max_iops,
+            max_bandwidth: volume.limits.max_bandwidth,
         }
     }
 
@@ -200,9 +248,10 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
                 volume.describe_state(),
                 volume.snapshots.len().to_string(),
                 volume.describe_parent(),
+                volume.pool.clone().unwrap_or("-".into()),
             ]
         });
-        format_table(["NAME", "SIZE", "STATE", "SNAPSHOTS", "PARENT"], rows)
+        format_table(["NAME", "SIZE", "STATE", "SNAPSHOTS", "PARENT", "POOL"], rows)
     })
 }
 
@@ -211,6 +260,7 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
     let report = VolumeReport::new(&admin.cluster().state(), &volume);
     let format_exact_size =
         |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
+    let format_bandwidth = |bytes| format!("{}/s", format_size(bytes));
     options.output.print_report(&report, |volume| {
         format_fields([
             ("Name", volume.name.clone()),
@@ -220,6 +270,9 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
             ("Multi-attach", volume.multi_attach.to_string()),
             ("Parent", volume.describe_parent()),
             ("Snapshots", format_list(&volume.snapshots)),
+            ("Pool", volume.pool.clone().unwrap_or("-".into())),
+            ("Max IOPS", volume.max_iops.map_or("-".into(), |count| count.to_string())),
+            ("Max bandwidth", volume.max_bandwidth.map_or("-".into(), format_bandwidth)),
         ])
     })
 }

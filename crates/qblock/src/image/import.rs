@@ -40,6 +40,9 @@ pub struct ImportOptions {
     /// Let several gateways write in turn, instead of refusing all but the first
     #[arg(long)]
     multi_attach: bool,
+    /// Pool whose quota the volume's blocks count against
+    #[arg(long, value_parser = parse_name)]
+    pool: Option<String>,
 }
 
 /// Returns the confirmation for the user. On failure, deletes the volume again.
@@ -70,7 +73,8 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         is_multi_attach: options.multi_attach,
         is_incomplete: true,
     };
-    let volume_id = admin.run_command(command).await?.context("the reply names no volume")?;
+    let volume_id = admin.run_command_in_pool(command, options.pool.clone()).await?;
+    let volume_id = volume_id.context("the reply names no volume")?;
     let config = ClientConfig { name: "import".into(), ..ClientConfig::default() };
     let client = Client::new(admin.cluster().clone(), config);
     let fill_volume = async {

@@ -15,17 +15,20 @@ pub struct Administer {
     /// Random value, new for each command and the same in each repetition.
     pub request_id: u64,
     pub command: AdminCommand,
+    /// Pool of the volume that `command` creates.
+    pub pool: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdminReply {
     /// The volume that the command created, or else the one that it named.
     pub volume_id: Option<VolumeId>,
-    /// Current entries of that volume and its parents, of the named node, or of the settings or
-    /// revocations. It also has one group, to whose members the caller pushes it.
+    /// Current entries of that volume and its parents, of the named node, or of the settings,
+    /// pools or revocations. It also has one group, to whose members the caller pushes it.
     pub update: StateUpdate,
 }
 
+/// The controllers' log stores this type and those in it, so a new variant must be the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminCommand {
     /// An import sets `is_incomplete`, and ends with `CompleteVolume` or `AbortImport`.
@@ -68,6 +71,23 @@ pub enum AdminCommand {
         role: Role,
         name: String,
     },
+    Pool {
+        name: String,
+        command: PoolCommand,
+    },
+}
+
+/// A `quota_bytes` of zero means no quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PoolCommand {
+    Create {
+        quota_bytes: u64,
+    },
+    SetQuota {
+        quota_bytes: u64,
+    },
+    /// Refused while the pool has volumes.
+    Delete,
 }
 
 /// `is_forced` detaches a holder that has the volume open, instead of failing with `VolumeInUse`.
@@ -103,6 +123,12 @@ pub enum VolumeCommand {
         snapshot_name: String,
         clone_name: String,
         is_multi_attach: bool,
+    },
+    /// Changes each value that is given. Zero removes a limit, and `Some(None)` leaves the pool.
+    Set {
+        max_iops: Option<u64>,
+        max_bandwidth: Option<u64>,
+        pool: Option<Option<String>>,
     },
 }
 

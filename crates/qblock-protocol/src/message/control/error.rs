@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupEpoch, GroupId, Member, NodeId, VolumeId};
 
-/// A refused request changed nothing.
+/// A refused request changed nothing. The controllers store this type, so a new variant must be
+/// the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum ControlError {
     #[error("{0}")]
@@ -54,6 +55,8 @@ pub enum ControlError {
     HasClones { name: String, clone_count: u32, clone_names: Vec<String> },
     #[error("no running gateway is named {name:?}; the gateways are {gateway_names:?}")]
     GatewayNotFound { name: String, gateway_names: Vec<String> },
+    #[error("no pool is named {name:?}; see `qblock pool list`")]
+    PoolNotFound { name: String },
 }
 
 /// Why one replica set change did not start.

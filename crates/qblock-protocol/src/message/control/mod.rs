@@ -7,6 +7,7 @@ mod attachment;
 mod error;
 mod group;
 mod node;
+mod pool;
 mod process;
 mod recovery;
 mod status;
@@ -16,7 +17,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::admin::{
-    AdminCommand, AdminReply, Administer, HoldScope, NodeCommand, Setting, VolumeCommand,
+    AdminCommand, AdminReply, Administer, HoldScope, NodeCommand, PoolCommand, Setting,
+    VolumeCommand,
 };
 pub use self::attachment::{
     Attach, AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
@@ -31,6 +33,7 @@ pub use self::node::{
     FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
     SpaceReport, SpaceSummary,
 };
+pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
     GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess,
 };
@@ -49,6 +52,7 @@ define_methods! {
     103: Administer => ControlReply<AdminReply>, [Admin];
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
+    106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
 
     110: RegisterNode => ControlReply<Member>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];

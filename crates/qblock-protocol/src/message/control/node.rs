@@ -84,6 +84,8 @@ pub struct NodeReport {
     pub min_quota_bytes: u64,
     /// Sentences for the operator that say what the node is waiting for.
     pub wait_reasons: Vec<String>,
+    /// Size of the required copies of each pool that has any.
+    pub pool_bytes: BTreeMap<String, u64>,
     /// Totals since the node started, by name.
     pub counters: BTreeMap<String, u64>,
 }

@@ -1,0 +1,81 @@
+//! The usage of each pool, from the nodes' reports.
+
+use std::collections::BTreeMap;
+
+use qblock_protocol::message::control::{ListPools, PoolStatus};
+use qblock_protocol::{Liveness, NodeMode};
+use qblock_rpc::ServerConnection;
+
+use super::HandlerResult;
+use super::leader::Leader;
+use crate::machine::Command;
+
+/// A full pool's published usage is renewed once it differs by this fraction of the quota.
+const USAGE_STEP_DIVISOR: u64 = 20;
+
+impl Leader {
+    pub async fn handle_list_pools(
+        &self,
+        _: &ServerConnection,
+        _: ListPools,
+    ) -> HandlerResult<Vec<PoolStatus>> {
+        self.confirm_state().await?;
+        Ok(self.list_pools())
+    }
+
+    pub fn list_pools(&self) -> Vec<PoolStatus> {
+        let (machine, usages) = (self.borrow_machine(), self.measure_pool_usage());
+        let mut volume_counts = BTreeMap::<_, u64>::new();
+        for name in machine.cluster().iter_volumes().filter_map(|volume| volume.pool.as_ref()) {
+            *volume_counts.entry(name).or_default() += 1;
+        }
+        let pools = machine.cluster().pools().iter().map(|(name, pool)| PoolStatus {
+            name: name.clone(),
+            quota_bytes: pool.quota_bytes,
+            used_bytes: usages.get(name).copied(),
+            is_full: pool.exceeded_bytes.is_some(),
+            volume_count: volume_counts.get(name).copied().unwrap_or(0),
+        });
+        pools.collect()
+    }
+
+    pub fn plan_pool_usage(&self) -> Option<Command> {
+        let machine = self.borrow_machine();
+        let is_outdated = |(name, used_bytes): &(String, u64)| {
+            let pool = machine.cluster().pools()[name];
+            let step_bytes = pool.quota_bytes.unwrap_or(0) / USAGE_STEP_DIVISOR;
+            match (pool.exceeded_bytes, pool.with_usage(*used_bytes).exceeded_bytes) {
+                (Some(published), Some(measured)) => published.abs_diff(measured) > step_bytes,
+                (published, measured) => published != measured,
+            }
+        };
+        let usages: Vec<_> = self.measure_pool_usage().into_iter().filter(is_outdated).collect();
+        (!usages.is_empty()).then_some(Command::SetPoolUsage(usages))
+    }
+
+    /// Returns nothing while no node has reported. Blocks are spread evenly over the groups, so the
+    /// mean size per group of the reporting nodes also stands for the silent ones.
+    fn measure_pool_usage(&self) -> BTreeMap<String, u64> {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let state = machine.cluster();
+        let mut totals: BTreeMap<_, u128> = state.pools().keys().map(|name| (name, 0)).collect();
+        let mut reported_group_count = 0;
+        for node in state.iter_nodes() {
+            if node.liveness == Liveness::Up
+                && node.mode != NodeMode::Removed
+                && let Some(report) = monitor.get_report(node.node_id)
+            {
+                reported_group_count += u128::from(machine.state().get_group_count(node.node_id));
+                for (name, &bytes) in &report.pool_bytes {
+                    totals.entry(name).and_modify(|total| *total += u128::from(bytes));
+                }
+            }
+        }
+        let scale_total = |(name, total): (&String, u128)| {
+            let bytes =
+                (total * u128::from(state.group_count())).checked_div(reported_group_count)?;
+            Some((name.clone(), u64::try_from(bytes).unwrap_or(u64::MAX)))
+        };
+        totals.into_iter().filter_map(scale_total).collect()
+    }
+}
