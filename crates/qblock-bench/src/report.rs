@@ -53,6 +53,10 @@ pub struct PhaseReport {
 }
 
 impl PhaseReport {
+    pub fn get_longest_write_ms(&self) -> f64 {
+        self.small_writes.max_ms.max(self.large_writes.max_ms)
+    }
+
     /// Returns the completed reads and writes per second.
     pub fn get_request_rate(&self) -> f64 {
         self.write_iops + self.reads.count as f64 / self.elapsed_seconds

@@ -19,8 +19,10 @@ use crate::volume::VerifiedVolume;
 use crate::workload::{MAX_REQUEST_PAGES, WRITES_PER_FLUSH, sample_pages};
 use crate::{LoadError, Pacing, Phase, Workload};
 
-/// Bounds memory under overload. A request that waits for this limit keeps its scheduled time.
+/// The larger of these bounds a thread's memory under overload. A request that waits for the limit
+/// keeps its scheduled time.
 const MAX_PENDING_REQUESTS: usize = 1024;
+const MAX_PENDING_REQUESTS_PER_VOLUME: usize = 64;
 /// Requests in flight while a thread fills or verifies its volumes.
 const SCAN_DEPTH: usize = 4;
 const SEQUENTIAL_WRITE_PAGES: usize = 16;
@@ -71,7 +73,8 @@ impl PhaseRun<'_> {
         let share = weights.total_weight() / self.total_weight;
         let (mean_interval, depth) = match pacing {
             Pacing::OpenLoop { requests_per_second } => {
-                (Some(1.0 / (requests_per_second * share)), MAX_PENDING_REQUESTS)
+                let depth = MAX_PENDING_REQUESTS_PER_VOLUME * self.volumes.len();
+                (Some(1.0 / (requests_per_second * share)), depth.max(MAX_PENDING_REQUESTS))
             }
             Pacing::ClosedLoop { depth } => {
                 (None, ((depth as f64 * share).round() as usize).max(1))
@@ -100,7 +103,7 @@ impl PhaseRun<'_> {
                     Workload::SequentialWrite | Workload::Growth => {
                         volume.advance_position(SEQUENTIAL_WRITE_PAGES)
                     }
-                    Workload::RandomWrite { page_count } => {
+                    Workload::RandomWrite { page_count } | Workload::RandomRead { page_count } => {
                         let index = random.random_range(0..volume.page_count() / page_count);
                         index * page_count..(index + 1) * page_count
                     }

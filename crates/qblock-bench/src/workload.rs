@@ -31,6 +31,8 @@ pub enum Workload {
     Growth,
     /// Aligned writes of `page_count` pages, at most 1 MiB, at uniformly distributed offsets.
     RandomWrite { page_count: usize },
+    /// Like `RandomWrite`, but reads.
+    RandomRead { page_count: usize },
     /// Every volume reads the same sequence of offsets, with the sizes of `Workstation`.
     Boot,
 }
@@ -59,7 +61,7 @@ impl Workload {
     pub fn get_write_probability(self) -> f64 {
         match self {
             Self::Workstation => 0.75,
-            Self::ReadOnly | Self::Boot => 0.0,
+            Self::ReadOnly | Self::RandomRead { .. } | Self::Boot => 0.0,
             Self::SequentialWrite | Self::Growth | Self::RandomWrite { .. } => 1.0,
         }
     }

@@ -1,6 +1,7 @@
 //! `qblock bench`: benchmarks that send verified load through NBD.
 
 mod boot_storm;
+mod cluster_commands;
 mod counters;
 mod distributed;
 mod failure;
@@ -8,6 +9,8 @@ mod footprint;
 #[cfg(feature = "synthetic")]
 mod large_node;
 mod load;
+mod missed_blocks;
+mod overload;
 mod pressure;
 mod report;
 mod resources;
@@ -24,6 +27,8 @@ use tokio::sync::oneshot;
 pub enum Command {
     /// Find the highest write rate with p99 <= 5 ms on a temporary, nearly full cluster
     Pressure(pressure::Arguments),
+    /// Measure latency, errors and memory of a temporary cluster under overload and failures
+    Overload(overload::Arguments),
     /// Send verified load to new volumes of a running cluster, and delete them afterwards
     Load(load::Arguments),
     /// Measure restart, memory and p99 while a node reclaims a sixth of its synthetic copies
@@ -47,6 +52,7 @@ impl Command {
             Self::Pressure(arguments) => arguments.run(options.output).await,
             #[cfg(feature = "synthetic")]
             Self::LargeNode(arguments) => arguments.run(options.output).await,
+            Self::Overload(arguments) => arguments.run(options.output).await,
             Self::Load(arguments) => arguments.run(options).await,
             Self::Distributed(arguments) => arguments.run(options).await,
             Self::Footprint(arguments) => arguments.run(options.output).await,

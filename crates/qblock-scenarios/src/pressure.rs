@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
+use std::{array, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::{Args, value_parser};
 use qblock_bench::{
     LoadGenerator, Pacing, Phase, PhaseReport, RateSearch, RateSearchReport, Workload,
@@ -14,15 +15,15 @@ use qblock_console::output::{OutputFormat, format_fields, start_spinner};
 use qblock_console::units::{
     format_fraction, format_size, parse_duration, parse_fraction, parse_quota,
 };
-use qblock_launcher::{ClusterLayout, LocalCluster};
-use qblock_protocol::message::control::Setting;
+use qblock_launcher::{ClusterLayout, LocalCluster, Signal};
 use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT, Role, Settings};
 use serde::Serialize;
 
-use super::counters::{compute_mean_fill, sum_nodes};
-use super::report::{ensure_no_errors, format_phases};
-use super::resources::ResourceUsage;
-use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
+use super::cluster_commands::{ClusterCommands, ClusterStatus, ExecutableOption, REPORT_DELAY};
+use super::missed_blocks::stop_gateways_and_count_missed_blocks;
+use super::report::{Figures, ensure_no_errors, format_phases};
+use super::resources::{ResourceUsage, count_disk_requests};
+use super::testbed::{TemporaryClusterArguments, list_gateways, list_targets};
 
 const TARGET_P99: Duration = Duration::from_millis(5);
 /// Distance from the mean fill to low water, and from low water to high water.
@@ -44,6 +45,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Arguments {
     #[command(flatten)]
     temporary_cluster: TemporaryClusterArguments,
+    #[command(flatten)]
+    executable: ExecutableOption,
     /// Number of nodes
     #[arg(long, value_name = "COUNT", default_value_t = 6)]
     nodes: u32,
@@ -62,6 +65,9 @@ pub struct Arguments {
     /// Measure this many requests per second instead of searching for the highest rate
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Kill one node before the measurement, and do not replace it
+    #[arg(long)]
+    node_down: bool,
     /// Duration of the run that gives the result
     #[arg(long, default_value = "10s", value_parser = parse_duration)]
     duration: Duration,
@@ -90,15 +96,28 @@ struct Report {
     search: RateSearchReport,
     #[serde(flatten)]
     cost: Cost,
+    /// Blocks that reached only two members in the whole run, including its saturated phases.
+    missed_block_count: u64,
+    figures: Figures,
 }
 
 /// What the cluster did during one phase.
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 struct Cost {
     disk_bytes_per_client_byte: f64,
+    /// Reads, writes and flushes of the block device, including those of other programs.
+    disk_requests_per_write: f64,
+    disk_reads_per_write: f64,
+    disk_flushes_per_write: f64,
     /// Of nodes, gateways and controllers, per gigabyte written.
     cpu_seconds_per_gigabyte: f64,
+    node_cpu_seconds_per_gigabyte: f64,
+    gateway_cpu_seconds_per_gigabyte: f64,
+    /// Blocks that needed repair. The result of a healthy cluster counts only if this is zero.
+    repaired_block_count: u64,
     drop_counts: BTreeMap<String, u64>,
+    /// Increase of each counter, summed over the nodes.
+    counters: BTreeMap<String, u64>,
 }
 
 impl Arguments {
@@ -114,38 +133,46 @@ impl Arguments {
         let arguments = self.clone();
         let report = self
             .temporary_cluster
-            .run_scenario(&layout, move |cluster, testbed| arguments.measure_rate(cluster, testbed))
+            .run_executable(&self.executable, &layout, move |cluster, commands| {
+                arguments.measure_rate(cluster, commands)
+            })
             .await?;
         output.print_report(&report, Report::format)
     }
 
-    fn measure_rate(&self, cluster: &LocalCluster, testbed: &Testbed) -> Result<Report> {
+    fn measure_rate(&self, cluster: &LocalCluster, commands: &ClusterCommands) -> Result<Report> {
         let spinner = start_spinner("Filling the volumes");
         let total_quota_bytes = self.quota as f64 * f64::from(self.nodes);
         let live_bytes = (total_quota_bytes * self.fill) as u64 / REPLICA_COUNT as u64;
         let targets = list_targets("bench", self.volumes, &list_gateways(cluster)?);
-        testbed.create_volumes(
+        commands.create_volumes(
             &targets,
             (live_bytes / u64::from(self.volumes)).next_multiple_of(BLOCK_BYTES as u64),
         )?;
         let seed = self.seed.unwrap_or_else(rand::random);
         let mut generator = LoadGenerator::connect(&targets, self.threads, seed)?;
         generator.fill_volumes(1.0)?;
-        let (low_water, high_water) = lower_water_marks(testbed)?;
+        let (low_water, high_water) = lower_water_marks(commands)?;
 
         spinner.set_message("Overwriting the live data size once");
         let saturation = warm_up(&mut generator, live_bytes)?;
-        let status = testbed.wait_until_idle(IDLE_TIMEOUT)?;
-        let fill = sum_nodes(&status, |node| node.space.required_bytes) / total_quota_bytes;
+        let status = commands.wait_until_idle(IDLE_TIMEOUT)?;
+        let fill = status.sum_nodes(|node| node.required_bytes) / total_quota_bytes;
 
         spinner.set_message("Creating read copies");
-        create_read_copies(testbed, &mut generator, low_water)?;
+        create_read_copies(commands, &mut generator, low_water)?;
+
+        if self.node_down {
+            commands.run_command("config set replacement_grace_period 1h")?;
+            cluster.find_process("node-0")?.send_signal(Signal::KILL)?;
+        }
 
         spinner.set_message("Measuring");
-        let mut cost = Cost::default();
+        let mut last_phase_totals = None;
         let run_phase = |phase| -> Result<PhaseReport> {
-            let report;
-            (report, cost) = measure_phase(cluster, testbed, &mut generator, phase)?;
+            let before = Totals::measure(cluster, commands)?;
+            let report = generator.run_phase(phase)?;
+            last_phase_totals = Some((before, Totals::measure(cluster, commands)?));
             Ok(report)
         };
         let search = RateSearch {
@@ -158,9 +185,17 @@ impl Arguments {
             None => search.find_rate(saturation.get_request_rate(), run_phase)?,
         };
 
+        let (before, mut after) = last_phase_totals.context("no phase has run")?;
+        thread::sleep(REPORT_DELAY);
+        after.status = commands.fetch_status()?;
+        let cost = after.compute_cost(&before, &search.result);
+
         spinner.set_message("Verifying all data");
         generator.verify_volumes()?;
+        let missed_block_count = stop_gateways_and_count_missed_blocks(cluster)?;
         Ok(Report {
+            figures: list_figures(&saturation, &search, &cost, missed_block_count),
+            missed_block_count,
             seed,
             node_count: self.nodes,
             quota_bytes: self.quota,
@@ -175,30 +210,30 @@ impl Arguments {
 
 /// Moves the water marks to just above the required copies, unless the defaults are lower.
 /// Returns low water and high water.
-fn lower_water_marks(testbed: &Testbed) -> Result<(f64, f64)> {
-    let status = testbed.wait_until_idle(IDLE_TIMEOUT)?;
-    let mean_fill = compute_mean_fill(&status);
+fn lower_water_marks(commands: &ClusterCommands) -> Result<(f64, f64)> {
+    let status = commands.wait_until_idle(IDLE_TIMEOUT)?;
+    let mean_fill = status.compute_mean_fill();
     let (low_water, high_water) = (mean_fill + WATER_MARK_STEP, mean_fill + 2.0 * WATER_MARK_STEP);
     let defaults = Settings::default();
     if high_water >= defaults.high_water {
         return Ok((defaults.low_water, defaults.high_water));
     }
-    testbed.change_setting(Setting::LowWater(low_water))?;
-    testbed.change_setting(Setting::HighWater(high_water))?;
+    commands.run_command(&format!("config set low_water {low_water}"))?;
+    commands.run_command(&format!("config set high_water {high_water}"))?;
     Ok((low_water, high_water))
 }
 
 /// Reads until cached copies have filled every node to `low_water`. The measured workload creates
 /// them too slowly, so most nodes would otherwise demote nothing.
 fn create_read_copies(
-    testbed: &Testbed,
+    commands: &ClusterCommands,
     generator: &mut LoadGenerator,
     low_water: f64,
 ) -> Result<()> {
     for _ in 0..MAX_READ_COPY_PHASE_COUNT {
         ensure_no_errors([&generator.run_phase(READ_COPY_PHASE)?])?;
-        if (testbed.fetch_node_status()?.nodes.iter())
-            .all(|node| node.used_bytes as f64 >= node.space.capacity_bytes as f64 * low_water)
+        if (commands.fetch_status()?.nodes.iter())
+            .all(|node| node.used_bytes as f64 >= node.capacity_bytes as f64 * low_water)
         {
             break;
         }
@@ -221,42 +256,87 @@ fn warm_up(generator: &mut LoadGenerator, live_bytes: u64) -> Result<PhaseReport
     }
 }
 
-fn measure_phase(
-    cluster: &LocalCluster,
-    testbed: &Testbed,
-    generator: &mut LoadGenerator,
-    phase: Phase,
-) -> Result<(PhaseReport, Cost)> {
-    let measure_usage =
-        || ResourceUsage::measure(cluster, &[Role::Node, Role::Gateway, Role::Controller]);
-    let (drops_before, usage_before) = (count_drops(testbed)?, measure_usage()?);
-    let report = generator.run_phase(phase)?;
-    let (usage, mut drop_counts) = (measure_usage()?, count_drops(testbed)?);
-    for (reason, count) in &mut drop_counts {
-        *count = count.saturating_sub(drops_before.get(reason).copied().unwrap_or(0));
-    }
-    let written_bytes = report.written_bytes.max(1) as f64;
-    let cost = Cost {
-        disk_bytes_per_client_byte: usage
-            .disk_written_bytes
-            .saturating_sub(usage_before.disk_written_bytes)
-            as f64
-            / written_bytes,
-        cpu_seconds_per_gigabyte: (usage.cpu_seconds - usage_before.cpu_seconds)
-            / (written_bytes / 1e9),
-        drop_counts,
-    };
-    Ok((report, cost))
+/// The totals at one time. The figures from the controllers are up to [`REPORT_DELAY`] old.
+struct Totals {
+    status: ClusterStatus,
+    /// Of the nodes, the gateways and the controllers.
+    usages: [ResourceUsage; 3],
+    disk_request_counts: [u64; 3],
 }
 
-fn count_drops(testbed: &Testbed) -> Result<BTreeMap<String, u64>> {
-    let mut drop_counts = BTreeMap::new();
-    for (name, count) in testbed.fetch_node_status()?.nodes.iter().flat_map(|node| &node.counters) {
-        if let Some((_, reason)) = name.split_once("drops_") {
-            *drop_counts.entry(reason.to_owned()).or_default() += count;
+impl Totals {
+    fn measure(cluster: &LocalCluster, commands: &ClusterCommands) -> Result<Self> {
+        let status = commands.fetch_status()?;
+        let [nodes, gateways, controllers] = [Role::Node, Role::Gateway, Role::Controller]
+            .map(|role| ResourceUsage::measure(cluster, &[role]));
+        Ok(Self {
+            status,
+            usages: [nodes?, gateways?, controllers?],
+            disk_request_counts: count_disk_requests(cluster.directory().path())?,
+        })
+    }
+
+    /// Returns the cost of the phase that ran between `before` and these totals.
+    fn compute_cost(&self, before: &Self, report: &PhaseReport) -> Cost {
+        let written_bytes = report.written_bytes.max(1) as f64;
+        let write_count = (report.small_writes.count + report.large_writes.count).max(1) as f64;
+        let cpu_costs: [f64; 3] = array::from_fn(|index| {
+            (self.usages[index].cpu_seconds - before.usages[index].cpu_seconds) * 1e9
+                / written_bytes
+        });
+        let request_costs: [f64; 3] = array::from_fn(|index| {
+            (self.disk_request_counts[index] - before.disk_request_counts[index]) as f64
+                / write_count
+        });
+        let sum_disk_bytes = |totals: &Self| -> u64 {
+            totals.usages.iter().map(|usage| usage.disk_written_bytes).sum()
+        };
+        let disk_bytes = sum_disk_bytes(self).saturating_sub(sum_disk_bytes(before));
+        let counters = self.status.compute_increases(&before.status);
+        let drop_counts = (counters.iter())
+            .filter_map(|(name, &count)| Some((name.strip_prefix("drops_")?.into(), count)));
+        Cost {
+            disk_bytes_per_client_byte: disk_bytes as f64 / written_bytes,
+            disk_requests_per_write: request_costs.iter().sum(),
+            disk_reads_per_write: request_costs[0],
+            disk_flushes_per_write: request_costs[2],
+            cpu_seconds_per_gigabyte: cpu_costs.iter().sum(),
+            node_cpu_seconds_per_gigabyte: cpu_costs[0],
+            gateway_cpu_seconds_per_gigabyte: cpu_costs[1],
+            repaired_block_count: self.status.count_repairs(&before.status),
+            drop_counts: drop_counts.collect(),
+            counters,
         }
     }
-    Ok(drop_counts)
+}
+
+fn list_figures(
+    saturation: &PhaseReport,
+    search: &RateSearchReport,
+    cost: &Cost,
+    missed_block_count: u64,
+) -> Figures {
+    let result = &search.result;
+    [
+        ("mb_per_second", result.write_megabytes_per_second),
+        ("write_iops", result.write_iops),
+        ("is_target_met", search.is_target_met.into()),
+        ("p50_ms", result.small_writes.p50_ms),
+        ("p99_ms", result.small_writes.p99_ms),
+        ("p999_ms", result.small_writes.p999_ms),
+        ("max_ms", result.small_writes.max_ms),
+        ("read_p99_ms", result.reads.p99_ms),
+        ("saturation_mb_per_second", saturation.write_megabytes_per_second),
+        ("cpu_seconds_per_gb", cost.cpu_seconds_per_gigabyte),
+        ("gateway_cpu_seconds_per_gb", cost.gateway_cpu_seconds_per_gigabyte),
+        ("disk_bytes_per_byte", cost.disk_bytes_per_client_byte),
+        ("disk_requests_per_write", cost.disk_requests_per_write),
+        ("repaired_block_count", cost.repaired_block_count as f64),
+        ("missed_block_count", missed_block_count as f64),
+        ("cached_drop_count", cost.drop_counts.get("cached").copied().unwrap_or(0) as f64),
+    ]
+    .map(|(name, value)| (name.into(), value))
+    .into()
 }
 
 impl Report {
@@ -282,7 +362,26 @@ impl Report {
             ("high water", format!("{} of slot capacity", format_fraction(self.high_water))),
             ("drops", drops.join(" ")),
             ("disk bytes per client byte", format!("{:.2}", self.cost.disk_bytes_per_client_byte)),
-            ("CPU seconds per GB", format!("{:.1}", self.cost.cpu_seconds_per_gigabyte)),
+            (
+                "disk requests per write",
+                format!(
+                    "{:.2}, of which {:.2} reads and {:.2} flushes",
+                    self.cost.disk_requests_per_write,
+                    self.cost.disk_reads_per_write,
+                    self.cost.disk_flushes_per_write
+                ),
+            ),
+            (
+                "CPU seconds per GB",
+                format!(
+                    "{:.1}, of which {:.1} in nodes and {:.1} in gateways",
+                    self.cost.cpu_seconds_per_gigabyte,
+                    self.cost.node_cpu_seconds_per_gigabyte,
+                    self.cost.gateway_cpu_seconds_per_gigabyte
+                ),
+            ),
+            ("blocks that needed repair", self.cost.repaired_block_count.to_string()),
+            ("missed copies in the whole run", self.missed_block_count.to_string()),
         ]);
         format!(
             "{}\n\n{fields}\n{}: {:.1} MB/s, {:.0} write IOPS, p99 {:.2} ms",

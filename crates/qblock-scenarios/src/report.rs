@@ -1,8 +1,22 @@
 //! Text form and checks of load reports.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail};
 use qblock_bench::{Pacing, PhaseReport};
 use qblock_console::output::format_table;
+
+/// The results of a scenario that `benchmarks/alternate.py` compares, by name.
+pub type Figures = BTreeMap<String, f64>;
+
+/// Like [`format_phases`], with each phase's name in the first column.
+pub fn format_named_phases(phases: &BTreeMap<String, PhaseReport>) -> String {
+    let names = || ["PHASE"].into_iter().chain(phases.keys().map(String::as_str));
+    let width = names().map(str::len).max().unwrap_or(0);
+    let table = format_phases(phases.values());
+    let rows = names().zip(table.lines()).map(|(name, row)| format!("{name:<width$}  {row}"));
+    rows.collect::<Vec<_>>().join("\n")
+}
 
 /// Formats one row per phase. The write latencies are those of writes of at most 64 KiB.
 pub fn format_phases<'a>(phases: impl IntoIterator<Item = &'a PhaseReport>) -> String {

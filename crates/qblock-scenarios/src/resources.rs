@@ -1,9 +1,13 @@
 //! What the kernel has accounted to a local cluster's processes.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
 use anyhow::{Context, Result};
 use procfs::process::{FDTarget, Process};
 use qblock_launcher::LocalCluster;
 use qblock_protocol::Role;
+use rustix::fs::makedev;
 use serde::Serialize;
 
 #[derive(Clone, Copy, Default)]
@@ -28,6 +32,15 @@ impl ResourceUsage {
         }
         Ok(usage)
     }
+}
+
+/// Returns the reads, writes and flushes that the block device of `path` has completed for all
+/// programs. They are zero for a filesystem without a device.
+pub fn count_disk_requests(path: &Path) -> Result<[u64; 3]> {
+    let device = path.metadata()?.dev();
+    let mut disks = procfs::diskstats()?.into_iter();
+    let disk = disks.find(|disk| makedev(disk.major as u32, disk.minor as u32) == device);
+    Ok(disk.map_or([0; 3], |disk| [disk.reads, disk.writes, disk.flushes.unwrap_or(0)]))
 }
 
 /// Memory and sockets of the running processes of one role.

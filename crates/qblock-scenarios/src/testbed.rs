@@ -13,14 +13,16 @@ use qblock_bench::Target;
 use qblock_client::ClusterDirectory;
 use qblock_client::admin::{Admin, AdminError, Status};
 use qblock_console::GlobalOptions;
-use qblock_launcher::{ClusterLayout, LocalCluster};
+use qblock_launcher::{ClusterLayout, LocalCluster, Signal};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{AdminCommand, ControlError, Setting, VolumeCommand};
+use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::LocalSet;
 use toml::Table;
 
+use super::cluster_commands::{ClusterCommands, ExecutableOption};
 use super::run_interruptible;
 
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +40,7 @@ pub struct TemporaryClusterArguments {
 
 impl TemporaryClusterArguments {
     /// Starts a cluster, runs the blocking `scenario` on it, then stops and deletes it.
+    #[cfg(feature = "synthetic")]
     pub async fn run_scenario<T: Send + 'static>(
         &self,
         layout: &ClusterLayout,
@@ -46,17 +49,14 @@ impl TemporaryClusterArguments {
         self.run_with_gateway_options(layout, &Table::new(), scenario).await
     }
 
-    /// Like [`Self::run_scenario`], and adds `gateway_options` to each gateway's configuration.
+    /// Runs the blocking `scenario` on a new cluster whose gateways also have `gateway_options`.
     pub async fn run_with_gateway_options<T: Send + 'static>(
         &self,
         layout: &ClusterLayout,
         gateway_options: &Table,
         scenario: impl FnOnce(&LocalCluster, &Testbed) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let directory =
-            (tempfile::Builder::new().prefix("qblock-bench-").disable_cleanup(self.keep))
-                .tempdir_in(&self.directory)
-                .with_context(|| format!("cannot create a directory in {:?}", self.directory))?;
+        let directory = self.create_directory()?;
         let cluster = LocalCluster::create(directory.path(), layout)?;
         for gateway in cluster.list_processes(Role::Gateway)? {
             let mut config = gateway.read_config()?;
@@ -72,6 +72,40 @@ impl TemporaryClusterArguments {
         .await;
         cluster.stop_all().await?;
         result
+    }
+
+    /// Runs the blocking `scenario` on a new cluster that it reaches through its command line.
+    pub async fn run_executable<T: Send + 'static>(
+        &self,
+        executable: &ExecutableOption,
+        layout: &ClusterLayout,
+        scenario: impl FnOnce(&LocalCluster, &ClusterCommands) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let directory = self.create_directory()?;
+        let commands = executable.open_cluster(directory.path())?;
+        let ClusterLayout { node_count, quota_bytes, rack_count, gateway_count, nbd_port, .. } =
+            layout;
+        commands.run_command(&format!(
+            "cluster up --detach --nodes {node_count} --quota {quota_bytes} --racks {rack_count} \
+             --gateways {gateway_count} --nbd-port {nbd_port}"
+        ))?;
+        let cluster = LocalCluster::open(directory.path())?;
+        let scenario_cluster = cluster.clone();
+        let result = run_interruptible(move || {
+            for monitor in scenario_cluster.list_processes(Role::Monitor)? {
+                monitor.send_signal(Signal::TERM)?;
+            }
+            scenario(&scenario_cluster, &commands)
+        })
+        .await;
+        cluster.stop_all().await?;
+        result
+    }
+
+    fn create_directory(&self) -> Result<TempDir> {
+        (tempfile::Builder::new().prefix("qblock-bench-").disable_cleanup(self.keep))
+            .tempdir_in(&self.directory)
+            .with_context(|| format!("cannot create a directory in {:?}", self.directory))
     }
 }
 
