@@ -2,14 +2,17 @@
 //!
 //! The keys are turned into options before parsing, so both forms share defaults and validation.
 
-use std::ffi::OsString;
-use std::fs;
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
+use std::{fs, slice};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command, ValueHint};
-use toml::Value;
+use toml::{Spanned, Value};
 
 const CONFIG_OPTION: &str = "config";
 
@@ -42,7 +45,8 @@ pub fn append_file_options(command: Command, arguments: &mut Vec<OsString>) -> R
 }
 
 fn read_options(path: &Path, command: &Command, matches: &ArgMatches) -> Result<Vec<OsString>> {
-    let table: toml::Table = fs::read_to_string(path)?.parse()?;
+    let source = fs::read_to_string(path)?;
+    let table: BTreeMap<String, Spanned<Value>> = toml::from_str(&source)?;
     let base_directory = path.parent().unwrap_or(path);
     let known_options = || {
         let options =
@@ -61,7 +65,13 @@ fn read_options(path: &Path, command: &Command, matches: &ArgMatches) -> Result<
         if matches.value_source(option.get_id().as_str()) == Some(ValueSource::CommandLine) {
             continue;
         }
-        for value in value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice) {
+        let (text, value) = (&source[value.span()], value.get_ref());
+        let is_name = option.get_value_parser().type_id() == TypeId::of::<String>();
+        ensure!(
+            !is_name || value.is_str() || value.is_array() || value.to_string() == text,
+            "{key} = {text} is the number {value} in TOML; write {key} = \"{text}\" or {key} = \"{value}\""
+        );
+        for value in value.as_array().map_or(slice::from_ref(value), Vec::as_slice) {
             let argument = format_argument(option, &option_name, value, base_directory);
             arguments.extend(argument.with_context(|| format!("invalid {key} = {value}"))?);
         }
@@ -81,18 +91,33 @@ fn format_argument(
         return Ok(value.as_bool().context("expected true or false")?.then_some(argument));
     }
     argument.push("=");
-    match value {
+    let text: OsString = match value {
         Value::String(path) if option.get_value_hint() == ValueHint::AnyPath => {
             // Each of these would silently name a new, empty directory.
             ensure!(
                 !path.is_empty() && path.trim() == path && !path.starts_with(['~', '$']),
                 "expected a path without outer white space; '~' and variables are not expanded"
             );
-            argument.push(base_directory.join(path).components().as_path());
+            base_directory.join(path).components().as_path().into()
         }
-        Value::String(text) => argument.push(text),
-        Value::Integer(_) | Value::Float(_) | Value::Boolean(_) => argument.push(value.to_string()),
+        Value::String(text) => text.into(),
+        Value::Integer(_) | Value::Float(_) | Value::Boolean(_) => value.to_string().into(),
         _ => bail!("expected a string or a number"),
-    }
+    };
+    check_value(option, &text)?;
+    argument.push(text);
     Ok(Some(argument))
+}
+
+/// Parses `text` alone, because an error of the whole command line would not name the file.
+fn check_value(option: &Arg, text: &OsStr) -> Result<()> {
+    let option = Arg::new("value").value_parser(option.get_value_parser().clone());
+    let result = Command::new("")
+        .no_binary_name(true)
+        .arg(option)
+        .try_get_matches_from(["--".as_ref(), text]);
+    result.map(drop).map_err(|error| match error.source() {
+        Some(source) => anyhow!("{source}"),
+        None => anyhow!("{}", error.kind()),
+    })
 }

@@ -58,8 +58,10 @@ fn names_misspelled_key_and_bad_value_in_configuration_file() {
     let cluster = TestCluster::prepare();
     for (text, expected_text) in [
         ("qouta = '1G'", r#"unknown key "qouta""#),
-        ("quota = 'much'", "'much' for '--quota"),
-        ("listen = 7100", "HOST:PORT"),
+        ("quota = 'much'", r#""node.toml": invalid quota = "much": "#),
+        ("rack = 1.10", r#"write rack = "1.10" or rack = "1.1""#),
+        ("host = 0x10", r#"write host = "0x10""#),
+        ("listen = 7100", "invalid listen = 7100: expected HOST:PORT"),
         ("rack = { name = 'a' }", "invalid rack"),
         ("data = ", "line 1"),
         ("data = '~/qblock'", "not expanded"),
