@@ -40,7 +40,7 @@ pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Re
         format!(
             "is in {format} format, not raw; write it to a volume with:\n  \
              qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
-             qemu-img convert -n -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
+             qemu-img convert -n --target-is-zero -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
         )
     } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES) {
         format!(
@@ -76,7 +76,7 @@ mod tests {
             (b"BZh11AY&SY", "bzip2 -dc 'my disk' |"),
             (b"PK\x03\x04", "unzip -p 'my disk' |"),
             (&tar_header, "tar -xOf 'my disk' |"),
-            (b"QFI\xfb\0\0\0\x03", "qemu-img convert -n -p -W -f qcow2 -O raw 'my disk' nbd://"),
+            (b"QFI\xfb\0\0\0\x03", "-n --target-is-zero -p -W -f qcow2 -O raw 'my disk' nbd://"),
             (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", "-f vmdk"),
             (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden - --size SIZE"),
         ];
