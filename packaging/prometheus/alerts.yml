@@ -13,6 +13,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: New blocks are refused. Delete volumes or snapshots, or add nodes.
+      - alert: QblockPoolFull
+        expr: qblock_pool_full == 1
+        labels: { severity: warning }
+        annotations:
+          summary: Pool {{ $labels.pool }} is at its quota, and its guests pause. See `qblock volume usage`.
       - alert: QblockFillingFast
         expr: qblock_time_until_full_seconds < 4 * 3600
         for: 5m
@@ -44,11 +49,12 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} on {{ $labels.host }} is down.
       - alert: QblockGatewayDown
-        expr: qblock_process_up{role="gateway"} == 0
+        # The metric is absent while the controllers elect a leader.
+        expr: last_over_time(qblock_gateway_up[5m]) == 0
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Gateway {{ $labels.name }} has stopped reporting.
+          summary: Gateway {{ $labels.gateway }} has stopped reporting.
       - alert: QblockRepairStalled
         expr: qblock_repair_remaining_bytes > 0 and deriv(qblock_repair_remaining_bytes[15m]) >= 0
         for: 30m

@@ -10,7 +10,7 @@ use qblock_gateway::Gateway;
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{ProcessReport, ReportProcess};
 use qblock_quorum::{Cluster, ControllersUnavailable};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::authority::run_renewal;
 use crate::service::read_host_name;
@@ -23,6 +23,7 @@ const NODE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
 pub const CONTROLLER_DISCOVERY_TIME: Duration =
     NODE_REPORT_INTERVAL.saturating_add(Duration::from_secs(2));
 
+#[derive(Clone)]
 pub struct ProcessReporter<'a> {
     directory: &'a ClusterDirectory,
     cluster: Rc<Cluster>,
@@ -54,11 +55,18 @@ impl<'a> ProcessReporter<'a> {
         }
     }
 
+    /// Tells the controllers that the process stops on purpose, so that it does not count as down.
+    pub async fn report_shutdown(&self) {
+        let request = ReportProcess { report: None };
+        let result = timeout(REPORT_INTERVAL, self.cluster.call_controller(&request)).await;
+        tracing::debug!(?result, "reported the shutdown");
+    }
+
     async fn send_reports(&self) -> Error {
         let mut directory = self.directory.clone();
         let is_node = directory.certificate().identity.role == Role::Node;
         loop {
-            let request = ReportProcess { report: self.create_report().await };
+            let request = ReportProcess { report: Some(self.create_report().await) };
             match self.cluster.call_controller(&request).await {
                 Ok(Ok(list)) => {
                     directory.update_controllers(&self.cluster, &list.controllers).await

@@ -1,9 +1,9 @@
 //! Estimates of the remaining repair work and of the time until the cluster is full.
 
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{BLOCK_BYTES, REPLICA_COUNT};
 use serde::Serialize;
 
-use super::{NodeState, NodeSummary, Status};
+use super::{Capacity, NodeSummary, Status};
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Forecast {
@@ -11,7 +11,7 @@ pub struct Forecast {
     pub repair_remaining_bytes: u64,
     /// `None` unless repair is under way.
     pub seconds_until_repaired: Option<u64>,
-    /// `None` unless the required copies grow.
+    /// `None` unless the required copies grow and the free space is known.
     pub seconds_until_full: Option<u64>,
 }
 
@@ -20,13 +20,11 @@ impl Forecast {
         let sum_over_voters = |get_value: fn(&NodeSummary) -> u64| -> u64 {
             status.nodes.iter().filter(|node| node.state.is_voting()).map(get_value).sum()
         };
-        let group_bytes = sum_over_voters(|node| node.space.required_bytes)
-            / sum_over_voters(|node| node.group_count.into()).max(1);
+        let Capacity { stored_bytes, free_bytes, .. } = status.capacity;
+        let group_bytes = stored_bytes.unwrap_or(0) / u64::from(status.group_count.max(1));
         let repair_remaining_bytes = status.availability.missing_member_count as u64 * group_bytes
             + sum_over_voters(|node| node.repair_backlog_count) * BLOCK_BYTES as u64;
-        let receivers = status.nodes.iter().filter(|node| node.state == NodeState::Up);
-        let available_bytes =
-            receivers.map(|node| node.space.available_bytes + node.space.reserved_bytes).sum();
+        let growth_rate = status.rates.growth_bytes_per_second / REPLICA_COUNT as f64;
         Self {
             repair_remaining_bytes,
             seconds_until_repaired: compute_seconds(
@@ -34,10 +32,7 @@ impl Forecast {
                 status.rates.repair_bytes_per_second,
             )
             .filter(|_| repair_remaining_bytes > 0),
-            seconds_until_full: compute_seconds(
-                available_bytes,
-                status.rates.growth_bytes_per_second,
-            ),
+            seconds_until_full: free_bytes.and_then(|bytes| compute_seconds(bytes, growth_rate)),
         }
     }
 }

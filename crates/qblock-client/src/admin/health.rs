@@ -9,6 +9,7 @@ use qblock_protocol::{
 };
 use serde::Serialize;
 
+use super::capacity::compute_replicated_bytes;
 use super::{NodeState, NodeSummary, Status};
 
 /// A node with less free space than the advertised maximum NBD request counts as full.
@@ -140,7 +141,11 @@ fn can_relocate(
 }
 
 fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
-    let mut reasons: Vec<_> = status.controller_error.iter().cloned().collect();
+    let mut reasons = Vec::from_iter(status.controller_error.as_ref().map(|_| {
+        "the controllers have no leader, so volumes cannot be attached or changed and nodes are not \
+         replaced; start a majority of the controllers"
+            .to_owned()
+    }));
     let mut add_reason = |description: &str, names: Option<String>| {
         reasons.extend(names.map(|names| format!("{description}: {names}")));
     };
@@ -149,6 +154,10 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
     add_reason("unreachable controllers", format_names(unreachable.map(|info| &info.name)));
     let learners = controllers().filter(|controller| !controller.is_voter);
     add_reason("controllers that are catching up", format_names(learners.map(|info| &info.name)));
+    add_reason(
+        "gateways that are down, to be started or removed with `qblock gateway remove`",
+        format_names(&status.down_gateways),
+    );
 
     let members = |node_state| {
         status.nodes.iter().filter(move |node| node.state == node_state && node.group_count > 0)
@@ -207,7 +216,10 @@ fn list_activities(status: &Status) -> Vec<String> {
     let changes = (change_count > 0).then(|| format!("{change_count} replica set changes remain"));
     let node_activities = (nodes_by_activity.into_iter())
         .filter_map(|(activity, nodes)| Some(format!("{}: {activity}", format_node_names(nodes)?)));
-    changes.into_iter().chain(node_activities).collect()
+    let full_pools = status.pools.iter().filter(|pool| pool.is_full).map(|pool| &pool.name);
+    let pools = format_names(full_pools)
+        .map(|names| format!("pools that refuse new blocks at their quota: {names}"));
+    pools.into_iter().chain(changes).chain(node_activities).collect()
 }
 
 /// Each remaining failure domain can hold one copy of a block, up to its nodes' repair limit.
@@ -216,26 +228,27 @@ fn can_absorb_loss(
     repair_limit: f64,
     get_domain: impl Fn(&NodeSummary) -> &String,
 ) -> bool {
-    let required_bytes: u64 = status.nodes.iter().map(|node| node.space.required_bytes).sum();
-    let copy_bytes = required_bytes.div_ceil(REPLICA_COUNT as u64).max(1);
     let mut usable_bytes = BTreeMap::<_, u64>::new();
     for node in status.nodes.iter().filter(|node| node.state == NodeState::Up) {
         let limit_bytes = (node.space.capacity_bytes as f64 * repair_limit) as u64;
-        let domain_bytes = usable_bytes.entry(get_domain(node)).or_default();
-        *domain_bytes = copy_bytes.min(*domain_bytes + limit_bytes);
+        *usable_bytes.entry(get_domain(node)).or_default() += limit_bytes;
     }
-    let largest_bytes = usable_bytes.values().max().copied().unwrap_or(0);
-    usable_bytes.values().sum::<u64>() - largest_bytes >= copy_bytes * REPLICA_COUNT as u64
+    let mut remaining_bytes = Vec::from_iter(usable_bytes.into_values());
+    remaining_bytes.sort_unstable();
+    remaining_bytes.pop();
+    status.availability.unavailable_group_count == 0
+        && (status.capacity.stored_bytes)
+            .is_some_and(|bytes| compute_replicated_bytes(remaining_bytes) >= bytes.max(1))
 }
 
 fn format_node_names<'a>(nodes: impl IntoIterator<Item = &'a NodeSummary>) -> Option<String> {
-    format_names(nodes.into_iter().map(|node| &node.name))
+    format_names(nodes.into_iter().map(|node| format!("{} in {}", node.name, node.rack)))
 }
 
 /// Returns the first names and the number of others, or `None` if there are no names.
-fn format_names<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<String> {
-    let mut names = names.into_iter().map(String::as_str);
-    let listed: Vec<_> = names.by_ref().take(MAX_LISTED_NAMES).collect();
+fn format_names(names: impl IntoIterator<Item: Into<String>>) -> Option<String> {
+    let mut names = names.into_iter();
+    let listed: Vec<String> = names.by_ref().take(MAX_LISTED_NAMES).map(Into::into).collect();
     match names.count() {
         _ if listed.is_empty() => None,
         0 => Some(listed.join(", ")),

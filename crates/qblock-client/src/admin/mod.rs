@@ -1,6 +1,7 @@
 //! Administration: operator commands, status, and inspection of the stored copies.
 
 mod availability;
+mod capacity;
 mod copies;
 mod forecast;
 mod fsck;
@@ -30,6 +31,7 @@ use qblock_rpc::{Connection, Refusal, RpcError};
 use tokio::time::timeout;
 
 pub use self::availability::Availability;
+pub use self::capacity::Capacity;
 pub use self::forecast::Forecast;
 pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;

@@ -5,14 +5,14 @@ use std::fmt;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    ControllerInfo, GetStatus, Hold, NodeReport, SpaceRates, SpaceReport,
+    ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 
 use super::health::assess_health;
-use super::{Admin, AdminError, Availability, Forecast, Health};
+use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -29,6 +29,8 @@ pub struct Status {
     #[serde(flatten)]
     pub rates: SpaceRates,
     #[serde(flatten)]
+    pub capacity: Capacity,
+    #[serde(flatten)]
     pub forecast: Forecast,
     /// Whether the other nodes have free space to restore three copies after the loss of any one
     /// host.
@@ -37,10 +39,13 @@ pub struct Status {
     pub volume_count: usize,
     /// Sorted by name, with `node-9` before `node-10`.
     pub nodes: Vec<NodeSummary>,
-    /// Empty if the controllers have no leader, as are `gateways` and `holds`.
+    /// Empty if the controllers have no leader, as are the gateways, `holds` and `pools`.
     pub controllers: Vec<ControllerInfo>,
     pub gateways: Vec<String>,
+    /// Gateways that have stopped reporting without a shutdown.
+    pub down_gateways: Vec<String>,
     pub holds: Vec<Hold>,
+    pub pools: Vec<PoolStatus>,
     /// Racks in which most nodes are down.
     pub failed_racks: Vec<String>,
     /// Why the controllers did not answer.
@@ -152,7 +157,9 @@ impl Admin {
         let status = Status {
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
+            down_gateways: reply.down_gateway_names,
             holds: reply.holds,
+            pools: reply.pools,
             rates: reply.rates,
             failed_racks: reply.failed_racks,
             placement_wait_reason: reply.placement_wait_reason,
@@ -219,6 +226,7 @@ impl Status {
         self.availability = Availability::compute(state, |node| {
             self.find_node(node.node_id).is_some_and(|summary| summary.state.is_running())
         });
+        self.capacity = Capacity::compute(&self, state);
         self.forecast = Forecast::compute(&self);
         assess_health(&mut self, state);
         self

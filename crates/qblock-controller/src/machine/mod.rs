@@ -116,7 +116,6 @@ impl StateMachine {
         &self.witnesses
     }
 
-    #[allow(dead_code)]
     pub fn iter_gateway_names(&self) -> impl Iterator<Item = &String> {
         self.gateway_names.iter()
     }

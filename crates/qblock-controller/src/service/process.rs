@@ -12,9 +12,12 @@ use tokio::time::Instant;
 
 use super::HandlerResult;
 use super::leader::Leader;
+use crate::machine::Command;
 
 /// Time without a report after which a process counts as stopped.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A gateway reports more often than a node.
+const GATEWAY_REPORT_TIMEOUT: Duration = Duration::from_secs(8);
 const REPORT_RETENTION: Duration = Duration::from_hours(1);
 
 pub(super) type ProcessReports = BTreeMap<(Role, String), (Instant, ProcessReport)>;
@@ -25,9 +28,30 @@ impl Leader {
         connection: &ServerConnection,
         ReportProcess { report }: ReportProcess,
     ) -> HandlerResult<ControllerList> {
-        let identity = (connection.peer().role, connection.peer().name.clone());
-        self.processes.borrow_mut().insert(identity, (Instant::now(), report));
+        let (role, name) = (connection.peer().role, connection.peer().name.clone());
+        let (identity, is_present) = ((role, name.clone()), report.is_some());
+        match report {
+            Some(report) => self.processes.borrow_mut().insert(identity, (Instant::now(), report)),
+            None => self.processes.borrow_mut().remove(&identity),
+        };
+        // Stored, so that a later leader also notices a gateway that never reports to it.
+        if role == Role::Gateway
+            && self.borrow_machine().iter_gateway_names().any(|known| *known == name) != is_present
+        {
+            self.commit(Command::SetGatewayPresence { name, is_present }).await?;
+        }
         Ok(self.replica.log.list_controllers())
+    }
+
+    /// Returns the gateways that have stopped reporting without a shutdown.
+    pub fn list_down_gateway_names(&self) -> Vec<String> {
+        let (machine, processes) = (self.borrow_machine(), self.processes.borrow());
+        let is_down = |name: &&String| {
+            let report_time =
+                processes.get(&(Role::Gateway, (*name).clone())).map(|&(time, _)| time);
+            self.get_silence_start(report_time).elapsed() >= GATEWAY_REPORT_TIMEOUT
+        };
+        machine.iter_gateway_names().filter(is_down).cloned().collect()
     }
 
     pub async fn handle_list_processes(

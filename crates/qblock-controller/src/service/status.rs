@@ -46,6 +46,8 @@ impl Leader {
             failed_racks: self.list_failed_racks(),
             transfers: machine.list_transfers(),
             gateway_names: self.list_gateway_names(),
+            down_gateway_names: self.list_down_gateway_names(),
+            pools: self.list_pools(),
             controllers: self.replica.log.list_controllers(),
         })
     }

@@ -13,6 +13,7 @@ use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
+use sd_notify::NotifyState;
 
 use super::GlobalOptions;
 use super::credentials::revoke_name;
@@ -125,8 +126,11 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         let counters = serde_json::json!(gateway.collect_counters().await.ok());
         tracing::info!(%counters, "stopping");
     };
+    sd_notify::notify(&[NotifyState::Ready])?;
     tokio::select! {
-        result = gateway.serve(stop) => Ok(result?),
-        error = reporter.with_gateway(&gateway).run() => Err(error),
+        result = gateway.serve(stop) => result?,
+        error = reporter.clone().with_gateway(&gateway).run() => return Err(error),
     }
+    reporter.report_shutdown().await;
+    Ok(())
 }

@@ -1,7 +1,8 @@
 //! `qblock status`.
 
 use anyhow::Result;
-use qblock_client::admin::{NodeSummary, Status};
+use qblock_client::admin::{Capacity, NodeSummary, Status};
+use qblock_protocol::REPLICA_COUNT;
 
 use super::GlobalOptions;
 use crate::output::{format_fields, format_table, format_timestamp};
@@ -23,10 +24,10 @@ pub(super) async fn print_status(options: &GlobalOptions) -> Result<()> {
 
 fn format_summary(status: &Status) -> String {
     let running_nodes = || status.nodes.iter().filter(|node| node.state.is_running());
-    let format_total =
-        |get_bytes: fn(&NodeSummary) -> u64| format_size(running_nodes().map(get_bytes).sum());
+    let has_leader = status.controller_error.is_none();
     let mut fields = vec![("Health", status.health.to_string())];
     fields.extend(status.reasons.iter().map(|reason| ("Reason", reason.clone())));
+    fields.extend(status.controller_error.clone().map(|error| ("Detail", error)));
     fields.extend(status.activities.iter().map(|activity| ("Activity", activity.clone())));
     fields.extend(format_repair(status).map(|repair| ("Repair", repair)));
     fields.extend(status.holds.iter().map(|hold| {
@@ -36,13 +37,15 @@ fn format_summary(status: &Status) -> String {
         Some(leader) => format!("{}, led by {}", status.controllers.len(), leader.name),
         None => "no leader".into(),
     };
-    let space = format!(
-        "{} of {} in required copies; {} available for new copies",
-        format_total(|node| node.space.required_bytes),
-        format_total(|node| node.space.capacity_bytes),
-        format_total(|node| node.space.available_bytes),
-    );
+    let Capacity { stored_bytes, free_bytes, usable_bytes } = status.capacity;
+    let [stored, free, usable] = [stored_bytes, free_bytes, usable_bytes]
+        .map(|size_bytes| size_bytes.map_or("unknown".into(), format_size));
+    let space = format!("{free} free, {stored} stored, {usable} usable, each with three copies");
+    let gateways = if has_leader { status.gateways.len().to_string() } else { "unknown".into() };
     let headroom = match (status.can_absorb_host_loss, status.can_absorb_rack_loss) {
+        _ if status.availability.missing_member_count > 0 => {
+            "none until every group has three members"
+        }
         (_, true) => "three copies can be restored after the loss of any one rack",
         (true, false) => "three copies can be restored after the loss of a host, but not of a rack",
         (false, false) => "too few hosts or too little space to absorb the loss of a host",
@@ -50,7 +53,7 @@ fn format_summary(status: &Status) -> String {
     fields.extend([
         ("Controllers", controllers),
         ("Nodes", format!("{} of {} running", running_nodes().count(), status.nodes.len())),
-        ("Gateways", status.gateways.len().to_string()),
+        ("Gateways", gateways),
         ("Volumes", status.volume_count.to_string()),
         ("Space", space),
         ("Growth", format_growth(status)),
@@ -64,6 +67,7 @@ fn format_repair(status: &Status) -> Option<String> {
     let rate = format_size(status.rates.repair_bytes_per_second as u64);
     let progress = match status.forecast.seconds_until_repaired {
         Some(seconds) => format!("restoring {rate}/s, done in {}", format_estimate(seconds)),
+        None if status.controller_error.is_some() => "progress unknown".into(),
         None => "none restored in the last minute".into(),
     };
     (remaining_bytes > 0)
@@ -71,9 +75,12 @@ fn format_repair(status: &Status) -> Option<String> {
 }
 
 fn format_growth(status: &Status) -> String {
-    let rate = format_size(status.rates.growth_bytes_per_second as u64);
+    let growth_rate = status.rates.growth_bytes_per_second / REPLICA_COUNT as f64;
+    let rate = format_size(growth_rate as u64);
     match status.forecast.seconds_until_full {
         Some(seconds) => format!("{rate}/s; full in {} at this rate", format_estimate(seconds)),
+        None if status.controller_error.is_some() => "unknown".into(),
+        None if growth_rate > 0.0 => format!("{rate}/s"),
         None => "none in the last minute".into(),
     }
 }

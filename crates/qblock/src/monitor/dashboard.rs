@@ -4,24 +4,37 @@ use qblock_client::admin::UsageSummary;
 use serde_json::json;
 
 use super::{Observation, Samples};
+use crate::output::format_timestamp;
 
 const LISTED_VOLUME_COUNT: usize = 10;
 
 pub(super) fn render_dashboard_data(samples: &Samples) -> String {
-    let Observation { status, settings, .. } = match &samples.latest {
+    let Observation { time, status, settings, .. } = match &samples.latest {
         Ok(observation) => observation,
         Err(error) => return json!({ "error": error }).to_string(),
     };
     let mut status = status.clone();
     status.nodes.iter_mut().for_each(|node| node.counters.clear());
-    let mut volumes: Vec<_> = samples.volumes.iter().collect();
+    let mut volumes: Vec<_> = samples.iter_volumes().collect();
     let sum_requests = |volume: &UsageSummary| volume.reads_per_second + volume.writes_per_second;
+    let sum_bytes = |volume: &UsageSummary| volume.exclusive_bytes + volume.snapshot_bytes;
     volumes.sort_by(|first, second| {
         (second.growth_bytes_per_second.total_cmp(&first.growth_bytes_per_second))
             .then(sum_requests(second).total_cmp(&sum_requests(first)))
-            .then(second.exclusive_bytes.cmp(&first.exclusive_bytes))
+            .then(sum_bytes(second).cmp(&sum_bytes(first)))
     });
     volumes.truncate(LISTED_VOLUME_COUNT);
-    json!({ "status": status, "settings": settings, "history": samples.history, "volumes": volumes })
-        .to_string()
+    let data = json!({
+        "age_seconds": time.elapsed().as_secs_f32(),
+        "status": status,
+        "holds": Vec::from_iter(status.holds.iter().map(|hold| {
+            let time = format_timestamp(hold.expires_unix_seconds);
+            format!("maintenance hold on {} until {time}", hold.scope)
+        })),
+        "settings": settings,
+        "history": samples.history,
+        "volumes": volumes,
+        "unreachable_node_count": samples.usage.as_ref().map(|usage| usage.unreachable_nodes.len()),
+    });
+    data.to_string()
 }

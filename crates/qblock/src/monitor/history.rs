@@ -12,14 +12,14 @@ use crate::units::convert_to_unix_seconds;
 
 type Counters = BTreeMap<String, u64>;
 
-/// All fields but the time and the latencies are per second.
+/// All fields but the time and the latencies are per second. `None` is an unknown value.
 #[derive(Serialize)]
 pub(super) struct HistoryPoint {
     unix_seconds: u64,
-    reads: f32,
-    writes: f32,
-    read_bytes: f32,
-    written_bytes: f32,
+    reads: Option<f32>,
+    writes: Option<f32>,
+    read_bytes: Option<f32>,
+    written_bytes: Option<f32>,
     read_p99_seconds: Option<f32>,
     write_p99_seconds: Option<f32>,
     surplus_drops: f32,
@@ -47,7 +47,8 @@ impl HistoryPoint {
             read_latency.merge(&report.read_latency.saturating_sub(&earlier.read_latency));
             write_latency.merge(&report.write_latency.saturating_sub(&earlier.write_latency));
         }
-        let compute_gateway_rate = |name| sum_increases(&gateways, &[name]) / seconds;
+        let compute_gateway_rate =
+            |name| (!gateways.is_empty()).then(|| sum_increases(&gateways, &[name]) / seconds);
         let estimate_p99 =
             |latency: LatencyHistogram| Some(latency.estimate_quantile(0.99)?.as_secs_f32());
         Self {

@@ -11,7 +11,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_client::admin::{Admin, AdminError, Status, UsageSummary};
+use qblock_client::admin::{Admin, AdminError, Status, UsageReport, UsageSummary};
 use qblock_protocol::Settings;
 use qblock_protocol::message::control::{GatewayReport, ProcessStatus};
 use tokio::sync::Notify;
@@ -35,20 +35,21 @@ struct Samples {
     /// The error says why neither a controller nor a node answered.
     latest: Result<Observation, String>,
     history: VecDeque<HistoryPoint>,
-    volumes: Vec<UsageSummary>,
+    /// `None` until a sample has succeeded.
+    usage: Option<UsageReport>,
 }
 
 struct Observation {
     time: Instant,
     status: Status,
     settings: Settings,
-    /// Empty if the controllers have no leader.
-    processes: Vec<ProcessStatus>,
+    /// `None` if the controllers have no leader.
+    processes: Option<Vec<ProcessStatus>>,
 }
 
 impl Observation {
     fn iter_gateways(&self) -> impl Iterator<Item = (&String, &GatewayReport)> {
-        let running = self.processes.iter().filter(|process| process.is_running);
+        let running = self.processes.iter().flatten().filter(|process| process.is_running);
         running.filter_map(|process| Some((&process.name, process.report.gateway.as_deref()?)))
     }
 }
@@ -56,7 +57,7 @@ impl Observation {
 impl Monitor {
     pub fn new(admin: Admin) -> Rc<Self> {
         let latest = Err("waiting for the cluster's first reply".into());
-        let samples = Samples { latest, history: VecDeque::new(), volumes: Vec::new() };
+        let samples = Samples { latest, history: VecDeque::new(), usage: None };
         Rc::new(Self { admin, samples: samples.into(), usage_requested: Notify::new() })
     }
 
@@ -75,8 +76,7 @@ impl Monitor {
             let node_count = self.admin.cluster().state().iter_nodes().count() as u32;
             let interval = STATUS_INTERVAL.max(USAGE_INTERVAL_PER_NODE * node_count);
             let report = self.admin.measure_usage(None, interval).await;
-            self.samples.borrow_mut().volumes =
-                report.map(|report| report.volumes).unwrap_or_default();
+            self.samples.borrow_mut().usage = report.ok();
         }
     }
 
@@ -87,7 +87,7 @@ impl Monitor {
             time: Instant::now(),
             status: status?,
             settings: self.admin.cluster().state().settings().clone(),
-            processes: processes.unwrap_or_default(),
+            processes: processes.ok(),
         })
     }
 
@@ -98,6 +98,10 @@ impl Monitor {
 }
 
 impl Samples {
+    fn iter_volumes(&self) -> impl Iterator<Item = &UsageSummary> {
+        self.usage.iter().flat_map(|usage| &usage.volumes)
+    }
+
     fn record_observation(&mut self, latest: Result<Observation, String>) {
         if let (Ok(earlier), Ok(later)) = (&self.latest, &latest) {
             if self.history.len() == HISTORY_POINT_COUNT {

@@ -1,12 +1,15 @@
 //! `gateway run`: listeners, exports, reconnection and shutdown.
 
+use std::os::unix::net::UnixDatagram;
 use std::process::Stdio;
 
 use futures::future::{join, try_join_all};
 use qblock::launcher::Signal;
 use qblock_nbd::{Address, ErrorCode};
 
-use crate::support::{KillOnDrop, MIB, TestCluster, TestVolume, generate_data, wait_until};
+use crate::support::{
+    KillOnDrop, MIB, TIMEOUT, TestCluster, TestVolume, generate_data, wait_until,
+};
 
 #[test]
 fn listens_on_unix_socket_by_default_and_refuses_unsafe_listeners() {
@@ -138,4 +141,19 @@ fn applies_no_write_after_closing_its_connection_on_sigterm() {
     wait_until(|| cluster.find_process("gateway-0").is_running(), |&is_running| !is_running);
     cluster.start_process("gateway-0");
     cluster.open_volume(0, "disk").assert_content(0, &[0; 4096]);
+}
+
+#[test]
+fn notifies_service_manager_once_socket_accepts_connections() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let manager = UnixDatagram::bind(cluster.resolve_path("notify.sock")).unwrap();
+    manager.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut command = cluster.create_command("gateway run --socket second.sock");
+    let _gateway = KillOnDrop(command.env("NOTIFY_SOCKET", "notify.sock").spawn().unwrap());
+
+    let mut message = [0; 64];
+    let length = manager.recv(&mut message).unwrap();
+
+    assert_eq!(&message[..length], b"READY=1\n");
+    TestVolume::connect(&Address::Unix(cluster.resolve_path("second.sock")), "quickstart").unwrap();
 }

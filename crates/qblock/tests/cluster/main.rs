@@ -5,8 +5,10 @@
 mod access;
 mod administration;
 mod availability;
+mod backup;
 mod bad_input;
 mod controllers;
+mod dashboard;
 mod enrollment;
 mod faults;
 mod gateway;

@@ -1,16 +1,23 @@
-//! The forecasts in `status`, the metrics and the dashboard.
+//! The forecasts in `status`, the metrics and the alerts.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+use std::{fs, thread};
 
+use qblock::launcher::Signal;
 use qblock_nbd::ErrorCode;
 use serde_json::json;
 
-use crate::support::{MIB, TestCluster, generate_data, generate_loopback_address, wait_until};
+use crate::support::{
+    KillOnDrop, MIB, TestCluster, generate_data, generate_loopback_address, wait_until,
+};
 
-const MARKUP_NAME: &str = r#"<img src=x onerror="alert(1)">\"#;
+const RULES_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml");
+pub const MARKUP_NAME: &str = r#"<img src=x onerror="alert(1)">\"#;
 
-fn get_monitor_address(cluster: &TestCluster) -> SocketAddr {
+pub fn get_monitor_address(cluster: &TestCluster) -> SocketAddr {
     cluster.find_process("monitor-0").read_address().unwrap()
 }
 
@@ -33,13 +40,17 @@ fn wait_for_metrics(cluster: &TestCluster, expected_lines: &[&str]) {
 }
 
 /// Returns once the monitor has seen 4 MiB in a volume called `MARKUP_NAME`.
-fn start_cluster_with_data() -> TestCluster {
+pub fn start_cluster_with_data() -> TestCluster {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
-    let output = cluster.create_command("volume create --size 8M").arg(MARKUP_NAME).output();
+    cluster.run("pool create compositing --quota 16MiB");
+    let output = cluster
+        .create_command("volume create --pool compositing --size 8M")
+        .arg(MARKUP_NAME)
+        .output();
     assert!(output.unwrap().status.success());
     cluster.open_volume(0, MARKUP_NAME).write_all(0, &generate_data(1, 4 * MIB));
     let expected = format!("qblock_volume_exclusive_bytes{{volume={MARKUP_NAME:?}}} 4194304.0");
-    wait_for_metrics(&cluster, &[&expected]);
+    wait_for_metrics(&cluster, &[&expected, r#"qblock_pool_full{pool="compositing"} 0.0"#]);
     cluster
 }
 
@@ -100,33 +111,81 @@ fn reports_full_after_large_write_is_refused_and_ok_after_discard() {
 }
 
 #[test]
-#[ignore = "requires chromium"]
-fn shows_racks_charts_and_volume_name_as_text_in_browser() {
-    let cluster = start_cluster_with_data();
-    let sandbox_option = if rustix::process::geteuid().is_root() { "--no-sandbox" } else { "" };
+fn reports_killed_gateway_across_controller_restart_but_not_stopped_one() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 2");
+    wait_for_metrics(&cluster, &[r#"qblock_gateway_connections{gateway="gateway-1"} 0.0"#]);
+    let wait_for_report = || {
+        let status = wait_until(
+            || cluster.run_json("status"),
+            |status| status["down_gateways"] != json!([]),
+        );
+        assert_eq!(
+            (&status["health"], &status["down_gateways"]),
+            (&json!("degraded"), &json!(["gateway-1"]))
+        );
+    };
 
-    let document = cluster.run_script(&format!(
-        "chromium --headless {sandbox_option} --disable-gpu --disable-background-networking \
-             --disable-component-update --no-first-run --user-data-dir=browser \
-             --virtual-time-budget=5000 --dump-dom http://{}/",
-        get_monitor_address(&cluster)
-    ));
-
-    for expected in ["<b>rack-2</b>", "Required: 4 MiB", "Latency, p99", ">&lt;img src=x onerror"] {
-        assert!(document.contains(expected), "{expected:?} is not in {document}");
+    cluster.send_signal("gateway-0", Signal::TERM);
+    cluster.kill_process("gateway-1");
+    wait_for_report();
+    for name in ["controller-0", "controller-1", "controller-2"] {
+        cluster.kill_process(name);
+        cluster.start_process(name);
     }
+    wait_for_report();
+
+    cluster.run("gateway remove gateway-1 --yes");
+    cluster.wait_for_health("ok");
+}
+
+#[test]
+#[ignore = "requires prometheus and curl"]
+fn raises_gateway_and_latency_alerts_in_prometheus_and_keeps_them_without_leader() {
+    let cluster = start_cluster_with_data();
+    let (address, target) = (generate_loopback_address(), get_monitor_address(&cluster));
+    let config = json!({
+        "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
+        "rule_files": [RULES_PATH],
+        "scrape_configs": [{ "job_name": "qblock", "static_configs": [{ "targets": [target] }] }],
+    });
+    fs::write(cluster.resolve_path("prometheus.yml"), config.to_string()).unwrap();
+    let script = format!(
+        "exec prometheus --config.file prometheus.yml --storage.tsdb.path samples \
+                          --web.listen-address {address} --log.level error"
+    );
+    let _prometheus = KillOnDrop(cluster.create_script_command(&script).spawn().unwrap());
+    let fetch =
+        |path: &str| cluster.run_script(&format!("curl -s '{address}/api/v1/{path}' || true"));
+    let wait_for_alert = |name| wait_until(|| fetch("alerts"), |alerts| alerts.contains(name));
+    wait_until(|| fetch("query?query=qblock_gateway_up"), |reply| reply.contains("gateway-0"));
+
+    let volume = cluster.open_volume(0, MARKUP_NAME);
+    let send_signal = |signal| ["node-0", "node-1"].map(|name| cluster.send_signal(name, signal));
+    send_signal(Signal::STOP);
+    thread::scope(|scope| {
+        scope.spawn(|| volume.write_all(0, &generate_data(2, 4096)));
+        thread::sleep(Duration::from_millis(500));
+        send_signal(Signal::CONT);
+    });
+    wait_for_alert("QblockSlowWrites");
+
+    cluster.kill_process("gateway-0");
+    wait_for_alert("QblockGatewayDown");
+    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
+
+    let alerts = wait_for_alert("QblockControllersUnavailable");
+    assert!(alerts.contains("QblockGatewayDown"), "alerts={alerts}");
 }
 
 #[test]
 #[ignore = "requires promtool and curl"]
 fn uses_only_exported_metrics_in_valid_alert_rules() {
     let cluster = start_cluster_with_data();
-    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/prometheus/alerts.yml");
 
     cluster.run_script(&format!(
-        r#"promtool check rules '{rules}'
+        r#"promtool check rules '{RULES_PATH}'
            curl --fail --silent --output metrics http://{}/metrics
-           for name in $(grep -o 'qblock_[a-z_]*' '{rules}'); do grep -q "^$name[ {{]" metrics; done"#,
+           for name in $(grep -o 'qblock_[a-z_]*' '{RULES_PATH}'); do grep -q "^$name[ {{]" metrics; done"#,
         get_monitor_address(&cluster)
     ));
 }

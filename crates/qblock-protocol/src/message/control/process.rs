@@ -9,7 +9,8 @@ use crate::{LatencyHistogram, Role};
 /// Sent every few seconds. The reply lets the process follow replaced controllers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportProcess {
-    pub report: ProcessReport,
+    /// `None` at a shutdown, after which the controllers no longer expect reports.
+    pub report: Option<ProcessReport>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{HoldScope, NodeReport, SpaceSummary};
+use super::{HoldScope, NodeReport, PoolStatus, SpaceSummary};
 use crate::{NodeId, Revision, StateUpdate, VolumeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,13 +26,16 @@ pub struct ClusterStatus {
     pub transfers: Vec<(VolumeId, String)>,
     /// Gateways that have polled in the last few seconds.
     pub gateway_names: Vec<String>,
+    /// Gateways that have stopped reporting without a shutdown.
+    pub down_gateway_names: Vec<String>,
+    pub pools: Vec<PoolStatus>,
     pub controllers: ControllerList,
 }
 
 /// Averages over the last minute, or since this leader's election. They count every copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SpaceRates {
-    /// Net change of the required copies.
+    /// Growth of the required copies since their minimum, without repair.
     pub growth_bytes_per_second: f64,
     pub repair_bytes_per_second: f64,
 }

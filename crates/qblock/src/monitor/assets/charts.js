@@ -1,6 +1,6 @@
 // Fill bars and time series, drawn as SVG.
 
-import { createElement, createSvgElement, formatBytes } from "./elements.js";
+import { createElement, createSvgElement } from "./elements.js";
 
 export const COPY_CLASSES = [
   { label: "Required", field: "required_bytes", color: "blue" },
@@ -18,19 +18,11 @@ export function isRunning(node) {
   return !["down", "dead", "removed"].includes(node.state);
 }
 
-function describeNode(node) {
-  return [
-    `${node.name} on ${node.host}: ${node.state}`,
-    ...COPY_CLASSES.map(({ label, field }) => `${label}: ${formatBytes(node[field])}`),
-    `Capacity: ${formatBytes(node.capacity_bytes)}`,
-  ].join("\n");
-}
-
 // Draws one bar along x, from 0 to 1, in row `index`.
 function drawNodeBar(node, index, thickness) {
   const drawSegment = (color, x, width) =>
     createSvgElement("rect", { class: color, x, width, y: index, height: thickness });
-  const bar = createSvgElement("g", {}, createSvgElement("title", {}, describeNode(node)));
+  const bar = createSvgElement("g", {}, createSvgElement("title", {}, node.name));
   bar.append(drawSegment(isRunning(node) ? "track" : "down", 0, 1));
   let start = 0;
   for (const { field, color } of isRunning(node) ? COPY_CLASSES : []) {
@@ -97,7 +89,7 @@ export function drawTimeSeries(history, { title, series, format, minScale, isBin
     const d = traceLine(history, field, getX, getY);
     plot.append(createSvgElement("path", { class: color, d }));
     const latest = history.at(-1)?.[field] ?? null;
-    const text = latest === null ? label : `${label} ${format(latest)}`;
+    const text = `${label} ${latest === null ? "unknown" : format(latest)}`;
     legend.append(createElement("span", { class: color }, text));
   }
   const heading = createElement("div", { class: "heading" }, createElement("h2", {}, title), legend);

@@ -8,10 +8,13 @@ import {
   formatDuration,
   formatNumber,
   formatPercentage,
+  updateChildren,
 } from "./elements.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 3000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20000;
+const MAX_AGE_MILLISECONDS = 20000;
+const COPY_COUNT = 3;
 const LISTED_NODE_COUNT = 10;
 const LISTED_MATCH_COUNT = 100;
 
@@ -69,9 +72,10 @@ const CHARTS = [
 const main = document.querySelector("main");
 const filterInput = document.getElementById("filter");
 let latestData;
+let latestNotice;
 
 function setChildren(id, ...children) {
-  document.getElementById(id).replaceChildren(...children);
+  updateChildren(document.getElementById(id), children);
 }
 
 function sumField(nodes, field) {
@@ -83,6 +87,12 @@ function computeFill(nodes) {
 }
 
 function renderTable(id, header, rows) {
+  // Rows change their order, which would replace the text that the user is about to copy.
+  const table = document.getElementById(id);
+  const selection = getSelection();
+  const hasSelection = !selection.isCollapsed && table.contains(selection.anchorNode);
+  table.classList.toggle("paused", hasSelection);
+  if (hasSelection) return;
   const createRow = (tag, cells) =>
     createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   setChildren(id, createRow("th", header), ...rows.map((row) => createRow("td", row)));
@@ -99,46 +109,62 @@ function renderHealth(label, severity, reasons, activities) {
   );
 }
 
-function describeRepair({ repair_remaining_bytes, seconds_until_repaired }) {
-  if (repair_remaining_bytes === 0) return ["None", "nothing to repair"];
-  const progress =
-    seconds_until_repaired === null
-      ? "no repair in the last minute"
-      : `restored in ${formatDuration(seconds_until_repaired)}`;
-  return [formatBytes(repair_remaining_bytes), progress];
+function describeFreeSpace({ free_bytes, usable_bytes }) {
+  if (free_bytes === null) return ["Unknown", "some nodes have not reported"];
+  return [formatBytes(free_bytes), `of ${formatBytes(usable_bytes)} usable, with three copies`];
 }
 
-function describeGrowth({ health, seconds_until_full, growth_bytes_per_second }) {
+function describeStoredData({ stored_bytes, usable_bytes, missing_member_count }) {
+  if (stored_bytes === null) return ["Unknown", "no node reports"];
+  const size = formatBytes(stored_bytes);
+  if (missing_member_count > 0) return [`About ${size}`, "estimated from the running nodes"];
+  return [size, usable_bytes ? `${formatPercentage(stored_bytes / usable_bytes)} of usable` : ""];
+}
+
+function describeRepair(status) {
+  const { repair_remaining_bytes, seconds_until_repaired, missing_member_count } = status;
+  if (status.stored_bytes === null) return ["Unknown", "no node reports"];
+  if (repair_remaining_bytes + missing_member_count === 0) return ["None", "nothing to repair"];
+  const size = `About ${formatBytes(repair_remaining_bytes)}`;
+  if (status.controller_error) return [size, "progress unknown"];
+  if (seconds_until_repaired === null) return [size, "no repair in the last minute"];
+  return [size, `restored in ${formatDuration(seconds_until_repaired)}`];
+}
+
+function describeGrowth({ health, seconds_until_full, growth_bytes_per_second, controller_error }) {
   if (health === "full") return ["Full", "new blocks are refused"];
-  if (seconds_until_full === null) return ["No growth", "in the last minute"];
-  return [formatDuration(seconds_until_full), `at ${formatByteRate(growth_bytes_per_second)}`];
+  if (controller_error) return ["Unknown", "the controllers have no leader"];
+  if (growth_bytes_per_second === 0) return ["No growth", "in the last minute"];
+  const time = seconds_until_full === null ? "Unknown" : formatDuration(seconds_until_full);
+  return [time, `at ${formatByteRate(growth_bytes_per_second / COPY_COUNT)}`];
 }
 
 function describeHeadroom(status) {
+  if (status.missing_member_count > 0) return ["None", "until every group has three members"];
   if (status.can_absorb_rack_loss) return ["One rack", "can be lost and replaced"];
   if (status.can_absorb_host_loss) return ["One host", "can be replaced, but no rack"];
   return ["None", "a lost host cannot be replaced"];
 }
 
 function renderTiles({ status }) {
-  const { nodes, controllers } = status;
-  const formatTotal = (field) => formatBytes(sumField(nodes, field));
+  const { nodes, controllers, gateways, down_gateways, controller_error } = status;
+  const formatShare = (count, total) => `${formatNumber(count)} / ${formatNumber(total)}`;
   const reachableCount = controllers.filter((controller) => controller.is_reachable).length;
+  const [controllerShare, gatewayShare] = controller_error
+    ? ["no leader", "unknown"]
+    : [
+        formatShare(reachableCount, controllers.length),
+        formatShare(gateways.length, gateways.length + down_gateways.length),
+      ];
+  const nodeShare = formatShare(nodes.filter(isRunning).length, nodes.length);
   const tiles = [
-    [
-      "Required copies",
-      formatPercentage(computeFill(nodes)),
-      `${formatTotal("required_bytes")} of ${formatTotal("capacity_bytes")}`,
-    ],
+    ["Free space", ...describeFreeSpace(status)],
+    ["Stored data", ...describeStoredData(status)],
     ["Time until full", ...describeGrowth(status)],
     ["Missing copies", ...describeRepair(status)],
     ["Headroom", ...describeHeadroom(status)],
-    [
-      "Running nodes",
-      `${formatNumber(nodes.filter(isRunning).length)} / ${formatNumber(nodes.length)}`,
-      reachableCount > 0 ? `controllers: ${reachableCount} / ${controllers.length}` : "no leader",
-    ],
-    ["Volumes", formatNumber(status.volume_count), `gateways: ${status.gateways.length}`],
+    ["Running nodes", nodeShare, `controllers: ${controllerShare}`],
+    ["Volumes", formatNumber(status.volume_count), `gateways: ${gatewayShare}`],
   ];
   const createTile = ([label, value, detail]) =>
     createElement(
@@ -156,13 +182,15 @@ function createRackButton(name, nodes, settings, height) {
   const fill = createElement("span", { class: "secondary" }, summary);
   const caption = createElement("span", {}, createElement("b", {}, name), fill);
   const bars = drawFillBars(nodes, settings, { height, isVertical: true });
-  const button = createElement("button", {}, caption, bars);
-  button.addEventListener("click", () => {
-    filterInput.value = name;
-    renderNodes(latestData);
-    filterInput.scrollIntoView({ behavior: "smooth" });
-  });
-  return button;
+  return createElement("button", { value: name }, caption, bars);
+}
+
+function selectRack(event) {
+  const button = event.target.closest("button");
+  if (!button) return;
+  filterInput.value = button.value;
+  renderNodes(latestData);
+  filterInput.scrollIntoView({ behavior: "smooth" });
 }
 
 function renderRacks({ status, settings }) {
@@ -199,54 +227,96 @@ function renderNodes({ status, settings }) {
     const rankNode = (node) => (node.state === "up" ? computeFill([node]) : Number.MAX_VALUE);
     nodes.sort((first, second) => rankNode(second) - rankNode(first));
   }
+  const sizeFields = [...COPY_CLASSES, { label: "Capacity", field: "capacity_bytes" }];
   const createRow = (node) => [
     node.name,
+    node.host,
     node.rack,
     createElement("span", { class: `state ${node.state}` }, node.state),
     isRunning(node) ? drawFillBars([node], settings, { height: 12 }) : "",
-    isRunning(node) ? formatPercentage(computeFill([node])) : "",
+    isRunning(node) ? formatPercentage(computeFill([node])) : "unknown",
+    ...sizeFields.map(({ field }) => formatBytes(isRunning(node) ? node[field] : null)),
     formatBytes(node.quota_bytes),
   ];
-  const header = ["Node", "Rack", "State", "Copies by class", "Required", "Quota"];
+  const sizeLabels = sizeFields.map(({ label }) => label);
+  const header = ["Node", "Host", "Rack", "State", "Copies", "Fill", ...sizeLabels, "Quota"];
   renderTable("nodes", header, nodes.slice(0, limit).map(createRow));
   const note = `${limit} of ${formatNumber(nodes.length)}: those that are not up, then the fullest.`;
   setChildren("node-note", isTruncated ? note : "");
 }
 
-function renderVolumes({ volumes }) {
-  const rows = volumes.map((volume) => [
-    createElement("span", { title: volume.name }, volume.name),
+function renderPools({ status }) {
+  document.getElementById("pool-section").hidden = status.pools.length === 0;
+  const rows = status.pools.map((pool) => [
+    pool.name,
+    createElement("span", { class: `state ${pool.is_full ? "full" : "ok"}` }, pool.is_full ? "full" : "ok"),
+    formatBytes(pool.used_bytes),
+    pool.quota_bytes === null ? "none" : formatBytes(pool.quota_bytes),
+    formatNumber(pool.volume_count),
+  ]);
+  renderTable("pools", ["Pool", "State", "Stored", "Quota", "Volumes"], rows);
+}
+
+function describeVolumeTable({ volumes, status, unreachable_node_count }) {
+  if (unreachable_node_count === null) return "Not measured yet.";
+  const count = `${volumes.length} of ${formatNumber(status.volume_count)} volumes`;
+  const omission = ` The figures are too low, because ${unreachable_node_count} of the nodes did not answer.`;
+  return `${count}, by growth, then requests, then size.${unreachable_node_count > 0 ? omission : ""}`;
+}
+
+function renderVolumes(data) {
+  const rows = data.volumes.map((volume) => [
+    volume.name,
     formatByteRate(volume.growth_bytes_per_second),
-    formatBytes(volume.exclusive_bytes + volume.snapshot_bytes),
+    formatBytes(volume.exclusive_bytes),
+    formatBytes(volume.snapshot_bytes),
     formatBytes(volume.size_bytes),
     formatNumber(volume.reads_per_second),
     formatNumber(volume.writes_per_second),
   ]);
-  renderTable("volumes", ["Volume", "Growth", "Stored", "Size", "Reads/s", "Writes/s"], rows);
+  const header = ["Volume", "Growth", "Exclusive", "Snapshots", "Size", "Reads/s", "Writes/s"];
+  renderTable("volumes", header, rows);
+  setChildren("volume-note", describeVolumeTable(data));
 }
 
+// Returns the data, or the `notice` that explains its absence.
 async function fetchData() {
   try {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS);
-    return await (await fetch("data.json", { signal })).json();
-  } catch (error) {
-    return { error: `the monitor does not answer: ${error.message}` };
+    const data = await (await fetch("data.json", { signal })).json();
+    return "error" in data ? { notice: "the monitor reaches no controller and no node" } : data;
+  } catch {
+    return { notice: "the monitor does not answer" };
   }
+}
+
+// Runs on its own timer, so that the page also ages while a request is pending.
+function renderAge() {
+  if (!latestData) return;
+  const isStale = Date.now() - latestData.time > MAX_AGE_MILLISECONDS;
+  main.classList.toggle("stale", isStale || latestNotice !== undefined);
+  setChildren("updated", `Data from ${new Date(latestData.time).toLocaleString()}`);
+  if (isStale) renderHealth("no data", "unavailable", [latestNotice ?? "the cluster does not answer"], []);
 }
 
 async function refreshPage() {
   const data = await fetchData();
   setTimeout(refreshPage, REFRESH_INTERVAL_MILLISECONDS);
-  main.classList.toggle("stale", "error" in data);
-  if ("error" in data) return renderHealth("no data", "unavailable", [data.error], []);
-  latestData = data;
-  const { health, reasons, activities } = data.status;
-  renderHealth(health, health, reasons, activities);
-  for (const render of [renderTiles, renderRacks, renderNodes, renderVolumes]) render(data);
-  setChildren("charts", ...CHARTS.map((chart) => drawTimeSeries(data.history, chart)));
-  setChildren("updated", `Updated ${new Date().toLocaleTimeString()}`);
-  main.hidden = false;
+  latestNotice = data.notice;
+  if (data.notice) {
+    renderHealth("no data", "unavailable", [data.notice], []);
+  } else {
+    latestData = { ...data, time: Date.now() - 1000 * data.age_seconds };
+    const { health, reasons, activities } = data.status;
+    renderHealth(health, health, reasons, [...data.holds, ...activities]);
+    for (const render of [renderTiles, renderRacks, renderNodes, renderPools, renderVolumes]) render(data);
+    setChildren("charts", ...CHARTS.map((chart) => drawTimeSeries(data.history, chart)));
+    main.hidden = false;
+  }
+  renderAge();
 }
 
 filterInput.addEventListener("input", () => renderNodes(latestData));
+document.getElementById("racks").addEventListener("click", selectRack);
+setInterval(renderAge, REFRESH_INTERVAL_MILLISECONDS);
 refreshPage();

@@ -15,11 +15,36 @@ export function createSvgElement(tag, attributes, ...children) {
   return populateElement(element, attributes, children);
 }
 
+function updateNode(node, replacement) {
+  if (node.nodeName !== replacement.nodeName) return node.replaceWith(replacement);
+  if (node instanceof Text) {
+    if (node.data !== replacement.data) node.data = replacement.data;
+    return;
+  }
+  for (const name of node.getAttributeNames()) {
+    if (!replacement.hasAttribute(name)) node.removeAttribute(name);
+  }
+  for (const { name, value } of replacement.attributes) node.setAttribute(name, value);
+  updateChildren(node, [...replacement.childNodes]);
+}
+
+// Changes only what differs, so that the focus, a click in progress and selected text stay.
+export function updateChildren(element, children) {
+  const nodes = [...element.childNodes];
+  children.forEach((child, index) => {
+    const replacement = child instanceof Node ? child : new Text(child);
+    if (index < nodes.length) updateNode(nodes[index], replacement);
+    else element.append(replacement);
+  });
+  for (const node of nodes.slice(children.length)) node.remove();
+}
+
 export function formatNumber(value) {
   return value.toLocaleString("en-US", { maximumFractionDigits: Math.abs(value) < 100 ? 1 : 0 });
 }
 
 export function formatBytes(sizeBytes) {
+  if (sizeBytes === null) return "unknown";
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"];
   const exponent = Math.floor(Math.log2(Math.max(Math.abs(sizeBytes), 1)) / 10);
   return `${formatNumber(sizeBytes / 1024 ** exponent)} ${units[exponent]}`;

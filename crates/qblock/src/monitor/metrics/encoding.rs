@@ -72,10 +72,9 @@ impl Value {
             Self::Gauge(value) => encoder.encode_gauge(value),
             Self::Counter(value) => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
             Self::Histogram(histogram) => {
-                // The encoder writes the bound `f64::MAX` as `+Inf`.
                 let buckets: Vec<_> = (histogram.iter_buckets())
                     .map(|(bound, count)| {
-                        (bound.map_or(f64::MAX, |bound| bound.as_secs_f64()), count)
+                        (bound.map_or(f64::INFINITY, |bound| bound.as_secs_f64()), count)
                     })
                     .collect();
                 let total_seconds = histogram.total_microseconds as f64 / 1e6;

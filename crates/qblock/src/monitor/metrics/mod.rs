@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use qblock_client::admin::{Health, NodeSummary, Status, UsageSummary};
 use qblock_protocol::Settings;
-use qblock_protocol::message::control::{ControllerInfo, GatewayReport, ProcessStatus};
+use qblock_protocol::message::control::{ControllerInfo, GatewayReport, PoolStatus, ProcessStatus};
 
 use self::encoding::{Labels, Metrics, Value};
 use super::Samples;
@@ -23,10 +23,11 @@ pub(super) fn render_metrics(samples: &Samples) -> String {
         metrics.add_cluster(status);
         metrics.add_limits(&observation.settings);
         status.nodes.iter().for_each(|node| metrics.add_node(node));
+        status.pools.iter().for_each(|pool| metrics.add_pool(pool));
         status.controllers.iter().for_each(|controller| metrics.add_controller(controller));
-        observation.processes.iter().for_each(|process| metrics.add_process(process));
+        observation.processes.iter().flatten().for_each(|process| metrics.add_process(process));
         observation.iter_gateways().for_each(|(name, report)| metrics.add_gateway(name, report));
-        samples.volumes.iter().for_each(|volume| metrics.add_volume(volume));
+        samples.iter_volumes().for_each(|volume| metrics.add_volume(volume));
     }
     metrics.into_text()
 }
@@ -48,7 +49,7 @@ impl Metrics {
         {
             self.add_gauge("can_absorb_loss", help, &[("domain", domain)], value.into());
         }
-        let Status { availability, forecast, rates, .. } = status;
+        let Status { availability, capacity, forecast, rates, .. } = status;
         let mut add_gauge = |name, help, value| self.add_gauge(name, help, &[], value);
         let has_leader = status.controller_error.is_none();
         add_gauge("controllers_available", "1 if a leader serves requests", has_leader.into());
@@ -60,10 +61,25 @@ impl Metrics {
         add_gauge("unavailable_groups", "Groups without a majority", group_count);
         let remaining_bytes = forecast.repair_remaining_bytes as f64;
         add_gauge("repair_remaining_bytes", "Estimated size of missing copies", remaining_bytes);
-        let rate = rates.growth_bytes_per_second;
-        add_gauge("growth_bytes_per_second", "Growth of required copies in the last minute", rate);
-        let seconds = forecast.seconds_until_full.map_or(f64::INFINITY, |seconds| seconds as f64);
-        add_gauge("time_until_full_seconds", "Time until full at the current growth", seconds);
+        for (name, help, size_bytes) in [
+            ("stored_bytes", "Size of all blocks, each counted once", capacity.stored_bytes),
+            ("free_bytes", "Size of the new blocks that fit three times", capacity.free_bytes),
+        ] {
+            size_bytes.into_iter().for_each(|size_bytes| add_gauge(name, help, size_bytes as f64));
+        }
+        if has_leader {
+            let rate = rates.growth_bytes_per_second;
+            add_gauge("growth_bytes_per_second", "Growth of required copies, without repair", rate);
+        }
+        if has_leader && capacity.free_bytes.is_some() {
+            let seconds =
+                forecast.seconds_until_full.map_or(f64::INFINITY, |seconds| seconds as f64);
+            add_gauge("time_until_full_seconds", "Time until full at the current growth", seconds);
+        }
+        let down_gateways = status.down_gateways.iter().map(|name| (name, 0.0));
+        for (name, value) in status.gateways.iter().map(|name| (name, 1.0)).chain(down_gateways) {
+            self.add_gauge("gateway_up", "1 if the gateway reports", &[("gateway", name)], value);
+        }
     }
 
     fn add_limits(&mut self, settings: &Settings) {
@@ -108,6 +124,24 @@ impl Metrics {
             );
         }
         self.add_counters("node", &labels, &node.counters);
+    }
+
+    fn add_pool(&mut self, pool: &PoolStatus) {
+        let labels = [("pool", &*pool.name)];
+        self.add_gauge(
+            "pool_full",
+            "1 if the pool refuses new blocks",
+            &labels,
+            pool.is_full.into(),
+        );
+        for (name, help, size_bytes) in [
+            ("pool_quota_bytes", "Quota of the pool", pool.quota_bytes),
+            ("pool_used_bytes", "Size of its blocks, each counted once", pool.used_bytes),
+        ] {
+            if let Some(size_bytes) = size_bytes {
+                self.add_gauge(name, help, &labels, size_bytes as f64);
+            }
+        }
     }
 
     fn add_controller(&mut self, controller: &ControllerInfo) {

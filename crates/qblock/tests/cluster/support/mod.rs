@@ -1,5 +1,6 @@
 //! What the tests of real processes share. Every function panics on an unexpected failure.
 
+mod browser;
 mod cluster;
 mod command;
 mod load;
@@ -16,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use tempfile::TempDir;
 
+pub use self::browser::{Browser, ENTER_KEY, TAB_KEY};
 pub use self::cluster::TestCluster;
 pub use self::command::{CommandRunner, EXECUTABLE};
 pub use self::load::VerifiedVolume;
