@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use qblock_protocol::message::control::ReportResolved;
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{AttachEpoch, Ballot, BlockKey, BlockState, NodeId, VolumeId};
+use qblock_quorum::QuorumError;
 use qblock_store::Scope;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -145,7 +146,17 @@ async fn resolve_entries(
 /// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
 async fn resolve_entry(node: &NodeContext, key: BlockKey, state: &BlockState) -> bool {
     let stored_epoch = node.get_voting_group(node.compute_group_id(key)).map(|group| group.epoch);
-    match node.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await {
+    let mut result = node.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await;
+    if let Err(QuorumError::PayloadUnavailable(_)) = result
+        && let Some((member, state)) = node.membership.get_member().zip(node.store.get_state(key))
+    {
+        let (lower_bound, holder_id) = (get_highest_ballot(&state), member.node_id);
+        let get_fallback = |state: &BlockState| node.store.get_fallback_state(key, state.ballot);
+        result =
+            (node.cluster.resolve_without_lost_version(key, lower_bound, holder_id, get_fallback))
+                .await;
+    }
+    match result {
         Ok(resolution) => {
             node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
             node.apply_commit_mark(key, resolution.ballot);

@@ -7,6 +7,7 @@ mod cluster;
 mod commit;
 mod controller_pool;
 mod error;
+mod lost_version;
 mod node_connection;
 mod node_pool;
 mod read;

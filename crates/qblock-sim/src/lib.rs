@@ -25,7 +25,7 @@ mod process;
 mod runtime;
 mod schedule;
 
-pub use cluster::{Cluster, ClusterOptions, Report, RequestError, RunningNode};
+pub use cluster::{Cluster, ClusterOptions, Report, RequestError, RollbackKind, RunningNode};
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};
 pub use runtime::{Failure, run_on_virtual_clock, wait_until};
 pub use schedule::{FaultKind, Schedule, format_command};

@@ -1,7 +1,9 @@
 //! Classes of copies, and the selection and evidence that a drop requires (R11, R12).
 
 pub use qblock_protocol::message::inspect::CopyClass;
-use qblock_protocol::{Ballot, BlockKey, LayerId, Version, VolumeId};
+use qblock_protocol::{
+    Ballot, BlockKey, GroupId, LayerId, Member, REPLICA_COUNT, Version, VolumeId,
+};
 
 /// A key's entry, or its cached copy, as it was when selected for a drop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,7 @@ pub enum DropEvidence {
     /// R10 holds for the tombstone or absent record. Refused if the entry holds any payload, or has
     /// prepared or accepted a ballot above `promise`.
     Purge { promise: Ballot },
-    /// The node is joining the group, and neither surviving member has an entry for the key (R8).
-    SupersededByJoin,
+    /// The node is `joining` the group, whose remaining members have no reachable entry for the key
+    /// (R8). Refused if it is in `replica_set`, the group's members in the cluster map.
+    SupersededByJoin { group_id: GroupId, replica_set: [Member; REPLICA_COUNT], joining: Member },
 }

@@ -30,7 +30,7 @@ pub enum OpenError {
     },
     #[error(
         "the data directory has disk format version {stored_version}, but this build supports \
-         version {supported_version}; run the qblock release that wrote it"
+         versions up to {supported_version}; run the qblock release that wrote it"
     )]
     UnsupportedVersion { stored_version: u32, supported_version: u32 },
     #[error("quota_bytes={quota_bytes} is below minimum_bytes={minimum_bytes}; raise the quota")]

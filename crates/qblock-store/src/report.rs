@@ -19,8 +19,7 @@ impl LogSequence {
 pub enum RecoveryOutcome {
     /// The disk held no store, and was formatted.
     Empty,
-    /// No damage was found. Damage to the last log frame alone looks like a torn write, and shows
-    /// as a [`Recovery::sequence`] below what witnesses hold.
+    /// No metadata is damaged, so every mutation that was reported durable is recovered.
     Intact,
     /// Records, promises or journal contents may be lost, so the node must rejoin as a new
     /// incarnation (R9), and verify a copy before reusing it. Every later open reports this too,

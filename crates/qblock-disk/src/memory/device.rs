@@ -1,6 +1,6 @@
 //! The queue of an in-memory disk. No task drives it: each access first applies what is due.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,9 +12,12 @@ use rustix::io::Errno;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::FileRange;
 use super::image::{FileImage, PAGE_BYTES};
 use crate::Durability;
 use crate::operation::Operation;
+
+const LAST_WRITE_COUNT: usize = 4;
 
 pub(super) struct Device {
     pub(super) rng: SmallRng,
@@ -27,6 +30,10 @@ pub(super) struct Device {
     pub(super) is_powered_off: bool,
     /// Files opened under an earlier generation belong to a dead process.
     pub(super) generation: u64,
+    /// The latest writes that were applied, oldest first.
+    pub(super) last_writes: VecDeque<FileRange>,
+    /// The writes that were in flight when the files were last closed.
+    pub(super) interrupted_writes: Vec<FileRange>,
     /// Keyed by completion time, then submission order.
     requests: BTreeMap<(Instant, u64), Request>,
     submitted_count: u64,
@@ -40,6 +47,14 @@ struct Request {
     sender: oneshot::Sender<io::Result<Operation>>,
 }
 
+impl Request {
+    fn get_written_range(&self) -> Option<FileRange> {
+        let (offset_bytes, length_bytes) = self.operation.get_range();
+        matches!(self.operation, Operation::Write { .. })
+            .then(|| (Rc::clone(&self.name), offset_bytes..offset_bytes + length_bytes))
+    }
+}
+
 impl Device {
     pub(super) fn new(seed: u64) -> Self {
         Self {
@@ -51,6 +66,8 @@ impl Device {
             remaining_operation_count: u64::MAX,
             is_powered_off: false,
             generation: 0,
+            last_writes: VecDeque::new(),
+            interrupted_writes: Vec::new(),
             requests: BTreeMap::new(),
             submitted_count: 0,
         }
@@ -100,6 +117,8 @@ impl Device {
         self.fails_next_sync = false;
         self.remaining_operation_count = u64::MAX;
         self.is_powered_off = false;
+        self.interrupted_writes =
+            self.requests.values().filter_map(Request::get_written_range).collect();
         for mut request in mem::take(&mut self.requests).into_values() {
             if let Operation::Write { durability, .. } = &mut request.operation {
                 *durability = Durability::Volatile;
@@ -125,6 +144,10 @@ impl Device {
 
     fn apply_request(&mut self, request: &mut Request) -> io::Result<()> {
         let indices = get_page_range(&request.operation)?;
+        self.last_writes.extend(request.get_written_range());
+        if self.last_writes.len() > LAST_WRITE_COUNT {
+            self.last_writes.pop_front();
+        }
         let available_count = self.get_available_bytes() / PAGE_BYTES as u64;
         let file = self.files.get_mut(&request.name).expect("an open file exists");
         file.sequence += 1;

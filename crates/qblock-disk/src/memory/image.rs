@@ -128,11 +128,22 @@ impl FileImage {
     }
 
     pub(super) fn flip_bit(&mut self, offset_bytes: u64, bit_index: u8) {
+        self.damage_page(offset_bytes, |page, index| page[index] ^= 1 << bit_index);
+    }
+
+    pub(super) fn zero_sector(&mut self, offset_bytes: u64) {
+        self.damage_page(offset_bytes, |page, index| {
+            page[index - index % SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        });
+    }
+
+    /// Calls `damage` with the page around `offset_bytes`, and the index of that byte in it.
+    fn damage_page(&mut self, offset_bytes: u64, damage: impl FnOnce(&mut [u8], usize)) {
         let index = (offset_bytes / PAGE_BYTES as u64) as u32;
         assert!(index < self.page_count, "offset_bytes={offset_bytes} is past the end of the file");
         let mut page = vec![0; PAGE_BYTES];
         self.read_pages(index, &mut page);
-        page[offset_bytes as usize % PAGE_BYTES] ^= 1 << bit_index;
+        damage(&mut page, offset_bytes as usize % PAGE_BYTES);
         self.allocated_pages.insert(index);
         self.pages.insert(index, page.into());
     }

@@ -7,7 +7,7 @@ use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::future::Future;
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ use self::device::Device;
 use self::image::{FileImage, PAGE_BYTES};
 use crate::operation::{Operation, RawFile};
 use crate::{Disk, File};
+
+/// A file name, and a range of offsets in bytes.
+type FileRange = (Rc<str>, Range<u64>);
 
 /// A disk in memory, on the tokio clock. Clones share the disk.
 #[derive(Clone)]
@@ -98,6 +101,26 @@ impl MemoryDisk {
     /// Inverts bit `bit_index` of the byte at `offset_bytes`, which must exist in the file `name`.
     pub fn flip_bit(&self, name: &str, offset_bytes: u64, bit_index: u8) {
         self.get_image(name).flip_bit(offset_bytes, bit_index);
+    }
+
+    /// Fills the 512-byte sector around `offset_bytes`, which must exist in the file `name`, with zeros.
+    pub fn zero_sector(&self, name: &str, offset_bytes: u64) {
+        self.get_image(name).zero_sector(offset_bytes);
+    }
+
+    /// Returns the last few writes that completed, oldest first, unless they were truncated or lost.
+    pub fn list_last_writes(&self) -> Vec<FileRange> {
+        let device = self.get_device();
+        let is_in_file = |(name, range): &&FileRange| {
+            let page_count = device.files.get(name).map_or(0, |file| file.page_count);
+            range.end <= u64::from(page_count) * PAGE_BYTES as u64
+        };
+        device.last_writes.iter().filter(is_in_file).cloned().collect()
+    }
+
+    /// Returns the writes that were in flight at the last crash.
+    pub fn list_interrupted_writes(&self) -> Vec<FileRange> {
+        self.get_device().interrupted_writes.clone()
     }
 
     /// Makes every read of the 4 KiB page around `offset_bytes` fail, until the page is written.

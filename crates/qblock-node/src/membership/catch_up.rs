@@ -220,7 +220,9 @@ impl<'a> CatchUp<'a> {
                     self.node.cluster.count_pending_calls(self.sources[index].node_id)
                 });
             let Some(holder_index) = holder_index else {
-                let block = self.fetch_unlisted_payload(key, &merged).await?;
+                let is_on_both_sources =
+                    states.iter().all(|state| state.is_some_and(|state| state.record == record));
+                let block = self.fetch_unlisted_payload(key, &merged, is_on_both_sources).await?;
                 return self.install_state(key, merged, block).await.map(|()| true);
             };
             let current = self.fetch_current_block(self.sources[holder_index], key).await?;
@@ -248,6 +250,7 @@ impl<'a> CatchUp<'a> {
         &self,
         key: BlockKey,
         state: &BlockState,
+        is_on_both_sources: bool,
     ) -> Result<Option<Pages>, JoinError> {
         let leaving = self.join.offer.change.leaving;
         let request = ReadCopy { key, version: state.record.version, pages: PageMask::ALL };
@@ -260,7 +263,11 @@ impl<'a> CatchUp<'a> {
         }
         match self.node.cluster.call_node(leaving.node_id, &request).await {
             Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
-            // A second vote for a pending record would commit it over its intact predecessor.
+            // A second vote for a pending record would commit it over its intact predecessor. Its
+            // holder gives it up instead (R17).
+            _ if !state.is_committed && !is_on_both_sources => {
+                Err(JoinError::PayloadUnavailable(key))
+            }
             Ok(None) if state.is_committed => Ok(None),
             _ if get_member_health(&self.node.cluster.state(), leaving) == MemberHealth::Lost => {
                 Ok(None)

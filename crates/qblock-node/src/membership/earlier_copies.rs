@@ -18,7 +18,13 @@ pub(super) async fn drop_entry(
     node.wait_for_log_space(1, 0).await;
     check_epoch(node, header)?;
     if let Some(candidate) = node.store.select_entry(key) {
-        node.store.drop_copy(candidate, DropEvidence::SupersededByJoin)?;
+        let group_id = header.group_id;
+        let replica_set = node.cluster.state().get_group(group_id).map(|group| group.members);
+        let (replica_set, joining) = replica_set
+            .zip(node.membership.get_member())
+            .ok_or(JoinError::GroupChanged(group_id))?;
+        let evidence = DropEvidence::SupersededByJoin { group_id, replica_set, joining };
+        node.store.drop_copy(candidate, evidence)?;
     }
     Ok(())
 }

@@ -28,8 +28,19 @@ pub(super) struct DiskDamage {
 pub(super) struct Rollback {
     /// The highest position that had been durable.
     pub(super) lost_position: (Member, LogSequence),
-    /// Whether a running process had witnessed a lost position.
-    pub(super) has_witness: bool,
+    pub(super) kind: RollbackKind,
+}
+
+/// A disk that was restored from an earlier state, by the running processes that had witnessed a
+/// lost position when its node started. Damage never counts as a rollback.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RollbackKind {
+    /// None had: the witnesses were down, or had lost the position in a crash of their own.
+    NoWitness,
+    /// Only a gateway had, which reports it to the controllers after its connection has ended.
+    GatewayWitness,
+    /// A partner had.
+    PartnerWitness,
 }
 
 impl Cluster {
@@ -91,20 +102,6 @@ impl Cluster {
         });
     }
 
-    pub(crate) fn has_pending_rollback(&self, name: &str) -> bool {
-        self.get_host(name).damage.get().rollback.is_some()
-    }
-
-    /// Lets the next recovery decide whether the pending rollback still exists. A snapshot from
-    /// before that rollback can contain the log entries that a bit flip has removed.
-    pub(crate) fn reevaluate_rollback(&self, name: &str) {
-        self.get_host(name).damage.update(|damage| {
-            let lost_position = damage.rollback.map(|rollback| rollback.lost_position);
-            let last_position = damage.last_position.max(lost_position);
-            DiskDamage { last_position, rollback: None, ..damage }
-        });
-    }
-
     pub fn flip_bit(&self, name: &str, file_name: &str, offset_bytes: u64, bit_index: u8) {
         tracing::info!(file_name, offset_bytes, bit_index, "flipping a bit of {name}");
         let host = self.get_host(name);
@@ -122,6 +119,24 @@ impl Cluster {
     pub fn flip_last_payload_bit(&self, name: &str) {
         let offsets = &self.get_disk(name).list_nonzero_pages()[DATA_FILE_NAME];
         self.flip_bit(name, DATA_FILE_NAME, *offsets.last().expect("the store is formatted"), 0);
+    }
+
+    /// Flips a bit in one of the node's last disk writes, zeroes a sector of it, or makes a page of it
+    /// unreadable.
+    pub fn damage_last_write(&self, name: &str) {
+        let (rng, disk) = (&mut *self.rng.borrow_mut(), self.get_disk(name));
+        let mut writes = disk.list_last_writes();
+        writes.truncate(writes.len().saturating_sub(rng.random_range(0..8usize).saturating_sub(4)));
+        let Some((file_name, range)) = writes.pop() else { return };
+        let offset_bytes = rng.random_range(range);
+        self.flip_bit(name, &file_name, offset_bytes, 0);
+        match rng.random_range(0..4) {
+            0 => disk.zero_sector(&file_name, offset_bytes),
+            1 if offset_bytes >= SUPERBLOCK_AREA_BYTES => {
+                disk.make_page_unreadable(&file_name, offset_bytes);
+            }
+            _ => {}
+        }
     }
 
     /// Flips a bit in a page that is in use, more often near its start, where headers are. One such

@@ -20,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+pub use self::disk_faults::RollbackKind;
 pub use self::gateway::RequestError;
 use self::host::Host;
 pub use self::node::RunningNode;
@@ -44,9 +45,9 @@ pub struct Report {
     pub digest: u64,
     /// Faults, results of requests, and the production code's own counters.
     pub counters: BTreeMap<String, u64>,
-    /// Whether the run ended early because a node voted with an undetected rollback while
+    /// Set if the run ended early because a node voted with an undetected rollback while
     /// `are_witnesses_reachable` was false. The promises do not cover what follows.
-    pub has_reached_rollback_limit: bool,
+    pub undetected_rollback: Option<RollbackKind>,
 }
 
 /// Processes named `controller-N`, `node-N` and `gateway-N`. Nodes and gateways are assigned to
@@ -60,7 +61,7 @@ pub struct Cluster {
     counters: RefCell<BTreeMap<String, u64>>,
     /// Each unfinished operator command holds a clone.
     command_token: Rc<()>,
-    has_reached_rollback_limit: Cell<bool>,
+    undetected_rollback: Cell<Option<RollbackKind>>,
     rollback_limit_reached: Notify,
     pub(crate) groups: Rc<RefCell<GroupLog>>,
     recorder: Rc<RefCell<Recorder>>,
@@ -92,8 +93,8 @@ impl Cluster {
                 () = cluster.check_periodically() => unreachable!("the periodic check never ends"),
                 () = Box::pin(scenario(cluster.clone())) => {}
             }
-            let has_reached_rollback_limit = cluster.has_reached_rollback_limit.get();
-            if !has_reached_rollback_limit {
+            let undetected_rollback = cluster.undetected_rollback.get();
+            if undetected_rollback.is_none() {
                 cluster.copies.borrow_mut().check_cluster(cluster);
             }
             cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
@@ -102,7 +103,7 @@ impl Cluster {
             Report {
                 digest: cluster.network.get_digest(),
                 counters: cluster.counters.take(),
-                has_reached_rollback_limit,
+                undetected_rollback,
             }
         })
     }
@@ -122,7 +123,7 @@ impl Cluster {
             hosts: RefCell::default(),
             counters: RefCell::default(),
             command_token: Rc::new(()),
-            has_reached_rollback_limit: Cell::new(false),
+            undetected_rollback: Cell::new(None),
             rollback_limit_reached: Notify::new(),
             groups: Rc::default(),
             recorder: Rc::default(),

@@ -17,7 +17,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep_until;
 
 use super::Cluster;
-use super::disk_faults::{DiskDamage, Rollback};
+use super::disk_faults::{DiskDamage, Rollback, RollbackKind};
 use super::host::{Host, format_address};
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
@@ -125,7 +125,7 @@ impl Cluster {
                 .await
             {
                 Ok(node) => {
-                    self.detect_late_rollback(&host, &node);
+                    check_recovered_sequence(&host, &node);
                     let groups = self.groups.clone();
                     node.cluster().add_state_observer(move |update| {
                         groups.borrow_mut().observe_update(update)
@@ -159,48 +159,31 @@ impl Cluster {
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
         if let Some(position @ (member, sequence)) = damage.last_position
+            && damage.lost_member.is_some()
             && recovery.outcome == RecoveryOutcome::Intact
             && recovery.sequence < sequence
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            let witness_roles = self.list_witness_roles(member, recovery.sequence.get());
+            let kind = match self.list_witness_roles(member, recovery.sequence.get()) {
+                roles if roles.contains(&Role::Node) => RollbackKind::PartnerWitness,
+                roles if roles.is_empty() => RollbackKind::NoWitness,
+                _ => RollbackKind::GatewayWitness,
+            };
             let lost_position =
                 damage.rollback.map_or(position, |earlier| earlier.lost_position.max(position));
-            let rollback = Some(Rollback { lost_position, has_witness: !witness_roles.is_empty() });
-            host.damage.set(DiskDamage { rollback, ..damage });
-            if self.options.are_witnesses_reachable
-                && witness_roles.contains(&Role::Gateway)
-                && !witness_roles.contains(&Role::Node)
-            {
-                // A gateway reports its witness only once its connection has ended.
+            host.damage
+                .set(DiskDamage { rollback: Some(Rollback { lost_position, kind }), ..damage });
+            if self.options.are_witnesses_reachable && kind == RollbackKind::GatewayWitness {
                 sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
             }
-        }
-    }
-
-    /// A bit that flips during the recovery can cause a rollback that the copy did not show.
-    fn detect_late_rollback(&self, host: &Host, node: &Node) {
-        let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
-        if let (None, Some(lost_position @ (member, sequence))) =
-            (damage.rollback, damage.last_position)
-            && damage.has_bit_flips
-            && node.get_member() == Some(member)
-            && recovered < sequence.get()
-        {
-            tracing::info!(?sequence, ?recovered, "the log was rolled back during its recovery");
-            let has_witness = self.list_witness_roles(member, recovered).contains(&Role::Node);
-            host.damage.set(DiskDamage {
-                rollback: Some(Rollback { lost_position, has_witness }),
-                ..damage
-            });
         }
     }
 
     pub(super) fn check_node_step(self: &Rc<Self>, host: &Rc<Host>) {
         if let Some(node) = host.node.borrow().upgrade() {
             self.check_rollback(host, &node);
-            if !self.has_reached_rollback_limit.get() {
+            if self.undetected_rollback.get().is_none() {
                 self.copies.borrow_mut().check_step(self, &node);
             }
         }
@@ -213,7 +196,7 @@ impl Cluster {
     /// Checks that an incarnation does not vote after a rollback that has a witness (R9).
     fn check_rollback(&self, host: &Host, node: &RunningNode) {
         let damage = host.damage.get();
-        let Some(Rollback { lost_position: (member, _), has_witness }) = damage.rollback else {
+        let Some(Rollback { lost_position: (member, _), kind }) = damage.rollback else {
             return;
         };
         let is_replaced = node.get_member() > Some(member);
@@ -227,10 +210,14 @@ impl Cluster {
             return;
         }
         if self.options.are_witnesses_reachable {
-            assert!(!has_witness, "R9: {} votes after a rollback that has a witness", host.name);
+            assert!(
+                kind == RollbackKind::NoWitness,
+                "R9: {} votes after a rollback that has a witness",
+                host.name
+            );
             self.copies.borrow_mut().remove_obligations(&host.name);
         } else {
-            self.has_reached_rollback_limit.set(true);
+            self.undetected_rollback.set(Some(kind));
             self.rollback_limit_reached.notify_one();
         }
     }
@@ -266,5 +253,17 @@ impl Cluster {
         {
             self.add_to_counter(&format!("node.{name}"), count);
         }
+    }
+}
+
+/// Checks that only a rolled-back disk lets an incarnation continue with less than it made durable.
+fn check_recovered_sequence(host: &Host, node: &Node) {
+    let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
+    if let (None, Some((member, sequence))) = (damage.lost_member, damage.last_position) {
+        assert!(
+            node.get_member() != Some(member) || recovered >= sequence.get(),
+            "R17: {} recovered sequence={recovered} of durable {sequence:?} without noticing",
+            host.name
+        );
     }
 }

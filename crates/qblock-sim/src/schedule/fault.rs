@@ -145,7 +145,11 @@ impl Driver {
         let names = self.cluster.list_node_names();
         let loses_data = matches!(
             kind,
-            FaultKind::BitFlip | FaultKind::Wipe | FaultKind::Rollback | FaultKind::NodeRemoval
+            FaultKind::BitFlip
+                | FaultKind::DamagedLastWrite
+                | FaultKind::Wipe
+                | FaultKind::Rollback
+                | FaultKind::NodeRemoval
         );
         if loses_data || (self.schedule.is_always_available && kind != FaultKind::Drain) {
             self.faulty_node_name.borrow().clone()
@@ -199,6 +203,7 @@ impl Driver {
                     self.stop_processes(&[name.into()], false).await;
                 }
             }
+            FaultKind::DamagedLastWrite => self.damage_last_writes(name).await,
             FaultKind::Wipe => {
                 cluster.wipe_disk(name);
                 self.disk_replacement_count.update(|count| count + 1);
@@ -207,7 +212,6 @@ impl Driver {
             FaultKind::Rollback => {
                 let (snapshot, replacement_count) =
                     (disk.take_snapshot(), self.disk_replacement_count.get());
-                let is_snapshot_rolled_back = cluster.has_pending_rollback(name);
                 self.hold_fault().await;
                 // After another rollback, this snapshot could be the newer state.
                 if self.disk_replacement_count.get() != replacement_count {
@@ -215,9 +219,6 @@ impl Driver {
                 }
                 self.disk_replacement_count.set(replacement_count + 1);
                 cluster.roll_back_disk(name, &snapshot);
-                if !is_snapshot_rolled_back {
-                    cluster.reevaluate_rollback(name);
-                }
                 self.stop_processes(&[name.into()], false).await;
             }
             FaultKind::QuotaChange => {

@@ -21,6 +21,8 @@ pub enum FaultKind {
     FailedSync,
     FullFilesystem,
     BitFlip,
+    /// A crash, and damage to the last writes of one disk.
+    DamagedLastWrite,
     Wipe,
     Rollback,
     QuotaChange,
@@ -58,6 +60,7 @@ impl FaultKind {
                 | Self::SlowDisk
                 | Self::FailedSync
                 | Self::BitFlip
+                | Self::DamagedLastWrite
                 | Self::Wipe
                 | Self::Rollback
                 | Self::Drain

@@ -3,6 +3,7 @@
 mod availability;
 mod catalog;
 mod compound_fault;
+mod damaged_write;
 mod fault;
 mod fault_kind;
 mod workload;

@@ -41,12 +41,22 @@ impl Engine {
         let syncs = async { self.check_io("compaction sync", syncs.await) };
         try_join(syncs, self.wait_until_durable(sequence)).await?;
         self.wait_until(|state| state.log.is_written_before(tail)).await?;
-        self.update_superblock(|superblock| superblock.log_tail = tail).await?;
+        self.truncate_log(tail).await?;
+        self.signals.progress.notify_waiters();
+        Ok(())
+    }
+
+    async fn truncate_log(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+        self.update_superblock(|superblock| superblock.truncate_log(tail)).await?;
+        let mut superblock = self.superblock.lock().await;
+        // Truncated frames of format 1 leave a gap.
+        if self.check_io("log formatting", self.files.complete_log_area(&mut superblock).await)? {
+            self.check_io("superblock write", self.files.write_superblock(&mut superblock).await)?;
+        }
         self.update_state(|state| {
-            state.log.truncate(tail);
+            state.log.truncate(tail, superblock.log_extents.clone());
             state.counters.compaction_count += 1;
         });
-        self.signals.progress.notify_waiters();
         Ok(())
     }
 

@@ -4,7 +4,6 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use qblock_disk::{AlignedBuffer, Durability, is_medium_error};
 use qblock_protocol::{BLOCK_BYTES, BlockKey, PAGE_BYTES, PageMask, Pages};
 
@@ -12,7 +11,7 @@ use super::store_file::StoreFile;
 use crate::LogSequence;
 use crate::format::{
     Checksums, Layout, MapSector, ROWS_PER_SEGMENT, Row, RowIndex, SUPERBLOCK_OFFSETS, SlotIndex,
-    Superblock,
+    Superblock, create_empty_sectors,
 };
 
 /// Upper bound of one merged write, and of each part of a long read or write.
@@ -29,25 +28,33 @@ pub(super) struct Files {
 }
 
 impl Files {
-    /// Both copies are durable on return.
+    /// Writes the copies one after the other, so that a power loss during a write cannot damage both.
+    /// Both are durable on return.
     pub async fn write_superblock(&self, superblock: &mut Superblock) -> io::Result<()> {
         superblock.update_count += 1;
         let page = superblock.encode().into_bytes();
-        let writes = SUPERBLOCK_OFFSETS
-            .map(|offset_bytes| self.data.write(offset_bytes, page.clone(), Durability::Volatile));
-        try_join_all(writes).await?;
-        self.data.sync().await
+        for offset_bytes in SUPERBLOCK_OFFSETS {
+            self.data.write_durably(vec![(offset_bytes, page.clone())], 0).await?;
+        }
+        Ok(())
     }
 
-    /// Returns the extent of a frame, or two if it wraps around the end of the ring.
-    pub fn locate_frame(&self, position: u64, frame: AlignedBuffer) -> Vec<Extent> {
-        let mut first_part = frame.into_bytes();
-        let remaining_bytes = self.layout.log_bytes - position % self.layout.log_bytes;
-        let second_part = first_part.split_off(first_part.len().min(remaining_bytes as usize));
-        ([(position, first_part), (0, second_part)].into_iter())
-            .filter(|(_, part)| !part.is_empty())
-            .map(|(position, part)| (self.layout.get_log_offset(position), part))
-            .collect()
+    /// Durably fills `extents` with valid log sectors that belong to no frame.
+    pub async fn format_log_extents(&self, extents: &[Range<u64>]) -> io::Result<()> {
+        for Range { start, end } in extents.iter().cloned().flat_map(split_transfers) {
+            let sectors = create_empty_sectors(start, (end - start) as usize, self.salt);
+            self.data.write(start, sectors.into_bytes(), Durability::Volatile).await?;
+        }
+        if extents.is_empty() { Ok(()) } else { self.data.sync().await }
+    }
+
+    /// Formats the parts of the log area that the log lacks, in a new or migrated store, and appends
+    /// them to its free space. Returns whether there were any, so that `superblock` must be written.
+    pub async fn complete_log_area(&self, superblock: &mut Superblock) -> io::Result<bool> {
+        let gaps = superblock.log_extents.list_gaps(self.layout.get_log_area());
+        self.format_log_extents(&gaps).await?;
+        gaps.iter().for_each(|gap| superblock.log_extents.push_extent(gap.clone()));
+        Ok(!gaps.is_empty())
     }
 
     /// Appends one extent for each run of consecutive pages in `pages`.
@@ -134,6 +141,13 @@ impl Files {
         }
         self.table.write(offset_bytes, buffer.into_bytes(), Durability::Volatile).await
     }
+}
+
+/// Divides `range` into parts of at most [`MAX_TRANSFER_BYTES`].
+pub(super) fn split_transfers(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    (range.step_by(MAX_TRANSFER_BYTES))
+        .map(move |start| start..end.min(start + MAX_TRANSFER_BYTES as u64))
 }
 
 /// Sorts `extents` and returns the runs that one write can cover.

@@ -1,12 +1,12 @@
-//! Group commit: makes each frame durable together with its blocks.
+//! Group commit: makes each frame durable, after the data outside the log that it refers to.
 
-use std::io;
 use std::pin::pin;
 use std::rc::Rc;
+use std::{io, mem};
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use qblock_disk::{AlignedBuffer, Durability, MAX_DURABLE_WRITES};
+use qblock_disk::{AlignedBuffer, MAX_DURABLE_WRITES};
 use qblock_protocol::PAGE_BYTES;
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +15,8 @@ use super::files::count_extent_bytes;
 use crate::StoreFailed;
 use crate::format::FrameHeader;
 use crate::state::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame};
+
+const MAX_WRITES_PER_FRAME: usize = MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES;
 
 impl Engine {
     pub(super) async fn run_log_writer(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -53,16 +55,7 @@ impl Engine {
     }
 
     async fn write_frame(&self, frame: SealedFrame) -> io::Result<(FrameHeader, Attachments)> {
-        let SealedFrame { header, buffer, attachments } = frame;
-        if let Some((area_index, snapshot)) = &attachments.snapshot {
-            // The snapshot is durable first, so recovery can treat a checksum mismatch as damage.
-            let mut area =
-                AlignedBuffer::zeroed(snapshot.len().max(1).next_multiple_of(PAGE_BYTES));
-            area[..snapshot.len()].copy_from_slice(snapshot);
-            let offset_bytes = self.files.layout.get_snapshot_offset(*area_index);
-            self.files.data.write(offset_bytes, area.into_bytes(), Durability::Volatile).await?;
-            self.files.data.sync().await?;
-        }
+        let SealedFrame { header, extents: frame_extents, attachments } = frame;
         let mut extents = Vec::new();
         for (slot_index, block) in &attachments.blocks {
             self.files.collect_extents(*slot_index, block, &mut extents);
@@ -70,11 +63,21 @@ impl Engine {
         {
             let counters = &mut self.state.borrow_mut().counters;
             counters.log_sync_count += 1;
-            counters.log_written_bytes += buffer.len() as u64;
+            counters.log_written_bytes += count_extent_bytes(&frame_extents) as u64;
             counters.block_written_bytes += count_extent_bytes(&extents) as u64;
         }
-        extents.extend(self.files.locate_frame(header.position, buffer));
-        self.files.data.write_durably(extents, MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES).await?;
+        if let Some((area_index, snapshot)) = &attachments.snapshot {
+            let mut area =
+                AlignedBuffer::zeroed(snapshot.len().max(1).next_multiple_of(PAGE_BYTES));
+            area[..snapshot.len()].copy_from_slice(snapshot);
+            extents.push((self.files.layout.get_snapshot_offset(*area_index), area.into_bytes()));
+        }
+        // Recovery can then treat a checksum mismatch in them as damage.
+        if !attachments.are_copied {
+            self.files.data.write_durably(mem::take(&mut extents), MAX_WRITES_PER_FRAME).await?;
+        }
+        extents.extend(frame_extents);
+        self.files.data.write_durably(extents, MAX_WRITES_PER_FRAME).await?;
         Ok((header, attachments))
     }
 }

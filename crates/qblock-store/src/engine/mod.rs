@@ -3,6 +3,7 @@
 mod compactor;
 mod files;
 mod log_writer;
+mod migration;
 mod open;
 mod reader;
 mod recounter;

@@ -14,13 +14,14 @@ use tokio::task::{JoinSet, yield_now};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::Files;
+use super::migration::migrate_superblock;
 use super::replay::replay_log;
 use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
-    DATA_FILE_NAME, Frame, FrameHeader, Layout, LogBoundary, LogEntry, ROWS_PER_PAGE,
-    ROWS_PER_SEGMENT, SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME,
-    compute_crc,
+    DATA_FILE_NAME, DISK_FORMAT_VERSION, Frame, FrameHeader, Layout, LogBoundary, LogEntry,
+    LogExtents, ROWS_PER_PAGE, ROWS_PER_SEGMENT, SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock,
+    TABLE_FILE_NAME, compute_crc,
 };
 use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
@@ -33,22 +34,23 @@ pub(crate) async fn open_engine(
 ) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
     let (files, mut superblock, is_new) = open_files(&*disk, &config).await?;
     let mut log = replay_log(&files, &superblock).await?;
+    let end = log.get_end();
     let mut loader = StateLoader::new(&superblock, log.overlay, log.cleared_rows);
     load_table(&files, superblock.row_count, &mut loader).await?;
 
     // This empty frame proves the replayed frames and skips the sequences of lost ones. Its open
     // count keeps a later recovery from accepting the frames that this one discarded.
-    let sequence = log.end.sequence.max(log.proven_sequence).max(loader.table_sequence);
+    let sequence = end.sequence.max(log.proven_sequence).max(loader.table_sequence);
     let header = FrameHeader {
-        position: log.end.position,
+        position: end.position,
         last_sequence: sequence,
         proven_sequence: sequence,
         open_count: log.open_count + 1,
     };
-    let frame = Frame { header, body: &[] };
+    let frame = Frame::new(header, &[]);
     log.boundaries.push_back(frame.get_end());
 
-    let is_log_incomplete = superblock.is_damaged || sequence > log.end.sequence;
+    let is_log_incomplete = superblock.is_damaged || log.is_damaged || sequence > end.sequence;
     let loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
     let journal_snapshot = read_snapshot(&files, snapshot_location).await?;
@@ -57,10 +59,18 @@ pub(crate) async fn open_engine(
         tracing::warn!(is_log_incomplete, is_snapshot_lost, "the store's metadata is damaged");
         // The flag is durable before the frame and the corrections erase the evidence.
         superblock.is_damaged = true;
+        superblock.version_1_end = superblock.version_1_end.min(end.position);
         files.write_superblock(&mut superblock).await?;
     }
-    let extents = files.locate_frame(frame.header.position, frame.encode(files.salt));
+    // A frame that is torn at an invalid sector would otherwise count as damaged.
+    let damaged_pages = log.damaged_pages.iter().map(|&start| start..start + PAGE_BYTES as u64);
+    files.format_log_extents(&Vec::from_iter(damaged_pages)).await?;
+    let mut extents = Vec::new();
+    for (_, slot_index, block) in &log.unproven_blocks {
+        files.collect_extents(*slot_index, block, &mut extents);
+    }
     files.data.write_durably(extents, 0).await?;
+    files.data.write_durably(loaded.state.log.encode_frame(&frame), 0).await?;
 
     let outcome = match (superblock.is_damaged, is_new) {
         (true, _) => RecoveryOutcome::Damaged,
@@ -108,8 +118,7 @@ pub(super) async fn open_files(
         try_join_all(SUPERBLOCK_OFFSETS.map(|offset| data.read_metadata(offset, PAGE_BYTES)))
             .await?;
     let copies = [Superblock::decode(&pages[0])?, Superblock::decode(&pages[1])?];
-    let are_copies_equal = copies[0] == copies[1];
-    let stored = copies.into_iter().flatten().max_by_key(|superblock| superblock.update_count);
+    let stored = copies.iter().flatten().max_by_key(|superblock| superblock.update_count).cloned();
 
     let Some(mut superblock) = stored else {
         // The device may return with its data intact, which formatting would destroy.
@@ -131,11 +140,21 @@ pub(super) async fn open_files(
         });
     }
     let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };
-    if !are_copies_equal {
-        files.write_superblock(&mut superblock).await?;
+    // The only current copy is not overwritten.
+    for (copy, offset_bytes) in copies.iter().zip(SUPERBLOCK_OFFSETS) {
+        if copy.as_ref() != Some(&superblock) {
+            files.data.write_durably(vec![(offset_bytes, superblock.encode().into())], 0).await?;
+        }
     }
     restore_length(&*files.data, files.layout.compute_data_bytes(superblock.slot_count)).await?;
     restore_length(&*files.table, Layout::compute_table_bytes(superblock.row_count)).await?;
+    if superblock.format_version < DISK_FORMAT_VERSION {
+        migrate_superblock(&files, &mut superblock).await?;
+        files.write_superblock(&mut superblock).await?;
+    }
+    if files.complete_log_area(&mut superblock).await? {
+        files.write_superblock(&mut superblock).await?;
+    }
     Ok((files, superblock, false))
 }
 
@@ -147,6 +166,7 @@ fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superbloc
         return Err(OpenError::QuotaTooSmall { quota_bytes: config.quota_bytes, minimum_bytes });
     }
     Ok(Superblock {
+        format_version: DISK_FORMAT_VERSION,
         update_count: 0,
         cluster_id: config.cluster_id,
         group_count: config.group_count,
@@ -157,17 +177,16 @@ fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superbloc
         log_tail: LogBoundary::default(),
         durable_sequence: LogSequence::default(),
         is_damaged,
+        log_extents: LogExtents::default(),
+        version_1_end: 0,
     })
 }
 
 /// The superblock is written last, so a crash leaves a disk that is formatted again.
 async fn format_files(files: &Files, superblock: &mut Superblock) -> io::Result<()> {
     try_join(files.data.set_length(0), files.table.set_length(0)).await?;
-    let mut log_range = files.layout.get_log_offset(0)..files.layout.compute_data_bytes(0);
-    files.data.allocate(0, log_range.end).await?;
-    while !log_range.is_empty() {
-        files.write_zeros(&mut log_range).await?;
-    }
+    files.data.allocate(0, files.layout.compute_data_bytes(0)).await?;
+    files.complete_log_area(superblock).await?;
     files.append_free_rows(0..superblock.row_count).await?;
     try_join(files.data.sync(), files.table.sync()).await?;
     files.write_superblock(superblock).await

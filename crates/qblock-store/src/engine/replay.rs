@@ -1,106 +1,145 @@
-//! Finds the end of the log after a crash, and tells a torn end from damage.
+//! Reads the log after a start, and finds its end.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
-use qblock_protocol::PAGE_BYTES;
+use futures::{StreamExt, stream};
+use qblock_protocol::{PAGE_BYTES, Pages};
 
-use super::files::{Files, MAX_TRANSFER_BYTES};
+use super::files::{Files, split_transfers};
 use crate::LogSequence;
-use crate::format::{Frame, LogBoundary, LogEntry, RowIndex, Superblock};
+use crate::format::{
+    Frame, FrameScanner, LogBoundary, LogEnd, LogEntry, RowIndex, SlotIndex, Superblock,
+    decode_version_1_frame,
+};
 use crate::state::Overlay;
+
+const MAX_CONCURRENT_READS: usize = 8;
 
 pub(super) struct ReplayedLog {
     pub overlay: Overlay,
     /// These rows are free unless `overlay` has them.
     pub cleared_rows: Vec<RowIndex>,
-    /// From the tail to `end`.
+    /// From the tail to the end. Never empty.
     pub boundaries: VecDeque<LogBoundary>,
-    pub end: LogBoundary,
-    /// Highest sequence that is known to have been synced. Only damage puts it above `end`.
+    /// Highest sequence that is known to have been synced. Only damage puts it above the end.
     pub proven_sequence: LogSequence,
-    /// Highest open count of any frame in the ring.
+    /// Highest open count of any sector in the log.
     pub open_count: u32,
+    /// Whether the frame after the end may have been acknowledged.
+    pub is_damaged: bool,
+    /// The copied blocks whose write to their slot may be incomplete, oldest first.
+    pub unproven_blocks: VecDeque<(LogSequence, SlotIndex, Pages)>,
+    /// File offsets of the pages after the end that have an invalid sector.
+    pub damaged_pages: Vec<u64>,
+    /// Number of `boundaries` up to the last frame that adds an entry or a proof.
+    needed_count: usize,
+}
+
+impl ReplayedLog {
+    fn new(tail: LogBoundary) -> Self {
+        Self {
+            overlay: Overlay::default(),
+            cleared_rows: Vec::new(),
+            boundaries: VecDeque::from([tail]),
+            proven_sequence: tail.sequence,
+            open_count: tail.open_count,
+            is_damaged: false,
+            unproven_blocks: VecDeque::new(),
+            damaged_pages: Vec::new(),
+            needed_count: 1,
+        }
+    }
+
+    pub fn get_end(&self) -> LogBoundary {
+        self.boundaries[self.boundaries.len() - 1]
+    }
+
+    /// Applies `frame`, unless it cannot follow the end, which only damage explains.
+    fn apply_frame(&mut self, frame: Frame) {
+        let (end, header) = (self.get_end(), frame.header);
+        let entries = frame.decode_entries().filter(|entries| {
+            header.position == end.position
+                && end.sequence.0 + entries.len() as u64 <= header.last_sequence.0
+        });
+        let Some(entries) = entries else { return self.is_damaged = true };
+        for ((entry, encoded_bytes), sequence) in entries.into_iter().zip(end.sequence.0 + 1..) {
+            let sequence = LogSequence(sequence);
+            match &entry {
+                &LogEntry::ClearRow { row_index } => self.cleared_rows.push(row_index),
+                LogEntry::CopyBlock { slot_index, block } => {
+                    self.unproven_blocks.push_back((sequence, *slot_index, block.clone()));
+                }
+                _ => {}
+            }
+            self.overlay.apply_entry(entry, encoded_bytes, end.position, sequence);
+        }
+        self.boundaries.push_back(frame.get_end());
+        if header.last_sequence > end.sequence || header.proven_sequence > self.proven_sequence {
+            self.needed_count = self.boundaries.len();
+        }
+        self.add_proof(header.proven_sequence);
+    }
+
+    fn add_proof(&mut self, sequence: LogSequence) {
+        self.proven_sequence = self.proven_sequence.max(sequence);
+        while self.unproven_blocks.pop_front_if(|block| block.0 <= sequence).is_some() {}
+    }
 }
 
 pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Result<ReplayedLog> {
-    let tail = superblock.log_tail;
-    let ring = read_ring(files, tail.position).await?;
-    let frames: BTreeMap<u64, Frame> = (0..ring.len())
-        .step_by(PAGE_BYTES)
-        .filter_map(|offset| {
-            let frame = Frame::decode(&ring[offset..], files.salt)?;
-            let position = tail.position + offset as u64;
-            (frame.header.position == position).then_some((position, frame))
-        })
-        .collect();
-    // A frame that follows one with a higher open count was discarded by that open.
-    let mut open_count = tail.open_count;
-    let mut proven_sequence = superblock.durable_sequence;
-    for Frame { header, .. } in frames.values() {
-        if header.open_count >= open_count {
-            open_count = header.open_count;
-            proven_sequence = proven_sequence.max(header.proven_sequence);
-        }
-    }
-
-    let mut overlay = Overlay::default();
-    let mut cleared_rows = Vec::new();
-    let mut boundaries = VecDeque::from([tail]);
-    let (mut end, mut replayed_proof, mut needed_count) = (tail, tail.sequence, 1);
-    while let Some(frame) = frames.get(&end.position)
-        && frame.header.open_count >= end.open_count
-        && let Some(entries) = frame.decode_entries()
-        && end.sequence.0 + entries.len() as u64 <= frame.header.last_sequence.0
-        && (frame.header.last_sequence <= proven_sequence || verify_blocks(files, &entries).await?)
+    let Superblock { log_tail: tail, log_extents: extents, .. } = superblock;
+    let mut log = ReplayedLog::new(*tail);
+    let version_1_bytes = superblock.count_version_1_bytes();
+    let data = read_extents(files, extents.locate_bytes(0..version_1_bytes)).await?;
+    while let position = log.get_end().position
+        && let offset = (position - tail.position) as usize
+        && !log.is_damaged
+        && offset < data.len()
     {
-        let is_needed = frame.header.last_sequence > end.sequence
-            || frame.header.proven_sequence > replayed_proof;
-        replayed_proof = replayed_proof.max(frame.header.proven_sequence);
-        for ((entry, encoded_bytes), sequence) in entries.into_iter().zip(end.sequence.0 + 1..) {
-            if let LogEntry::ClearRow { row_index } = entry {
-                cleared_rows.push(row_index);
-            }
-            overlay.apply_entry(entry, encoded_bytes, end.position, LogSequence(sequence));
+        match decode_version_1_frame(&data[offset..], position, files.salt) {
+            Some(frame) => log.apply_frame(frame),
+            None => log.is_damaged = true,
         }
-        end = frame.get_end();
-        boundaries.push_back(end);
-        if is_needed {
-            needed_count = boundaries.len();
+        log.needed_count = log.boundaries.len();
+    }
+    drop(data);
+
+    let mut scanner = FrameScanner::new(log.get_end(), files.salt);
+    let start_bytes = log.get_end().position - tail.position;
+    let transfers = extents.locate_bytes(start_bytes..u64::MAX).flat_map(split_transfers);
+    let mut chunks = stream::iter(transfers)
+        .map(|range| {
+            let read = files.data.read_metadata(range.start, (range.end - range.start) as usize);
+            async { (range, read.await) }
+        })
+        .buffered(MAX_CONCURRENT_READS);
+    while let Some((range, chunk)) = chunks.next().await {
+        for (page, offset_bytes) in chunk?.chunks(PAGE_BYTES).zip(range.step_by(PAGE_BYTES)) {
+            if let Some(frame) = scanner.handle_page(page, offset_bytes) {
+                log.apply_frame(frame);
+            }
         }
     }
     // Overwriting trailing frames that add nothing keeps repeated restarts from filling the log.
-    boundaries.truncate(needed_count);
-    let end = boundaries[needed_count - 1];
-    Ok(ReplayedLog { overlay, cleared_rows, boundaries, end, proven_sequence, open_count })
+    log.boundaries.truncate(log.needed_count);
+    log.add_proof(scanner.proven_sequence.max(superblock.durable_sequence));
+    log.open_count = scanner.open_count;
+    log.is_damaged |= scanner.end == Some(LogEnd::Damaged);
+    log.damaged_pages = scanner.damaged_pages;
+    Ok(log)
 }
 
-/// Returns the whole ring, rotated so that it starts at `position`.
-async fn read_ring(files: &Files, mut position: u64) -> io::Result<Vec<u8>> {
-    let log_bytes = files.layout.log_bytes;
-    let end_position = position + log_bytes;
-    let mut ring = Vec::with_capacity(log_bytes as usize);
-    while position < end_position {
-        let length_bytes = (end_position - position)
-            .min(log_bytes - position % log_bytes)
-            .min(MAX_TRANSFER_BYTES as u64);
-        let offset_bytes = files.layout.get_log_offset(position);
-        ring.extend_from_slice(
-            &files.data.read_metadata(offset_bytes, length_bytes as usize).await?,
-        );
-        position += length_bytes;
+/// Returns the concatenation of `extents` of the data file.
+pub(super) async fn read_extents(
+    files: &Files,
+    extents: impl Iterator<Item = Range<u64>>,
+) -> io::Result<Vec<u8>> {
+    let mut data = Vec::new();
+    for range in extents.flat_map(split_transfers) {
+        let length_bytes = (range.end - range.start) as usize;
+        data.extend_from_slice(&files.data.read_metadata(range.start, length_bytes).await?);
     }
-    Ok(ring)
-}
-
-/// Returns whether all blocks that were written with a frame reached their slots.
-async fn verify_blocks(files: &Files, entries: &[(LogEntry, usize)]) -> io::Result<bool> {
-    for (entry, _) in entries {
-        if let LogEntry::WriteSlot { key, slot_index, checksums } = entry
-            && files.read_slot(*key, *slot_index, checksums).await?.is_none()
-        {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    Ok(data)
 }

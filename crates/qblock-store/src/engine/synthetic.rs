@@ -89,6 +89,7 @@ pub async fn write_synthetic_copies(
     }
     try_join_all(previous_write).await?;
     files.table.sync().await?;
+    files.data.sync().await?;
     (superblock.slot_count, superblock.row_count) = (slot_count, row_count);
     Ok(files.write_superblock(&mut superblock).await?)
 }

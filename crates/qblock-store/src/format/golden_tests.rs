@@ -9,8 +9,9 @@ use qblock_protocol::{
 };
 
 use super::{
-    Checksums, Frame, FrameHeader, Layout, LogBoundary, LogEntry, MapSector, PendingPayload,
-    PendingVersion, Row, RowHeader, RowIndex, SlotIndex, SnapshotLocation, Superblock, compute_crc,
+    Checksums, DISK_FORMAT_VERSION, Frame, FrameHeader, FrameScanner, Layout, LogBoundary,
+    LogEntry, MapSector, PendingPayload, PendingVersion, Row, RowHeader, RowIndex, SlotIndex,
+    SnapshotLocation, Superblock, compute_crc,
 };
 use crate::{LogSequence, OpenError};
 
@@ -58,6 +59,7 @@ fn create_pages() -> Pages {
 
 fn create_superblock() -> Superblock {
     Superblock {
+        format_version: DISK_FORMAT_VERSION,
         update_count: 1,
         cluster_id: ClusterId::new(2),
         group_count: 3,
@@ -68,6 +70,8 @@ fn create_superblock() -> Superblock {
         log_tail: LogBoundary { position: 8192, sequence: LogSequence(5), open_count: 6 },
         durable_sequence: LogSequence(7),
         is_damaged: true,
+        log_extents: [204_800..458_752, 196_608..204_800].into_iter().collect(),
+        version_1_end: 4096,
     }
 }
 
@@ -141,6 +145,7 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
         LogEntry::RemovePending { key, version },
         LogEntry::ApplyPatch { key, version, row_index, slot_index },
         LogEntry::WriteSlot { key, slot_index, checksums },
+        LogEntry::CopyBlock { slot_index, block: create_pages() },
         LogEntry::AppendJournal { record_index: 9, record: "record".into() },
         LogEntry::ReplaceJournal { first_record_index: 9, location },
     ];
@@ -153,10 +158,17 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
         open_count: 6,
     };
 
-    let buffer = Frame { header, body: &body }.encode(SALT);
+    let frame = Frame::new(header, &body);
+    let offset_bytes = 204_800;
 
-    assert_matches_golden_file("frame", &buffer);
-    let frame = Frame::decode(&buffer, SALT).unwrap();
-    assert_eq!(frame.header, header);
+    let extents = frame.encode(Some(offset_bytes..offset_bytes + frame.stored_bytes as u64), SALT);
+
+    assert_matches_golden_file("frame", &extents[0].1);
+    let start = LogBoundary { position: header.position, ..LogBoundary::default() };
+    let mut scanner = FrameScanner::new(start, SALT);
+    let mut pages = extents[0].1.chunks(PAGE_BYTES).zip((offset_bytes..).step_by(PAGE_BYTES));
+    assert!(
+        pages.any(|(page, offset_bytes)| scanner.handle_page(page, offset_bytes) == Some(frame))
+    );
     assert_eq!(frame.decode_entries(), Some(entries.into_iter().zip(lengths).collect()));
 }

@@ -1,5 +1,7 @@
 //! Offsets within the files, and the division of the quota.
 
+use std::ops::Range;
+
 use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +57,9 @@ impl Layout {
         SUPERBLOCK_AREA_BYTES + u64::from(area_index) * self.snapshot_area_bytes
     }
 
-    /// Returns the file offset of a log position, which counts all bytes ever appended.
-    pub fn get_log_offset(self, position: u64) -> u64 {
-        self.get_snapshot_offset(2) + position % self.log_bytes
+    /// Returns the range of the data file that always belongs to the log.
+    pub fn get_log_area(self) -> Range<u64> {
+        self.get_snapshot_offset(2)..self.get_snapshot_offset(2) + self.log_bytes
     }
 
     pub fn get_page_offset(self, slot_index: SlotIndex, page_index: usize) -> u64 {
@@ -65,7 +67,7 @@ impl Layout {
     }
 
     pub fn compute_data_bytes(self, slot_count: u32) -> u64 {
-        self.get_log_offset(0) + self.log_bytes + u64::from(slot_count) * BLOCK_BYTES as u64
+        self.get_log_area().end + u64::from(slot_count) * BLOCK_BYTES as u64
     }
 
     pub fn get_map_page_offset(segment_index: u32) -> u64 {

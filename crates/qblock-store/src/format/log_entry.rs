@@ -101,7 +101,7 @@ pub(crate) enum LogEntry {
         row_index: RowIndex,
         slot_index: SlotIndex,
     },
-    /// States that these pages were written with this frame. Recovery checks it if no proof follows.
+    /// Only in frames of format 1, which wrote these pages concurrently with the frame.
     WriteSlot {
         key: BlockKey,
         slot_index: SlotIndex,
@@ -115,6 +115,12 @@ pub(crate) enum LogEntry {
     ReplaceJournal {
         first_record_index: u64,
         location: Option<SnapshotLocation>,
+    },
+    /// A block that is written concurrently with this frame. Recovery writes it again unless a proof
+    /// follows. Any other block is durable before the frame that refers to it is written.
+    CopyBlock {
+        slot_index: SlotIndex,
+        block: Pages,
     },
 }
 

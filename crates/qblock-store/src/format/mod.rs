@@ -2,27 +2,36 @@
 
 mod checksums;
 mod frame;
+mod frame_scanner;
 #[cfg(test)]
 mod golden_tests;
 mod layout;
 mod log_entry;
+mod log_extents;
 mod row;
 mod row_map;
+mod sector;
 mod superblock;
+mod version_1;
 
 use crc_fast::{CrcAlgorithm, checksum};
 
 pub(crate) use checksums::Checksums;
-pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameHeader};
+pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameHeader, PAGE_DATA_BYTES};
+pub(crate) use frame_scanner::{FrameScanner, LogEnd};
 pub use layout::SUPERBLOCK_AREA_BYTES;
 pub(crate) use layout::{Layout, RowIndex, SlotIndex};
 pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLocation};
+pub(crate) use log_extents::LogExtents;
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};
 pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTORS_PER_MAP_PAGE};
+pub(crate) use sector::create_empty_sectors;
+use sector::{SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
 pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
+pub(crate) use version_1::decode_version_1_frame;
 
 /// Version of the superblock, log and record table formats.
-pub const DISK_FORMAT_VERSION: u32 = 1;
+pub const DISK_FORMAT_VERSION: u32 = 2;
 /// File that holds the superblock, the journal snapshots, the log and the slots.
 pub const DATA_FILE_NAME: &str = "store.data";
 /// File that holds the record table and the row map.

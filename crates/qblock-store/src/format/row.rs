@@ -8,10 +8,9 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
-use super::{Checksums, RowIndex, SlotIndex, compute_crc};
+use super::{Checksums, RowIndex, SECTOR_BYTES, SlotIndex, compute_crc};
 use crate::LogSequence;
 
-pub(super) const SECTOR_BYTES: usize = 512;
 const ROWS_PER_SECTOR: usize = SECTOR_BYTES / size_of::<StoredRow>();
 pub(crate) const ROWS_PER_PAGE: u32 = (PAGE_BYTES / SECTOR_BYTES * ROWS_PER_SECTOR) as u32;
 

@@ -11,7 +11,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::compute_crc;
-use super::row::{ROWS_PER_PAGE, SECTOR_BYTES};
+use super::{ROWS_PER_PAGE, SECTOR_BYTES};
 use crate::LogSequence;
 
 /// The most words that fit in a sector and cover whole table pages.

@@ -4,7 +4,7 @@ use qblock_disk::AlignedBuffer;
 use qblock_protocol::{ClusterId, PAGE_BYTES};
 use serde::{Deserialize, Serialize};
 
-use super::{DISK_FORMAT_VERSION, Layout, compute_crc};
+use super::{DISK_FORMAT_VERSION, Layout, LogExtents, compute_crc};
 use crate::{LogSequence, OpenError};
 
 /// Offsets of the two identical copies in the data file.
@@ -28,6 +28,8 @@ pub(crate) struct LogBoundary {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Superblock {
+    #[serde(skip)]
+    pub format_version: u32,
     /// Incremented by each update. The valid copy with the higher count is current.
     pub update_count: u64,
     pub cluster_id: ClusterId,
@@ -39,13 +41,29 @@ pub(crate) struct Superblock {
     pub log_tail: LogBoundary,
     pub durable_sequence: LogSequence,
     pub is_damaged: bool,
+    // Format 1 has zeros here, which decode as no extents and position 0.
+    pub log_extents: LogExtents,
+    /// The frames before this position have format 1.
+    pub version_1_end: u64,
 }
 
 impl Superblock {
+    /// Returns the length of the frames of format 1 at the log's tail.
+    pub fn count_version_1_bytes(&self) -> u64 {
+        self.version_1_end.saturating_sub(self.log_tail.position)
+    }
+
+    pub fn truncate_log(&mut self, tail: LogBoundary) {
+        let truncated_bytes = tail.position - self.log_tail.position;
+        self.log_extents =
+            self.log_extents.rotate_extents(truncated_bytes, self.count_version_1_bytes());
+        self.log_tail = tail;
+    }
+
     pub fn encode(&self) -> AlignedBuffer {
         let mut page = AlignedBuffer::zeroed(PAGE_BYTES);
         page[..VERSION_OFFSET].copy_from_slice(MAGIC);
-        page[VERSION_OFFSET..BODY_OFFSET].copy_from_slice(&DISK_FORMAT_VERSION.to_le_bytes());
+        page[VERSION_OFFSET..BODY_OFFSET].copy_from_slice(&self.format_version.to_le_bytes());
         postcard::to_slice(self, &mut page[BODY_OFFSET..CRC_OFFSET]).expect("it fits in a sector");
         let crc = compute_crc(&page[..CRC_OFFSET]);
         page[CRC_OFFSET..][..4].copy_from_slice(&crc.to_le_bytes());
@@ -61,9 +79,10 @@ impl Superblock {
             return Ok(None);
         }
         let (stored_version, supported_version) = (read_u32(VERSION_OFFSET), DISK_FORMAT_VERSION);
-        if stored_version != supported_version {
+        if !(1..=supported_version).contains(&stored_version) {
             return Err(OpenError::UnsupportedVersion { stored_version, supported_version });
         }
-        Ok(postcard::from_bytes(&page[BODY_OFFSET..CRC_OFFSET]).ok())
+        let superblock = postcard::from_bytes(&page[BODY_OFFSET..CRC_OFFSET]).ok();
+        Ok(superblock.map(|superblock| Self { format_version: stored_version, ..superblock }))
     }
 }

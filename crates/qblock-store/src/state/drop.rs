@@ -29,11 +29,8 @@ impl State {
         let entry = self.index.get_copy(copy_key).ok_or(DropError::NotFound { key })?;
         // Selecting again compares version, generation and class at once (R12).
         let reason = if self.index.select_copy(copy_key) == Some(candidate) {
-            check_evidence(&candidate, &entry, evidence).ok_or(DropError::InvalidEvidence {
-                key,
-                class,
-                evidence,
-            })
+            check_evidence(&candidate, &entry, evidence, self.config.group_count)
+                .ok_or(DropError::InvalidEvidence { key, class, evidence })
         } else {
             Err(DropError::Modified { key })
         };
@@ -82,6 +79,7 @@ fn check_evidence(
     candidate: &DropCandidate,
     entry: &Entry,
     evidence: DropEvidence,
+    group_count: u32,
 ) -> Option<DropReason> {
     let DropCandidate { key, class, .. } = *candidate;
     match evidence {
@@ -104,6 +102,11 @@ fn check_evidence(
                 && state.get_promise(AttachEpoch::ZERO) <= promise;
             is_purgeable.then_some(DropReason::Purged)
         }
-        DropEvidence::SupersededByJoin => Some(DropReason::Superseded),
+        DropEvidence::SupersededByJoin { group_id, replica_set, joining } => {
+            let is_superseded = key.compute_group_id(group_count) == group_id
+                && class != CopyClass::Cached
+                && !replica_set.contains(&joining);
+            is_superseded.then_some(DropReason::Superseded)
+        }
     }
 }

@@ -53,7 +53,7 @@ impl State {
         Ok(Edit { copy_key, old: None, new, successor: None })
     }
 
-    /// Has `block` written to a reserved slot with the open frame. The caller must then apply an
+    /// Has `block` written to a reserved slot before the open frame. The caller must then apply an
     /// edit that refers to the result.
     pub(super) fn store_block(
         &mut self,
@@ -67,7 +67,6 @@ impl State {
         let slot_index = self.slots.allocate_slot().expect("reserved slots are free");
         let checksums = Checksums::from_pages(PageMask::ALL, block);
         self.log.attach_block(slot_index, block);
-        self.log.append(LogEntry::WriteSlot { key, slot_index, checksums });
         Ok(PendingPayload::Slot { slot_index, checksums, is_damaged: false })
     }
 

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
-use qblock_disk::AlignedBuffer;
 use qblock_protocol::{BlockIndex, BlockKey, PAGE_BYTES, Pages, VolumeId};
 use rustc_hash::FxHashMap;
 
 use super::overlay::Overlay;
 use crate::format::{
-    FRAME_HEADER_BYTES, Frame, FrameHeader, LogBoundary, LogEntry, SlotIndex, Superblock,
+    FRAME_HEADER_BYTES, Frame, FrameHeader, LogBoundary, LogEntry, LogExtents, PAGE_DATA_BYTES,
+    SlotIndex, Superblock,
 };
 use crate::{LogSequence, StoreFailed, WriteError};
 
@@ -33,18 +33,21 @@ pub(crate) fn estimate_log_bytes(mutation_count: usize, data_bytes: usize) -> u6
     (mutation_count as u64).saturating_mul(MUTATION_BYTES).saturating_add(2 * data_bytes as u64)
 }
 
-/// Data outside the log that becomes durable with a frame.
+/// Data outside the log that a frame refers to.
 #[derive(Default)]
 pub(crate) struct Attachments {
     pub blocks: Vec<(SlotIndex, Pages)>,
     block_bytes: usize,
     /// Area index and contents of a journal snapshot.
     pub snapshot: Option<(u8, Bytes)>,
+    /// Whether the frame has a copy of all this data. If not, it is written once they are durable.
+    pub are_copied: bool,
 }
 
 pub(crate) struct SealedFrame {
     pub header: FrameHeader,
-    pub buffer: AlignedBuffer,
+    /// Offset in the data file and content of each part of the frame.
+    pub extents: Vec<(u64, Bytes)>,
     pub attachments: Attachments,
 }
 
@@ -58,7 +61,11 @@ struct Progress {
 
 pub(crate) struct Log {
     pub overlay: Overlay,
+    /// Length of the log area.
     log_bytes: u64,
+    extents: LogExtents,
+    /// Total length of `extents`.
+    capacity_bytes: u64,
     salt: u64,
     /// The start of every frame from the tail to the open frame. Never empty.
     boundaries: VecDeque<LogBoundary>,
@@ -90,6 +97,8 @@ impl Log {
         Self {
             overlay,
             log_bytes: superblock.layout.log_bytes,
+            extents: superblock.log_extents.clone(),
+            capacity_bytes: superblock.log_extents.count_bytes(),
             salt: superblock.salt,
             boundaries,
             open_body: Vec::new(),
@@ -162,14 +171,18 @@ impl Log {
             >= boundary.position
     }
 
-    pub fn truncate(&mut self, tail: LogBoundary) {
+    /// Adopts `tail` and the `extents` that start there, both of which are durable.
+    pub fn truncate(&mut self, tail: LogBoundary, extents: LogExtents) {
         while self.boundaries.pop_front_if(|first| first.position < tail.position).is_some() {}
+        (self.capacity_bytes, self.extents) = (extents.count_bytes(), extents);
     }
 
+    /// Returns the length of the entries that still fit in the open frame.
     pub fn count_free_bytes(&self) -> u64 {
-        let open_bytes = (FRAME_HEADER_BYTES + self.open_body.len()) as u64;
-        let used_bytes = self.get_head().position - self.get_tail().position + open_bytes;
-        self.log_bytes.saturating_sub(used_bytes)
+        let used_bytes = self.get_head().position - self.get_tail().position;
+        let free_pages = self.capacity_bytes.saturating_sub(used_bytes) / PAGE_BYTES as u64;
+        let open_bytes = FRAME_HEADER_BYTES + self.open_body.len();
+        (free_pages * PAGE_DATA_BYTES as u64).saturating_sub(open_bytes as u64)
     }
 
     /// Returns the free space beside that which compaction needs (R14).
@@ -197,7 +210,7 @@ impl Log {
         self.overlay.apply_entry(entry, encoded_bytes, position, self.last_sequence);
     }
 
-    /// Has `block` written to `slot_index` before the sync of the open frame.
+    /// Has `block` written to `slot_index` before the open frame.
     pub fn attach_block(&mut self, slot_index: SlotIndex, block: &Pages) {
         self.open_attachments.blocks.push((slot_index, block.clone()));
         self.open_attachments.block_bytes += block.data().len();
@@ -241,21 +254,39 @@ impl Log {
         if !is_due || self.in_flight_count >= frame_limit || self.failure.is_some() {
             return None;
         }
+        self.copy_single_block();
         let LogBoundary { position, open_count, .. } = self.get_head();
         let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
         let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
-        let frame = Frame { header, body: &self.open_body };
-        let (tail, end) = (self.get_tail(), frame.get_end());
-        assert!(end.position - tail.position <= self.log_bytes, "tail={tail:?} end={end:?}");
-        let buffer = frame.encode(self.salt);
-        self.boundaries.push_back(end);
+        let frame = Frame::new(header, &self.open_body);
+        let extents = self.encode_frame(&frame);
+        let frame_bytes = frame.stored_bytes + self.open_attachments.block_bytes;
+        self.boundaries.push_back(frame.get_end());
         self.open_body.clear();
         self.durability.submitted = last_sequence;
         self.proof.submitted = proven_sequence;
         self.in_flight_count += 1;
-        let frame_bytes = buffer.len() + self.open_attachments.block_bytes;
         self.mean_frame_bytes = (31 * self.mean_frame_bytes + frame_bytes) / 32;
-        Some(SealedFrame { header, buffer, attachments: mem::take(&mut self.open_attachments) })
+        Some(SealedFrame { header, extents, attachments: mem::take(&mut self.open_attachments) })
+    }
+
+    pub fn encode_frame(&self, frame: &Frame) -> Vec<(u64, Bytes)> {
+        let start_bytes = frame.header.position - self.get_tail().position;
+        let bytes = start_bytes..start_bytes + frame.stored_bytes as u64;
+        frame.encode(self.extents.locate_bytes(bytes), self.salt)
+    }
+
+    /// Saves the open frame its second sync if it has one block and the disk is idle, by adding a
+    /// copy of the block. With more load, the additional bytes would cost more than the sync.
+    fn copy_single_block(&mut self) {
+        if let Attachments { blocks, snapshot: None, .. } = &self.open_attachments
+            && let [(slot_index, block)] = &blocks[..]
+            && self.in_flight_count == 0
+            && self.has_space(estimate_log_bytes(1, block.data().len()))
+        {
+            self.append(LogEntry::CopyBlock { slot_index: *slot_index, block: block.clone() });
+            self.open_attachments.are_copied = true;
+        }
     }
 
     /// Records that the oldest frame in flight is durable.

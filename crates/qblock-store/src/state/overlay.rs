@@ -74,7 +74,7 @@ impl Overlay {
         sequence: LogSequence,
     ) {
         let resident_key = match entry {
-            LogEntry::WriteSlot { .. } => return,
+            LogEntry::WriteSlot { .. } | LogEntry::CopyBlock { .. } => return,
             LogEntry::PutRow { row_index, header, ref checksums } => {
                 return self.update_row(row_index, Some(header), checksums, position, sequence);
             }

@@ -16,8 +16,8 @@ struct Pin {
 }
 
 /// A released slot becomes free when the log holds a proof that the release was synced, and no I/O
-/// uses the slot. Without the proof, recovery could verify the slot's earlier write, find the next
-/// owner's pages, and discard acknowledged frames as torn.
+/// uses the slot. Without the proof, recovery could repeat the slot's earlier write over the next
+/// owner's pages.
 pub(crate) struct Slots {
     pub allocator: Allocator,
     /// Released slots with the sequence of their release, oldest first.

@@ -1,11 +1,14 @@
 //! Queries that the in-memory index answers. Their results may not be durable yet (R1).
 
+use std::rc::Rc;
+
 use qblock_protocol::{
-    Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Version, VolumeId,
+    Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, Version,
+    VolumeId,
 };
 use smallvec::SmallVec;
 
-use crate::format::PendingPayload;
+use crate::format::{PendingPayload, PendingVersion};
 use crate::{DIGEST_BUCKET_COUNT, EntryCounts, Scope, Store, StoreCounters};
 
 impl Store {
@@ -19,6 +22,27 @@ impl Store {
     pub fn get_committed_record(&self, key: BlockKey) -> Option<(Ballot, Record)> {
         let base = self.engine.state().index.get_entry(key)?.base;
         base.is_committed.then_some((base.ballot, base.record))
+    }
+
+    /// Returns the state that the key would report without its uncommitted versions whose payload is
+    /// missing or damaged (R17). Returns `None` unless it reports such a version under `ballot`.
+    pub fn get_fallback_state(&self, key: BlockKey, ballot: Ballot) -> Option<BlockState> {
+        let is_lost = |state: BlockState| {
+            !state.is_committed && state.payload_status != PayloadStatus::Present
+        };
+        let mut entry = self.engine.state().index.get_entry(key)?;
+        Some(entry.get_state()).filter(|&state| state.ballot == ballot && is_lost(state))?;
+        while let state = entry.get_state()
+            && is_lost(state)
+        {
+            let is_reported =
+                |pending: &Rc<PendingVersion>| pending.accepted_ballot == state.ballot;
+            let Some(index) = entry.pending.iter().position(is_reported) else {
+                return Some(BlockState::UNWRITTEN);
+            };
+            entry.pending.remove(index);
+        }
+        Some(entry.get_state())
     }
 
     /// Returns the state of every stored layer of a block, highest layer first.

@@ -13,9 +13,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::support::{
-    accept_content, cache_block, create_block, create_config, create_key, create_record,
-    create_store, create_version, list_all_entries, open_store, read_block, restart_store,
-    run_seeded_test, run_test, wait_until, write_block, write_content,
+    cache_block, create_block, create_config, create_key, create_record, create_store,
+    create_version, list_all_entries, open_store, read_block, restart_store, run_seeded_test,
+    run_test, wait_until, write_block, write_content,
 };
 use crate::workload::Workload;
 
@@ -56,9 +56,8 @@ fn check_recovery_from_damage(damage_page: impl AsyncFn(&MemoryDisk, &str, u64, 
 
         let (store, recovery) = open_store(&disk, workload.config.clone()).await;
 
-        // The loss of all the last frames looks like a rollback, which witnesses detect.
-        let is_rolled_back = page_count > 1 && recovery.sequence < durable_sequence;
-        if recovery.outcome == RecoveryOutcome::Intact && !is_rolled_back {
+        if recovery.outcome == RecoveryOutcome::Intact {
+            assert!(recovery.sequence >= durable_sequence);
             assert_eq!(list_all_entries(&store), workload.model.list_entries());
             assert_eq!(recovery.journal_snapshot, workload.model.journal_snapshot);
             assert_eq!(recovery.journal_records, workload.model.journal_records);
@@ -92,22 +91,6 @@ fn flags_damaged_payload_and_refills_it_by_install() {
         assert_eq!(read_block(&store, key, 1).await, Some(block));
         assert_eq!(store.get_required_counts().incomplete_count, 0);
         assert_eq!(store.get_counters().drops.rewritten, 1);
-    });
-}
-
-#[test]
-fn restores_previous_version_when_payload_of_unproven_record_is_torn() {
-    run_test(async {
-        let ((store, disk), key) = (create_store(32).await, create_key(0));
-        write_block(&store, key, 1).await.unwrap();
-        store.flush().await.unwrap();
-        accept_content(&store, key, 2, Some(Content::Block(create_block(key, 2)))).await.unwrap();
-        flip_last_payload_bit(&disk);
-
-        let (store, _) = restart_store(store, &disk).await;
-
-        assert_eq!(store.get_state(key).unwrap().record.version, create_version(1));
-        assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
     });
 }
 

@@ -1,6 +1,8 @@
 //! The guarded drop and the demotion order (R11, R12).
 
-use qblock_protocol::{Ballot, BlockKey, BlockState, Content, LayerId, VolumeId};
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, Content, Incarnation, LayerId, Member, NodeId, VolumeId,
+};
 use qblock_store::{DropError, DropEvidence, SpaceClass, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -74,6 +76,30 @@ fn refuses_drop_of_required_copy_with_unrelated_evidence() {
 }
 
 #[test]
+fn drops_copy_for_join_only_if_node_is_outside_replica_set_of_its_group() {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        let group_id = key.compute_group_id(GROUP_COUNT);
+        let create_member =
+            |index| Member { node_id: NodeId::new(index), incarnation: Incarnation::new(1) };
+        let drop_copy = |group_id, joining_index| {
+            let (replica_set, joining) =
+                ([1, 2, 3].map(create_member), create_member(joining_index));
+            let evidence = DropEvidence::SupersededByJoin { group_id, replica_set, joining };
+            store.drop_copy(store.select_entry(key).unwrap(), evidence)
+        };
+
+        for result in [drop_copy(group_id, 3), drop_copy(group_id.next(), 4)] {
+            assert!(matches!(result, Err(DropError::InvalidEvidence { .. })), "result={result:?}");
+        }
+        drop_copy(group_id, 4).unwrap();
+
+        assert_eq!((store.get_state(key), store.get_counters().drops.superseded), (None, 1));
+    });
+}
+
+#[test]
 fn purges_tombstone_only_up_to_its_promise() {
     run_test(async {
         let ((store, _disk), key) = (create_store(32).await, create_key(0));
@@ -84,8 +110,12 @@ fn purges_tombstone_only_up_to_its_promise() {
             store.drop_copy(store.select_entry(key).unwrap(), DropEvidence::Purge { promise })
         };
 
-        assert!(purge(ballot).is_err());
-        assert!(purge(ballot.to_next_round(5)).is_ok());
+        let state = store.get_state(key);
+
+        let result = purge(ballot);
+        assert!(matches!(result, Err(DropError::InvalidEvidence { .. })), "result={result:?}");
+        assert_eq!((store.get_state(key), store.get_counters().refused_drop_count), (state, 1));
+        purge(ballot.to_next_round(5)).unwrap();
 
         assert_eq!((store.get_state(key), store.get_counters().drops.purged), (None, 1));
     });

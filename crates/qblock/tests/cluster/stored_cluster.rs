@@ -1,6 +1,6 @@
 //! Every version must open the data directories that earlier releases wrote.
 //!
-//! `scripts/generate-fixture` writes the archives. Add one for each new format, and never replace
+//! `scripts/generate-*fixture` write the archives. Add one for each new format, and never replace
 //! one that a release wrote.
 
 use std::fs;
@@ -81,4 +81,17 @@ fn reads_every_byte_and_writes_after_opening_cluster_of_format_version_1() {
     for export_name in ["base@first", "base@second", "clone"] {
         assert_expected_content(&cluster, export_name);
     }
+}
+
+#[test]
+fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_1() {
+    let cluster = start_stored_cluster("full-cluster-v1.tar.gz");
+
+    assert_expected_content(&cluster, "full");
+
+    let data = generate_data(1, MIB);
+    cluster.open_volume(0, "full").write_all(1000, &data);
+    cluster.run("cluster down");
+    cluster.run("cluster up --detach");
+    cluster.open_volume(0, "full").assert_content(1000, &data);
 }

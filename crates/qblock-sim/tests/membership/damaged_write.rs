@@ -1,0 +1,125 @@
+//! Damage to the last write before a crash, and versions without an intact copy (R17).
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_store::DATA_FILE_NAME;
+use tokio::time::{sleep, timeout};
+
+use crate::support::{
+    OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles, list_states,
+    read_block, shorten_grace_period, wait_until_true,
+};
+
+/// Two whole blocks, so that their frame has no copy of them.
+const PAGES: Range<u64> = 0..2 * PAGES_PER_BLOCK as u64;
+
+async fn write_previous_version(cluster: &Cluster) -> (Roles, u64) {
+    let roles = create_volume_and_assign_roles(cluster).await;
+    let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+    cluster.wait_until_healed().await;
+    sleep(Duration::from_secs(3)).await;
+    (roles, value)
+}
+
+/// Damages the first page of each block that the node `name` wrote last.
+fn damage_last_blocks(cluster: &Cluster, name: &str) {
+    let mut writes = cluster.get_disk(name).list_last_writes().into_iter();
+    let (_, blocks) =
+        writes.rfind(|(_, range)| range.end - range.start > BLOCK_BYTES as u64).unwrap();
+    for offset_bytes in blocks.step_by(BLOCK_BYTES) {
+        cluster.flip_bit(name, DATA_FILE_NAME, offset_bytes, 0);
+    }
+}
+
+fn damage_last_frame(cluster: &Cluster, name: &str) {
+    let (_, frame) = cluster.get_disk(name).list_last_writes().pop().unwrap();
+    cluster.flip_bit(name, DATA_FILE_NAME, frame.start + 45, 0);
+}
+
+/// Two members acknowledge a write, all processes crash, and the intact member starts last.
+fn check_acknowledged_write_survives(damage_disk: fn(&Cluster, &str)) {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, _) = write_previous_version(&cluster).await;
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+        let missing_name = roles.leaving.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<Accept>() && message.is_to(&missing_name)
+        });
+        let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+        let names = cluster.list_process_names();
+        names.iter().for_each(|name| cluster.kill_process(name));
+        cluster.network().remove_faults();
+
+        damage_disk(&cluster, &roles.first);
+
+        names
+            .iter()
+            .filter(|&name| *name != roles.second)
+            .for_each(|name| cluster.start_process(name));
+        let result = cluster.read(READER, VOLUME, 0..1).await;
+        assert!(result.as_ref().is_err() || result.as_ref().unwrap() == &[value], "{result:?}");
+        cluster.start_process(&roles.second);
+        cluster.wait_until_healed().await;
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+#[test]
+fn keeps_acknowledged_write_whose_payload_is_damaged_on_one_member_before_crash() {
+    check_acknowledged_write_survives(damage_last_blocks);
+}
+
+#[test]
+fn keeps_acknowledged_write_whose_frame_is_damaged_on_one_member_before_crash() {
+    check_acknowledged_write_survives(damage_last_frame);
+}
+
+/// Leaves a version that only the first member has accepted, with a damaged payload, while the third
+/// member is down. Returns the previous value.
+async fn leave_damaged_version(cluster: &Rc<Cluster>) -> (Roles, u64) {
+    let (roles, previous_value) = write_previous_version(cluster).await;
+    let holder_name = roles.first.clone();
+    cluster.network().add_rule(RuleAction::Drop, move |message| {
+        message.is_request::<Accept>() && !message.is_to(&holder_name)
+    });
+    timeout(Duration::from_millis(20), cluster.write(WRITER, VOLUME, PAGES)).await.unwrap_err();
+    [WRITER, &roles.leaving].iter().for_each(|name| cluster.kill_process(name));
+    assert!(list_states(cluster, &roles.first).iter().all(|state| !state.is_committed));
+    damage_last_blocks(cluster, &roles.first);
+    cluster.network().remove_faults();
+    (roles, previous_value)
+}
+
+#[test]
+fn gives_up_damaged_uncommitted_version_only_after_silent_member_has_answered() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        shorten_grace_period(&cluster).await;
+        let (roles, previous_value) = leave_damaged_version(&cluster).await;
+
+        sleep(OBSERVATION_PERIOD).await;
+
+        let result = cluster.read(READER, VOLUME, 0..1).await;
+        assert!(result.is_err(), "result={result:?}");
+        cluster.start_process(&roles.leaving);
+        wait_until_true(|| list_states(&cluster, &roles.first)[0].is_committed).await;
+        assert_eq!(read_block(&cluster, READER, 0).await, previous_value);
+    });
+}
+
+#[test]
+fn gives_up_damaged_uncommitted_version_after_third_member_has_lost_its_disk() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, previous_value) = leave_damaged_version(&cluster).await;
+
+        cluster.wipe_disk(&roles.leaving);
+        cluster.start_process(&roles.leaving);
+
+        cluster.wait_until_healed().await;
+        assert_eq!(read_block(&cluster, READER, 0).await, previous_value);
+    });
+}
