@@ -58,8 +58,12 @@ impl Pacer {
     fn schedule_transfer(&self, transfer_bytes: usize, now: Instant) -> Instant {
         let state = &mut *self.state.borrow_mut();
         if now >= state.adjustment_time + ADJUSTMENT_INTERVAL {
-            let factor =
-                if state.slow_request_count * 100 > state.request_count { 0.5 } else { 1.5 };
+            // A batch of transfers that was scheduled at once can have waited for several intervals.
+            let waiting_time = now.min(state.next_start_time) - state.adjustment_time;
+            let interval_count =
+                waiting_time.div_duration_f64(ADJUSTMENT_INTERVAL).floor().max(1.0);
+            let is_slow = state.slow_request_count * 100 > state.request_count;
+            let factor = if is_slow { 0.5 } else { 1.5f64.powf(interval_count) };
             state.bytes_per_second = (state.bytes_per_second * factor)
                 .clamp(self.min_bytes_per_second, self.max_bytes_per_second);
             (state.adjustment_time, state.request_count, state.slow_request_count) = (now, 0, 0);
