@@ -48,7 +48,7 @@ impl LogExtents {
         let mut extents = Vec::from_iter(self.0.iter().cloned());
         extents.sort_unstable_by_key(|extent| extent.start);
         let mut start = area.start;
-        (extents.into_iter().chain([area.end..area.end]))
+        (extents.into_iter().chain(Some(area.end..area.end)))
             .filter_map(|extent| {
                 let gap = start..extent.start.min(area.end);
                 start = start.max(extent.end);
