@@ -21,6 +21,8 @@ pub enum LoadError {
     },
     #[error("export {export_name:?} has size_bytes={size_bytes}, below the minimum of 1 MiB")]
     ExportTooSmall { export_name: String, size_bytes: u64 },
+    #[error("the echo service failed: {0}")]
+    Echo(io::Error),
     #[error("cannot create a runtime or timer: {0}")]
     Io(#[from] io::Error),
 }

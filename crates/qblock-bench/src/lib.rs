@@ -4,8 +4,10 @@
 //! that were acknowledged before it was sent.
 
 mod content;
+mod echo;
 mod error;
 mod generator;
+mod pacing;
 mod report;
 mod search;
 mod timer;
@@ -14,6 +16,7 @@ mod worker;
 mod workload;
 
 pub use content::ContentGenerator;
+pub use echo::{EchoClient, start_echo_server};
 pub use error::LoadError;
 pub use generator::{LoadGenerator, Target};
 pub use report::{LatencySummary, PhaseReport, SecondReport};

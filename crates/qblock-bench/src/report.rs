@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use qblock_nbd::ErrorCode;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{LoadError, Pacing, Phase};
 
@@ -13,7 +13,7 @@ const SMALL_WRITE_BYTES: usize = 64 << 10;
 const BYTES_PER_MEGABYTE: f64 = 1e6;
 
 /// Percentiles are rounded up by at most 1%.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LatencySummary {
     pub count: u64,
     pub p50_ms: f64,
@@ -23,14 +23,14 @@ pub struct LatencySummary {
 }
 
 /// The requests that completed in one second of a phase.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SecondReport {
     pub written_bytes: u64,
     pub small_writes: LatencySummary,
     pub error_count: u64,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PhaseReport {
     pub pacing: Pacing,
     /// Includes the time to complete the requests that were pending at the end.

@@ -3,26 +3,20 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use futures::stream::{self, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
-use rand_distr::Exp1;
 
 use crate::content::PAGE_BYTES;
+use crate::pacing::Schedule;
 use crate::report::Recorder;
-use crate::timer::Timer;
 use crate::volume::VerifiedVolume;
 use crate::workload::{MAX_REQUEST_PAGES, WRITES_PER_FLUSH, sample_pages};
-use crate::{LoadError, Pacing, Phase, Workload};
+use crate::{LoadError, Phase, Workload};
 
-/// The larger of these bounds a thread's memory under overload. A request that waits for the limit
-/// keeps its scheduled time.
-const MAX_PENDING_REQUESTS: usize = 1024;
-const MAX_PENDING_REQUESTS_PER_VOLUME: usize = 64;
 /// Requests in flight while a thread fills or verifies its volumes.
 const SCAN_DEPTH: usize = 4;
 const SEQUENTIAL_WRITE_PAGES: usize = 16;
@@ -66,72 +60,38 @@ pub(crate) struct PhaseRun<'a> {
 
 impl PhaseRun<'_> {
     pub(crate) async fn send_requests(&self, random: &mut SmallRng) -> Result<(), LoadError> {
-        let Phase { workload, pacing, duration } = self.phase;
+        let workload = self.phase.workload;
         let weights =
             self.volumes.iter().map(|volume| workload.get_volume_weight(volume.volume_index));
         let weights = WeightedIndex::new(weights).expect("each thread has a volume");
-        let share = weights.total_weight() / self.total_weight;
-        let (mean_interval, depth) = match pacing {
-            Pacing::OpenLoop { requests_per_second } => {
-                let depth = MAX_PENDING_REQUESTS_PER_VOLUME * self.volumes.len();
-                (Some(1.0 / (requests_per_second * share)), depth.max(MAX_PENDING_REQUESTS))
-            }
-            Pacing::ClosedLoop { depth } => {
-                (None, ((depth as f64 * share).round() as usize).max(1))
-            }
+        let schedule = Schedule {
+            phase: self.phase,
+            share: weights.total_weight() / self.total_weight,
+            volume_count: self.volumes.len(),
+            start_time: self.start_time,
+            is_stopped: self.is_stopped,
         };
-        let add_interval = |time: Instant, random: &mut SmallRng| {
-            mean_interval
-                .map(|mean| time + Duration::from_secs_f64(mean * random.sample::<f64, _>(Exp1)))
+        let create_request = |random: &mut SmallRng, send_time| {
+            let volume = &self.volumes[random.sample(&weights)];
+            let pages = match workload {
+                Workload::SequentialWrite | Workload::Growth => {
+                    volume.advance_position(SEQUENTIAL_WRITE_PAGES)
+                }
+                Workload::RandomWrite { page_count } | Workload::RandomRead { page_count } => {
+                    let index = random.random_range(0..volume.page_count() / page_count);
+                    index * page_count..(index + 1) * page_count
+                }
+                Workload::Boot => volume.advance_boot(),
+                Workload::Workstation | Workload::ReadOnly => {
+                    sample_pages(random, volume.page_count())
+                }
+            };
+            let is_write = random.random_bool(workload.get_write_probability());
+            self.send_request(volume, pages, is_write, send_time)
         };
-        let mut end_time = self.start_time + duration;
-        let timer = Timer::new()?;
-        let mut timer_deadline = None;
-        let mut send_time = add_interval(self.start_time, random);
-        let mut requests = FuturesUnordered::new();
-        loop {
-            let now = Instant::now();
-            if workload == Workload::Growth && self.recorder.borrow().out_of_space_count > 0 {
-                self.is_stopped.store(true, Ordering::Relaxed);
-            }
-            if self.is_stopped.load(Ordering::Relaxed) {
-                end_time = end_time.min(now);
-            }
-            while requests.len() < depth && send_time.unwrap_or(now) <= now.min(end_time) {
-                let volume = &self.volumes[random.sample(&weights)];
-                let pages = match workload {
-                    Workload::SequentialWrite | Workload::Growth => {
-                        volume.advance_position(SEQUENTIAL_WRITE_PAGES)
-                    }
-                    Workload::RandomWrite { page_count } | Workload::RandomRead { page_count } => {
-                        let index = random.random_range(0..volume.page_count() / page_count);
-                        index * page_count..(index + 1) * page_count
-                    }
-                    Workload::Boot => volume.advance_boot(),
-                    Workload::Workstation | Workload::ReadOnly => {
-                        sample_pages(random, volume.page_count())
-                    }
-                };
-                let is_write = random.random_bool(workload.get_write_probability());
-                requests.push(self.send_request(volume, pages, is_write, send_time.unwrap_or(now)));
-                send_time = send_time.and_then(|time| add_interval(time, random));
-            }
-            if now >= end_time {
-                break;
-            }
-            let deadline =
-                send_time.filter(|&time| time > now).map_or(end_time, |time| time.min(end_time));
-            if timer_deadline.replace(deadline) != Some(deadline) {
-                timer.set_deadline(deadline)?;
-            }
-            tokio::select! {
-                biased;
-                Some(result) = requests.next() => result?,
-                result = timer.wait_for_expiry() => result?,
-            }
-        }
-        self.recorder.borrow_mut().is_overloaded = send_time.is_some_and(|time| time < end_time);
-        requests.try_collect().await
+        let is_overloaded = schedule.run_requests(random, create_request).await?;
+        self.recorder.borrow_mut().is_overloaded = is_overloaded;
+        Ok(())
     }
 
     async fn send_request(
@@ -160,7 +120,12 @@ impl PhaseRun<'_> {
             Ok(())
         };
         request.await.or_else(|error| {
-            self.recorder.borrow_mut().record_error(self.start_time.elapsed(), error)
+            let mut recorder = self.recorder.borrow_mut();
+            recorder.record_error(self.start_time.elapsed(), error)?;
+            if self.phase.workload == Workload::Growth && recorder.out_of_space_count > 0 {
+                self.is_stopped.store(true, Ordering::Relaxed);
+            }
+            Ok(())
         })
     }
 }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_distr::Zipf;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Request sizes in pages, with their percentages.
 const SIZE_WEIGHTS: [(usize, u32); 6] = [(1, 45), (2, 15), (4, 15), (16, 20), (64, 4), (256, 1)];
@@ -37,7 +37,7 @@ pub enum Workload {
     Boot,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pacing {
     /// Poisson arrivals. Latency counts from the scheduled send time.

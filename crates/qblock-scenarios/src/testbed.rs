@@ -2,8 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -25,7 +23,6 @@ use toml::Table;
 use super::cluster_commands::{ClusterCommands, ExecutableOption};
 use super::run_interruptible;
 
-const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CONCURRENT_COMMAND_COUNT: usize = 64;
 
 #[derive(Args, Clone)]
@@ -190,27 +187,6 @@ impl Testbed {
     /// Asks the nodes themselves, since their heartbeats lag.
     pub fn fetch_node_status(&self) -> Result<Status> {
         Ok(self.block_on(self.admin.fetch_node_status())?)
-    }
-
-    /// Waits until no node has repairs or replica set changes to make.
-    pub fn wait_until_idle(&self, timeout: Duration) -> Result<Status> {
-        let deadline = Instant::now() + timeout;
-        loop {
-            let status = self.fetch_node_status()?;
-            if status
-                .nodes
-                .iter()
-                .all(|node| node.repair_backlog_count + node.change_backlog_count == 0)
-            {
-                return Ok(status);
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "the nodes are still busy after {timeout:?}: {:?}",
-                status.activities
-            );
-            thread::sleep(STATUS_POLL_INTERVAL);
-        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Small versions of the scale benchmarks. Each command also fails on wrong data or a lost copy.
 
+use std::thread;
+
 use serde_json::Value;
 
 use crate::support::TestCluster;
@@ -49,4 +51,33 @@ fn creates_cached_copies_in_boot_storm_only_if_enabled() {
 
     assert_eq!([&reports[0]["created_copy_count"], &reports[0]["copy_read_bytes"]], [0, 0]);
     assert!(reports[1]["created_copy_count"].as_u64() > Some(0), "reports={reports:#}");
+}
+
+#[test]
+fn reports_missed_copies_if_pressure_runs_with_node_down() {
+    let report = run_benchmark(
+        "pressure --quota 64MiB --volumes 6 --fill 40% --rate 200 --duration 1s --node-down",
+    );
+
+    assert_eq!(report["result"]["error_count"], 0);
+    assert!(report["missed_block_count"].as_u64() > Some(0), "report={report:#}");
+}
+
+#[test]
+fn prints_same_merged_phases_on_all_distributed_instances() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let gateway = cluster.open_launcher().list_gateway_addresses().unwrap()[0];
+    let command = format!(
+        "bench distributed --gateways {gateway} --instances 2 --volumes 2 --fill 40% \
+         --phases paced_workstation@8MB/1s,peak_echo/200ms"
+    );
+
+    let [first, second] = thread::scope(|scope| {
+        [(); 2].map(|()| scope.spawn(|| cluster.run_json(&command))).map(|run| run.join().unwrap())
+    });
+
+    assert_eq!(first, second);
+    let [paced, echo] = [&first["phases"][0], &first["phases"][1]];
+    assert!(paced["counters"]["write_count"].as_u64() > Some(0), "paced={paced:#}");
+    assert!(echo["write_megabytes_per_second"].as_f64() > Some(0.0), "echo={echo:#}");
 }
