@@ -13,8 +13,10 @@ use qblock_rpc::{
     CertificateAuthority, Connection, Credentials, Frame, FrameKind, MAX_BODY_BYTES, Network,
     Refusal, Router, RpcError, ServerConnection, TcpNetwork,
 };
-use rustls::pki_types::CertificateDer;
+use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ConfigBuilder};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,6 +24,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{LocalSet, spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::client::TlsStream;
 
 #[derive(Serialize, Deserialize)]
 struct Echo(Bytes);
@@ -342,23 +345,59 @@ fn refuses_expired_certificates_and_accepts_renewed_ones_without_restart() {
     });
 }
 
+fn start_rustls_configuration(fixture: &Fixture) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let authority_path = fixture.directory.path().join("server/ca.pem");
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(authority_path).unwrap()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder = ClientConfig::builder_with_provider(provider);
+    builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots)
+}
+
+async fn connect_rustls(fixture: &Fixture, configuration: ClientConfig) -> TlsStream<TcpStream> {
+    let socket = TcpStream::connect(&fixture.address).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(Arc::new(configuration));
+    connector.connect("node.qblock.invalid".try_into().unwrap(), socket).await.unwrap()
+}
+
 #[test]
 fn refuses_client_without_certificate() {
     run_test(async |fixture| {
-        let authority_path = fixture.directory.path().join("server/ca.pem");
-        let mut roots = rustls::RootCertStore::empty();
-        roots.add(CertificateDer::from_pem_file(authority_path).unwrap()).unwrap();
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = rustls::ClientConfig::builder_with_provider(provider);
-        let builder = builder.with_safe_default_protocol_versions().unwrap();
-        let configuration = builder.with_root_certificates(roots).with_no_client_auth();
-        let socket = TcpStream::connect(&fixture.address).await.unwrap();
-        let handshake = tokio_rustls::TlsConnector::from(Arc::new(configuration))
-            .connect("node.qblock.invalid".try_into().unwrap(), socket);
+        let configuration = start_rustls_configuration(&fixture).with_no_client_auth();
 
-        let error = handshake.await.unwrap().read_u8().await.unwrap_err();
+        let error = connect_rustls(&fixture, configuration).await.read_u8().await.unwrap_err();
 
         assert!(error.to_string().contains("CertificateRequired"), "{error}");
+    });
+}
+
+#[test]
+fn exchanges_frames_and_key_updates_with_record_layer_of_rustls() {
+    run_test(async |fixture| {
+        let expiry_time = SystemTime::now() + Duration::from_hours(1);
+        let identity = fixture.save_credentials(Role::Gateway, "client", expiry_time).identity_pem;
+        let chain = vec![CertificateDer::from_pem_slice(identity.as_bytes()).unwrap()];
+        let key = PrivateKeyDer::from_pem_slice(identity.as_bytes()).unwrap();
+        let configuration = start_rustls_configuration(&fixture).with_client_auth_cert(chain, key);
+        let mut stream = connect_rustls(&fixture, configuration.unwrap()).await;
+        let mut preamble = [0; 8];
+        stream.read_exact(&mut preamble).await.unwrap();
+        stream.write_all(&preamble).await.unwrap();
+
+        for (call_id, length) in (1..).zip([0, 100, 16_384, 1 << 20]) {
+            stream.get_mut().1.refresh_traffic_keys().unwrap();
+            let body = postcard::to_stdvec(&Echo(vec![call_id as u8; length].into())).unwrap();
+            let mut frame =
+                Frame { kind: FrameKind::Request, method_id: Echo::ID, call_id, body: body.into() };
+            stream.write_all(&[&frame.encode_header(), &frame.body[..]].concat()).await.unwrap();
+            stream.flush().await.unwrap();
+
+            frame.kind = FrameKind::Reply;
+            let expected = [&frame.encode_header(), &frame.body[..]].concat();
+            let mut reply = vec![0; expected.len()];
+            stream.read_exact(&mut reply).await.unwrap();
+            assert!(reply == expected, "length={length}");
+        }
     });
 }
 

@@ -1,47 +1,184 @@
-//! The version check that follows the TLS handshake, and the explanation of handshake failures.
+//! The TLS handshake, the version check that follows it, and the explanation of their failures.
+//!
+//! No read goes beyond the current record, so the first frames stay in the socket.
 
 use std::io;
 
 use qblock_protocol::WIRE_FORMAT_VERSION;
 use rustls::Error::{AlertReceived, InvalidCertificate, NoCertificatesPresented};
-use rustls::{AlertDescription, CertificateError};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
+use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
+use rustls::kernel::KernelConnection;
+use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
+use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
+use rustls::{AlertDescription, CertificateError, ExtractedSecrets};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::record::{
+    MAX_RECORD_BYTES, RECORD_HEADER_BYTES, RecordDecrypter, RecordEncrypter, create_record_layer,
+    parse_record_bytes,
+};
 use crate::{CertificateInfo, PeerIdentity};
 
 const MAGIC: [u8; 4] = *b"QBLK";
-/// The first bytes that each side sends. This layout is the same in every wire format version.
+/// The first record that each side sends. This layout is the same in every wire format version.
 const PREAMBLE: [[u8; 4]; 2] = [MAGIC, WIRE_FORMAT_VERSION.to_le_bytes()];
 
-/// Checks the peer's wire format version and returns its identity.
-///
-/// A TLS 1.3 client learns only from this first read that the server rejected its certificate.
-pub(super) async fn exchange_preambles(
-    stream: &mut TlsStream<TcpStream>,
-) -> io::Result<PeerIdentity> {
-    // If the write fails, the read still finds the alert that gives the cause.
-    let write_result = async {
-        stream.write_all(PREAMBLE.as_flattened()).await?;
-        stream.flush().await
-    }
-    .await;
-    let mut preamble = [[0; 4]; 2];
-    stream.read_exact(preamble.as_flattened_mut()).await?;
-    check_preamble(preamble).map_err(io::Error::other)?;
-    write_result?;
-    let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let certificate = certificates.first().and_then(|der| CertificateInfo::from_der(der));
-    Ok(certificate.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?.identity)
+pub(super) struct TlsSession {
+    pub peer: PeerIdentity,
+    pub encrypter: RecordEncrypter,
+    pub decrypter: RecordDecrypter,
 }
 
-fn check_preamble([magic, version]: [[u8; 4]; 2]) -> Result<(), String> {
-    match (magic, u32::from_le_bytes(version)) {
-        (MAGIC, WIRE_FORMAT_VERSION) => Ok(()),
-        (MAGIC, peer_version) => Err(format!(
-            "the peer uses wire format version {peer_version} and this process uses version \
-             {WIRE_FORMAT_VERSION}; run compatible qblock releases on both"
+/// The methods that rustls defines separately for clients and servers.
+pub(super) trait Handshake {
+    type Data: Send + 'static;
+
+    fn process_records<'c, 'i>(
+        &'c mut self,
+        input: &'i mut [u8],
+    ) -> UnbufferedStatus<'c, 'i, Self::Data>;
+
+    fn into_secrets(
+        self,
+    ) -> Result<(ExtractedSecrets, KernelConnection<Self::Data>), rustls::Error>;
+
+    fn get_state(&self) -> &rustls::CommonState;
+}
+
+macro_rules! implement_handshake {
+    ($connection:ty, $data:ty) => {
+        impl Handshake for $connection {
+            type Data = $data;
+
+            fn process_records<'c, 'i>(
+                &'c mut self,
+                input: &'i mut [u8],
+            ) -> UnbufferedStatus<'c, 'i, $data> {
+                self.process_tls_records(input)
+            }
+
+            fn into_secrets(
+                self,
+            ) -> Result<(ExtractedSecrets, KernelConnection<$data>), rustls::Error> {
+                self.dangerous_into_kernel_connection()
+            }
+
+            fn get_state(&self) -> &rustls::CommonState {
+                self
+            }
+        }
+    };
+}
+
+implement_handshake!(UnbufferedClientConnection, ClientConnectionData);
+implement_handshake!(UnbufferedServerConnection, ServerConnectionData);
+
+/// Authenticates the peer and checks its wire format version.
+pub(super) async fn perform_handshake(
+    mut handshake: impl Handshake,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<TlsSession> {
+    exchange_handshake_messages(&mut handshake, stream).await?;
+    let certificates = handshake.get_state().peer_certificates().unwrap_or_default();
+    let certificate = certificates.first().and_then(|der| CertificateInfo::from_der(der));
+    let peer =
+        certificate.ok_or_else(|| io::Error::other("the peer's certificate has no role"))?.identity;
+    let (encrypter, decrypter) =
+        handshake.into_secrets().and_then(create_record_layer).map_err(io::Error::other)?;
+    let mut session = TlsSession { peer, encrypter, decrypter };
+    exchange_preambles(&mut session, stream).await?;
+    Ok(session)
+}
+
+async fn exchange_handshake_messages(
+    handshake: &mut impl Handshake,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let (mut input, mut output, mut error) = (Vec::new(), Vec::new(), None);
+    // The unread part of the current record, once rustls has checked its header.
+    let mut missing_bytes = None;
+    loop {
+        let UnbufferedStatus { discard, state } = handshake.process_records(&mut input);
+        let mut is_waiting = false;
+        match state {
+            Ok(ConnectionState::EncodeTlsData(mut data)) => {
+                let mut record = [0; MAX_RECORD_BYTES];
+                let record_bytes = data.encode(&mut record).map_err(io::Error::other)?;
+                output.extend_from_slice(&record[..record_bytes]);
+            }
+            // After an error, rustls still provides the alert that tells the peer the cause.
+            _ if error.is_some() => break,
+            Err(first_error) => error = Some(first_error),
+            Ok(ConnectionState::TransmitTlsData(data)) => data.done(),
+            Ok(ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_)) => {
+                is_waiting = true;
+            }
+            Ok(_) => return Err(io::Error::other("closed by the peer")),
+        }
+        input.drain(..discard);
+        if !is_waiting {
+            continue;
+        }
+        if !handshake.get_state().is_handshaking() {
+            break;
+        }
+        stream.write_all(&std::mem::take(&mut output)).await?;
+        match missing_bytes.take() {
+            None => missing_bytes = Some(read_header(stream, &mut input).await?),
+            Some(length) => read_bytes(stream, &mut input, length).await?,
+        }
+    }
+    let write_result = stream.write_all(&output).await;
+    error.map_or(write_result, |error| Err(io::Error::other(error)))
+}
+
+/// A TLS 1.3 client learns only from this first read that the server rejected its certificate.
+async fn exchange_preambles(
+    session: &mut TlsSession,
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+) -> io::Result<()> {
+    let mut record = vec![0; MAX_RECORD_BYTES];
+    let record_bytes = (session.encrypter)
+        .encrypt_records(&mut PREAMBLE.as_flattened(), &mut record)
+        .map_err(io::Error::other)?;
+    // If the write fails, the read still finds the alert that gives the cause.
+    let write_result = stream.write_all(&record[..record_bytes]).await;
+    record.clear();
+    let body_bytes = read_header(stream, &mut record).await?;
+    read_bytes(stream, &mut record, body_bytes).await?;
+    let preamble = session.decrypter.decrypt_record(&mut record).map_err(io::Error::other)?;
+    check_preamble(preamble).map_err(io::Error::other)?;
+    write_result
+}
+
+/// Appends a record's header to `input`, and returns the size of its body. Leaves it to the
+/// decryption to reject an excessive size.
+async fn read_header(
+    stream: &mut (impl AsyncRead + Unpin),
+    input: &mut Vec<u8>,
+) -> io::Result<usize> {
+    read_bytes(stream, input, RECORD_HEADER_BYTES).await?;
+    let header = input.last_chunk().expect("the header was appended");
+    Ok(parse_record_bytes(header).map_or(0, |record_bytes| record_bytes - RECORD_HEADER_BYTES))
+}
+
+async fn read_bytes(
+    stream: &mut (impl AsyncRead + Unpin),
+    input: &mut Vec<u8>,
+    length: usize,
+) -> io::Result<()> {
+    let start = input.len();
+    input.resize(start + length, 0);
+    stream.read_exact(&mut input[start..]).await.map(drop)
+}
+
+fn check_preamble(preamble: &[u8]) -> Result<(), String> {
+    match preamble.as_chunks() {
+        (fields, []) if fields == PREAMBLE => Ok(()),
+        (&[MAGIC, version], []) => Err(format!(
+            "the peer uses wire format version {} and this process uses version \
+             {WIRE_FORMAT_VERSION}; run compatible qblock releases on both",
+            u32::from_le_bytes(version)
         )),
         _ => Err("the peer does not use the qblock protocol".into()),
     }
@@ -74,13 +211,13 @@ mod tests {
     use super::{PREAMBLE, check_preamble};
 
     #[test]
-    fn sends_version_2_preamble() {
-        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x02\0\0\0");
+    fn sends_version_3_preamble() {
+        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x03\0\0\0");
     }
 
     #[test]
     fn names_both_versions_when_they_differ() {
-        let message = check_preamble([*b"QBLK", [7, 0, 0, 0]]).unwrap_err();
-        assert!(message.contains("version 7") && message.contains("version 2"), "{message}");
+        let message = check_preamble(b"QBLK\x07\0\0\0").unwrap_err();
+        assert!(message.contains("version 7") && message.contains("version 3"), "{message}");
     }
 }

@@ -1,28 +1,26 @@
 //! Moves frames over an established TLS connection.
+//!
+//! One task of each thread sends the frames of all its links. It runs after the tasks that are
+//! already scheduled, so their frames share a system call. A link has a task of its own only while
+//! its socket is full or its queue is large.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::io;
-use std::mem::MaybeUninit;
-use std::net::Shutdown;
-use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
+use std::{io, mem};
 
-use socket2::SockRef;
-use tokio::io::{AsyncRead, ReadBuf};
+use bytes::Buf;
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{spawn_blocking, spawn_local, yield_now};
-use tokio_rustls::TlsStream;
+use tokio::sync::Semaphore;
+use tokio::task::{spawn_blocking, spawn_local};
 
-use super::handshake::describe_error;
+use super::handshake::{TlsSession, describe_error};
 use super::poller::Poller;
 use super::receive_queue::ReceiveQueue;
 use super::send_queue::SendQueue;
-use super::transport::{BATCH_BYTES, Transport};
+use super::stream::{TlsReader, TlsWriter};
 use crate::{Frame, Link, PeerIdentity, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
@@ -32,20 +30,16 @@ const MAX_OFFLOADED_SENDS: usize = 6;
 
 /// What the links of one thread share.
 pub(super) struct LinkResources {
-    /// Receives ciphertext, each read of which is decrypted at once.
-    read_buffer: RefCell<Box<[MaybeUninit<u8>]>>,
-    offload_permits: Arc<Semaphore>,
+    scheduler: Rc<SendScheduler>,
+    is_task_started: Cell<bool>,
     poller: Poller,
 }
 
-impl LinkResources {
-    pub(super) fn new(poll_duration: Duration) -> Self {
-        Self {
-            read_buffer: RefCell::new(Box::new_uninit_slice(BATCH_BYTES)),
-            offload_permits: Arc::new(Semaphore::new(MAX_OFFLOADED_SENDS)),
-            poller: Poller::new(poll_duration),
-        }
-    }
+struct SendScheduler {
+    scheduled_links: RefCell<Vec<Rc<RefCell<LinkState>>>>,
+    waker: RefCell<Waker>,
+    is_closed: Cell<bool>,
+    offload_permits: Semaphore,
 }
 
 pub(super) struct TcpLink {
@@ -54,38 +48,145 @@ pub(super) struct TcpLink {
     state: Rc<RefCell<LinkState>>,
 }
 
-#[derive(Default)]
 struct LinkState {
-    /// `None` while another thread sends. Nothing is received during that time.
-    transport: Option<Box<Transport>>,
-    /// Size of the queue that the other thread has taken.
-    offloaded_bytes: usize,
-    /// The frames that follow that queue.
-    deferred_frames: SendQueue,
+    reader: TlsReader,
     receive_queue: ReceiveQueue,
     /// Set after a read that filled the buffer, so that one busy link cannot starve other tasks.
     must_yield: bool,
-    send_waker: Option<Waker>,
-    receive_waker: Option<Waker>,
+    /// `None` while [`send_backlog`] runs, and once the socket is closed.
+    writer: Option<TlsWriter>,
+    send_queue: SendQueue,
+    /// Whether the thread's task or [`send_backlog`] is going to send `send_queue`.
+    is_scheduled: bool,
+    /// Size of the earlier frames that [`send_backlog`] has taken.
+    backlog_bytes: usize,
+    backlog_waker: Option<Waker>,
     drain_waker: Option<Waker>,
     is_closed: bool,
     error: Option<RpcError>,
 }
 
+impl LinkResources {
+    pub(super) fn new(poll_duration: Duration) -> Self {
+        let scheduler = Rc::new(SendScheduler {
+            scheduled_links: RefCell::default(),
+            waker: RefCell::new(Waker::noop().clone()),
+            is_closed: Cell::new(false),
+            offload_permits: Semaphore::new(MAX_OFFLOADED_SENDS),
+        });
+        Self { scheduler, is_task_started: Cell::new(false), poller: Poller::new(poll_duration) }
+    }
+}
+
+impl Drop for LinkResources {
+    fn drop(&mut self) {
+        self.scheduler.is_closed.set(true);
+        self.scheduler.waker.borrow().wake_by_ref();
+    }
+}
+
+impl SendScheduler {
+    fn schedule_link(&self, link: &Rc<RefCell<LinkState>>) {
+        if !mem::replace(&mut link.borrow_mut().is_scheduled, true) {
+            let links = &mut *self.scheduled_links.borrow_mut();
+            links.push(Rc::clone(link));
+            if links.len() == 1 {
+                self.waker.borrow().wake_by_ref();
+            }
+        }
+    }
+
+    fn poll_links(self: &Rc<Self>, context: &mut Context<'_>) -> Poll<()> {
+        self.waker.borrow_mut().clone_from(context.waker());
+        for link in self.scheduled_links.borrow_mut().drain(..) {
+            self.send_frames(&link);
+        }
+        if self.is_closed.get() { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    /// Sends the queue of a link that has its writer. After a close, sends only what the socket
+    /// takes at once.
+    fn send_frames(self: &Rc<Self>, link: &Rc<RefCell<LinkState>>) {
+        let state = &mut *link.borrow_mut();
+        let writer = state.writer.as_mut().expect("a closed link stays scheduled");
+        writer.encrypter.is_update_requested |=
+            mem::take(&mut state.reader.decrypter.is_update_requested);
+        let is_offloaded = !state.is_closed && state.send_queue.remaining() >= MIN_OFFLOADED_BYTES;
+        match if is_offloaded { Ok(false) } else { writer.try_send(&mut state.send_queue) } {
+            Ok(true) if !state.is_closed => state.is_scheduled = false,
+            Ok(false) if !state.is_closed => {
+                let writer = state.writer.take().expect("the writer was borrowed above");
+                let backlog = mem::take(&mut state.send_queue);
+                state.backlog_bytes = backlog.remaining();
+                spawn_local(send_backlog(Rc::clone(self), Rc::clone(link), writer, backlog));
+            }
+            result => state.close_socket(result.err()),
+        }
+        wake_task(&mut state.drain_waker);
+    }
+}
+
+/// Sends `backlog` and the writer's unsent records, and then returns the writer to `link`.
+async fn send_backlog(
+    scheduler: Rc<SendScheduler>,
+    link: Rc<RefCell<LinkState>>,
+    mut writer: TlsWriter,
+    mut backlog: SendQueue,
+) {
+    let result = loop {
+        let mut result;
+        if backlog.remaining() >= MIN_OFFLOADED_BYTES
+            && let Ok(_permit) = scheduler.offload_permits.try_acquire()
+        {
+            let task = spawn_blocking(move || (writer.try_send(&mut backlog), writer, backlog));
+            // The task fails only if the runtime shuts down.
+            let Ok(output) = task.await else { return };
+            (result, writer, backlog) = output;
+        } else {
+            result = writer.try_send(&mut backlog);
+        }
+        link.borrow_mut().set_backlog_bytes(backlog.remaining());
+        if let Ok(false) = result {
+            let is_open = poll_fn(|context| link.borrow_mut().poll_writable(context, &writer));
+            result = match is_open.await {
+                Ok(true) => continue,
+                other => other,
+            };
+        }
+        break result;
+    };
+    link.borrow_mut().writer = Some(writer);
+    match result {
+        Ok(true) => scheduler.send_frames(&link),
+        result => link.borrow_mut().close_socket(result.err()),
+    }
+}
+
 impl TcpLink {
     pub(super) fn start(
-        stream: TlsStream<TcpStream>,
-        peer: PeerIdentity,
+        socket: TcpStream,
+        TlsSession { peer, encrypter, decrypter }: TlsSession,
         resources: Rc<LinkResources>,
-    ) -> io::Result<Self> {
-        let mut state = LinkState::default();
-        let transport = state.transport.insert(Box::new(Transport::new(stream)));
-        // The first frames may have arrived together with the preamble.
-        state.receive_queue.decode_plaintext(&mut transport.tls)?;
-        let state = Rc::new(RefCell::new(state));
-        // This task runs after the tasks that are already scheduled, so their frames share a write.
-        spawn_local(send_frames(Rc::clone(&state), Arc::clone(&resources.offload_permits)));
-        Ok(Self { peer, resources, state })
+    ) -> Self {
+        if !resources.is_task_started.replace(true) {
+            let scheduler = Rc::clone(&resources.scheduler);
+            spawn_local(poll_fn(move |context| scheduler.poll_links(context)));
+        }
+        let (read_half, write_half) = socket.into_split();
+        let state = LinkState {
+            reader: TlsReader::new(read_half, decrypter),
+            receive_queue: ReceiveQueue::default(),
+            must_yield: false,
+            writer: Some(TlsWriter::new(write_half, encrypter)),
+            send_queue: SendQueue::default(),
+            is_scheduled: false,
+            backlog_bytes: 0,
+            backlog_waker: None,
+            drain_waker: None,
+            is_closed: false,
+            error: None,
+        };
+        Self { peer, resources, state: Rc::new(RefCell::new(state)) }
     }
 }
 
@@ -99,13 +200,10 @@ impl Link for TcpLink {
     }
 
     fn send_segments(&self, frame: Frame<Segments>) {
-        let state = &mut *self.state.borrow_mut();
-        match &mut state.transport {
-            _ if state.is_closed => return,
-            Some(transport) => transport.send_queue.push_frame(frame),
-            None => state.deferred_frames.push_frame(frame),
+        if !self.state.borrow().is_closed {
+            self.state.borrow_mut().send_queue.push_frame(frame);
+            self.resources.scheduler.schedule_link(&self.state);
         }
-        wake_task(&mut state.send_waker);
     }
 
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
@@ -116,7 +214,7 @@ impl Link for TcpLink {
         &self,
         context: &mut Context<'_>,
     ) -> Poll<Result<Frame<Segments>, RpcError>> {
-        let mut state = self.state.borrow_mut();
+        let state = &mut *self.state.borrow_mut();
         loop {
             if let Some(frame) = state.receive_queue.pop_frame() {
                 return Poll::Ready(Ok(frame));
@@ -124,30 +222,28 @@ impl Link for TcpLink {
             if let Some(error) = &state.error {
                 return Poll::Ready(Err(error.clone()));
             }
-            if std::mem::take(&mut state.must_yield) {
+            if mem::take(&mut state.must_yield) {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
-            let buffer = &mut self.resources.read_buffer.borrow_mut();
-            match ready!(state.poll_read_frames(context, buffer)) {
-                Ok(()) => self.resources.poller.extend_polling(),
+            let decode_frames = |plaintext: &[u8]| state.receive_queue.decode_plaintext(plaintext);
+            match ready!(state.reader.poll_plaintext(context, decode_frames)) {
+                Ok(is_buffer_full) => state.must_yield = is_buffer_full,
                 Err(error) => state.record_error(&error),
             }
+            self.resources.poller.extend_polling();
         }
     }
 
     fn close(&self) {
-        let mut state = self.state.borrow_mut();
-        state.is_closed = true;
-        wake_task(&mut state.send_waker);
+        self.state.borrow_mut().is_closed = true;
+        wake_task(&mut self.state.borrow_mut().backlog_waker);
+        self.resources.scheduler.schedule_link(&self.state);
     }
 
     fn queued_bytes(&self) -> usize {
         let state = self.state.borrow();
-        match &state.transport {
-            Some(transport) => transport.send_queue.queued_bytes(),
-            None => state.offloaded_bytes + state.deferred_frames.queued_bytes(),
-        }
+        state.backlog_bytes + state.send_queue.remaining()
     }
 
     fn poll_queue_drained(&self, context: &mut Context<'_>, limit_bytes: usize) -> Poll<()> {
@@ -165,89 +261,32 @@ impl Drop for TcpLink {
     }
 }
 
-/// Sends queued frames. After a close, sends what the socket takes at once and ends.
-async fn send_frames(state: Rc<RefCell<LinkState>>, offload_permits: Arc<Semaphore>) {
-    while let Some((mut transport, _permit)) =
-        poll_fn(|context| state.borrow_mut().poll_send(context, &offload_permits)).await
-    {
-        // The task fails only if the runtime shuts down.
-        let Ok((result, transport)) = spawn_blocking(|| (transport.try_flush(), transport)).await
-        else {
-            return;
-        };
-        state.borrow_mut().finish_offloaded_send(transport, result);
-        // The receiving task runs before the next offloaded send.
-        yield_now().await;
-    }
-}
-
 impl LinkState {
-    /// Reads once from the socket and appends the complete frames to `receive_queue`.
-    fn poll_read_frames(
+    /// Returns `true` once the socket has space, or `false` if the link is closed before that.
+    fn poll_writable(
         &mut self,
         context: &mut Context<'_>,
-        buffer: &mut [MaybeUninit<u8>],
-    ) -> Poll<io::Result<()>> {
-        let Some(transport) = &mut self.transport else {
-            self.receive_waker = Some(context.waker().clone());
-            return Poll::Pending;
-        };
-        let mut buffer = ReadBuf::uninit(buffer);
-        ready!(Pin::new(&mut transport.socket).poll_read(context, &mut buffer))?;
-        self.must_yield = buffer.remaining() == 0;
-        let mut ciphertext = buffer.filled();
-        loop {
-            if transport.tls.read_tls(&mut ciphertext)? == 0 {
-                return Poll::Ready(Err(io::Error::other("closed by the peer")));
-            }
-            self.receive_queue.decode_plaintext(&mut transport.tls)?;
-            if ciphertext.is_empty() {
-                return Poll::Ready(Ok(()));
-            }
+        writer: &TlsWriter,
+    ) -> Poll<io::Result<bool>> {
+        if self.is_closed {
+            return Poll::Ready(Ok(false));
         }
+        self.backlog_waker = Some(context.waker().clone());
+        writer.poll_writable(context).map_ok(|()| true)
     }
 
-    /// Sends on this thread until the queue is large, and then returns the transport. Returns
-    /// `None` once the link is closed.
-    fn poll_send(
-        &mut self,
-        context: &mut Context<'_>,
-        offload_permits: &Arc<Semaphore>,
-    ) -> Poll<Option<(Box<Transport>, OwnedSemaphorePermit)>> {
-        let transport = self.transport.as_mut().expect("only the sending task takes the transport");
-        let queued_bytes = transport.send_queue.queued_bytes();
-        if queued_bytes >= MIN_OFFLOADED_BYTES
-            && !self.is_closed
-            && !transport.tls.wants_write()
-            && let Ok(permit) = Arc::clone(offload_permits).try_acquire_owned()
-        {
-            self.offloaded_bytes = queued_bytes;
-            return Poll::Ready(self.transport.take().zip(Some(permit)));
-        }
-        let flush = transport.poll_flush(context);
-        self.is_closed |= matches!(flush, Poll::Ready(Err(_)));
+    fn set_backlog_bytes(&mut self, backlog_bytes: usize) {
+        self.backlog_bytes = backlog_bytes;
         wake_task(&mut self.drain_waker);
-        if !self.is_closed {
-            self.send_waker = Some(context.waker().clone());
-            return Poll::Pending;
-        }
-        transport.send_queue = SendQueue::default();
-        // This also wakes the receiving task. It fails only if the connection is already gone.
-        let _ = SockRef::from(&transport.socket).shutdown(Shutdown::Both);
-        if let Poll::Ready(Err(error)) = flush {
-            self.record_error(&error);
-        }
-        Poll::Ready(None)
     }
 
-    fn finish_offloaded_send(&mut self, mut transport: Box<Transport>, result: io::Result<bool>) {
-        transport.send_queue.append_frames(&mut self.deferred_frames);
-        self.transport = Some(transport);
-        wake_task(&mut self.receive_waker);
-        wake_task(&mut self.drain_waker);
-        if let Err(error) = result {
+    /// Discards the unsent frames.
+    fn close_socket(&mut self, error: Option<io::Error>) {
+        (self.is_closed, self.send_queue) = (true, SendQueue::default());
+        self.set_backlog_bytes(0);
+        self.writer.take().expect("only its holder closes the writer").close();
+        if let Some(error) = error {
             self.record_error(&error);
-            self.is_closed = true;
         }
     }
 

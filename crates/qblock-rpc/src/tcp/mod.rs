@@ -4,10 +4,11 @@ mod handshake;
 mod link;
 mod poller;
 mod receive_queue;
+mod record;
 mod send_queue;
 mod socket;
+mod stream;
 mod tls;
-mod transport;
 
 use std::cell::RefCell;
 use std::io;
@@ -25,9 +26,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{AbortHandle, JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsStream;
 
-use self::handshake::{describe_error, exchange_preambles};
+use self::handshake::{Handshake, describe_error, perform_handshake};
 use self::link::{LinkResources, TcpLink};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
@@ -67,19 +67,24 @@ impl TcpNetwork {
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
-        let stream = configure_socket(connect_stream(address).await?)?;
-        let handshake = self.tls.borrow_mut().start_client_handshake(stream, expected_role);
-        self.start_link(handshake.await?.into()).await
+        let stream = connect_stream(address).await?;
+        let handshake = self.tls.borrow_mut().create_client(expected_role)?;
+        self.start_link(stream, handshake).await
     }
 
     async fn accept_link(&self, stream: TcpStream) -> io::Result<Rc<dyn Link>> {
-        let handshake = self.tls.borrow_mut().start_server_handshake(configure_socket(stream)?);
-        self.start_link(handshake.await?.into()).await
+        let handshake = self.tls.borrow_mut().create_server()?;
+        self.start_link(stream, handshake).await
     }
 
-    async fn start_link(&self, mut stream: TlsStream<TcpStream>) -> io::Result<Rc<dyn Link>> {
-        let peer = exchange_preambles(&mut stream).await?;
-        Ok(Rc::new(TcpLink::start(stream, peer, self.resources.clone())?))
+    async fn start_link(
+        &self,
+        stream: TcpStream,
+        handshake: impl Handshake,
+    ) -> io::Result<Rc<dyn Link>> {
+        let mut stream = configure_socket(stream)?;
+        let session = perform_handshake(handshake, &mut stream).await?;
+        Ok(Rc::new(TcpLink::start(stream, session, self.resources.clone())))
     }
 
     async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {

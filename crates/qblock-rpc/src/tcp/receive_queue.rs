@@ -1,8 +1,7 @@
 //! Frames that have been decrypted.
 
 use std::collections::VecDeque;
-use std::io::{self, BufRead};
-use std::mem;
+use std::{io, mem};
 
 use crate::frame::MAX_SEGMENT_COUNT;
 use crate::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, Segments};
@@ -21,15 +20,9 @@ impl ReceiveQueue {
         self.frames.pop_front()
     }
 
-    pub(super) fn decode_plaintext(&mut self, tls: &mut rustls::Connection) -> io::Result<()> {
-        tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = tls.reader();
-        while let Ok(mut plaintext @ [_, ..]) = reader.fill_buf() {
-            let plaintext_bytes = plaintext.len();
-            while let Some(segment) = self.decoder.decode_frame(&mut plaintext).transpose() {
-                segment.and_then(|segment| self.push_segment(segment)).map_err(io::Error::other)?;
-            }
-            reader.consume(plaintext_bytes);
+    pub(super) fn decode_plaintext(&mut self, mut plaintext: &[u8]) -> io::Result<()> {
+        while let Some(segment) = self.decoder.decode_frame(&mut plaintext).transpose() {
+            segment.and_then(|segment| self.push_segment(segment)).map_err(io::Error::other)?;
         }
         Ok(())
     }

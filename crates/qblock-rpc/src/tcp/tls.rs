@@ -1,19 +1,18 @@
 //! TLS settings, rebuilt whenever the credential files change.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use qblock_protocol::Role;
-use rustls::client::Resumption;
+use rustls::client::{Resumption, UnbufferedClientConnection};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio::net::TcpStream;
-use tokio_rustls::{Accept, Connect, TlsAcceptor, TlsConnector};
 
 use crate::credentials::format_server_name;
 use crate::{Credentials, CredentialsError};
@@ -21,8 +20,8 @@ use crate::{Credentials, CredentialsError};
 pub(super) struct TlsConfigurations {
     credentials_directory: PathBuf,
     credentials: Credentials,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
 }
 
 impl TlsConfigurations {
@@ -56,28 +55,30 @@ impl TlsConfigurations {
         client.resumption = Resumption::disabled();
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        // For the record layer in `record.rs`.
+        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
 
         Ok(Self {
             credentials_directory: credentials_directory.into(),
             credentials,
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
+            client: Arc::new(client),
+            server: Arc::new(server),
         })
     }
 
-    pub(super) fn start_client_handshake(
+    pub(super) fn create_client(
         &mut self,
-        stream: TcpStream,
         expected_role: Role,
-    ) -> Connect<TcpStream> {
+    ) -> io::Result<UnbufferedClientConnection> {
         self.reload_if_changed();
         let server_name = format_server_name(expected_role).try_into();
-        self.connector.connect(server_name.expect("server names are valid DNS names"), stream)
+        let server_name = server_name.expect("server names are valid DNS names");
+        UnbufferedClientConnection::new(self.client.clone(), server_name).map_err(io::Error::other)
     }
 
-    pub(super) fn start_server_handshake(&mut self, stream: TcpStream) -> Accept<TcpStream> {
+    pub(super) fn create_server(&mut self) -> io::Result<UnbufferedServerConnection> {
         self.reload_if_changed();
-        self.acceptor.accept(stream)
+        UnbufferedServerConnection::new(self.server.clone()).map_err(io::Error::other)
     }
 
     fn reload_if_changed(&mut self) {

@@ -1,0 +1,262 @@
+//! The TLS 1.3 record layer of an established connection (RFC 8446, section 5).
+//!
+//! rustls performs the handshake and derives every key, through its interface for kernel TLS. Its own
+//! record layer allocates and copies each record up to three times. See `journal/request-path.md`.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Buf;
+use rustls::crypto::cipher::{self, Iv};
+use rustls::kernel::KernelConnection;
+use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
+
+pub(super) const RECORD_HEADER_BYTES: usize = 5;
+const MAX_CONTENT_BYTES: usize = 1 << 14;
+/// The content type and the tag.
+const TRAILER_BYTES: usize = 1 + 16;
+/// Section 5.2 permits 256 bytes for the trailer and padding.
+pub(super) const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYTES + 256;
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
+/// Also asks the receiver to update its own key.
+const KEY_UPDATE_REQUEST: &[u8] = &[24, 0, 0, 1, 1];
+
+/// A first sequence number and its key.
+type Secrets = (u64, ConnectionTrafficSecrets);
+
+/// Erases the difference between a client's and a server's [`KernelConnection`].
+trait KeySchedule: Send {
+    fn update_send_secrets(&mut self) -> Result<Secrets, Error>;
+    fn update_receive_secrets(&mut self) -> Result<Secrets, Error>;
+}
+
+impl<Data: Send> KeySchedule for KernelConnection<Data> {
+    fn update_send_secrets(&mut self) -> Result<Secrets, Error> {
+        self.update_tx_secret()
+    }
+
+    fn update_receive_secrets(&mut self) -> Result<Secrets, Error> {
+        self.update_rx_secret()
+    }
+}
+
+/// One direction's key. It is not `Clone`, so no nonce is used twice.
+struct TrafficKey {
+    key: LessSafeKey,
+    iv: Iv,
+    sequence: u64,
+}
+
+pub(super) struct RecordEncrypter {
+    key: TrafficKey,
+    schedule: Arc<Mutex<dyn KeySchedule>>,
+    /// The cipher suite's limit for one key.
+    max_record_count: u64,
+    /// Makes the next record a key update.
+    pub is_update_requested: bool,
+}
+
+pub(super) struct RecordDecrypter {
+    key: TrafficKey,
+    schedule: Arc<Mutex<dyn KeySchedule>>,
+    /// The peer has asked for an update of the other direction's key.
+    pub is_update_requested: bool,
+}
+
+pub(super) fn create_record_layer<Data: Send + 'static>(
+    (secrets, connection): (ExtractedSecrets, KernelConnection<Data>),
+) -> Result<(RecordEncrypter, RecordDecrypter), Error> {
+    let suite = connection.negotiated_cipher_suite().tls13().ok_or(Error::HandshakeNotComplete)?;
+    let schedule = Arc::new(Mutex::new(connection));
+    let encrypter = RecordEncrypter {
+        key: TrafficKey::new(secrets.tx)?,
+        schedule: schedule.clone(),
+        max_record_count: suite.common.confidentiality_limit,
+        is_update_requested: false,
+    };
+    let key = TrafficKey::new(secrets.rx)?;
+    Ok((encrypter, RecordDecrypter { key, schedule, is_update_requested: false }))
+}
+
+/// Returns the size of the record that starts with `header`, including that header.
+pub(super) fn parse_record_bytes(header: &[u8; RECORD_HEADER_BYTES]) -> Result<usize, Error> {
+    match RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes([header[3], header[4]])) {
+        record_bytes @ ..=MAX_RECORD_BYTES => Ok(record_bytes),
+        _ => Err(Error::PeerSentOversizedRecord),
+    }
+}
+
+fn lock_schedule(
+    schedule: &Arc<Mutex<dyn KeySchedule>>,
+) -> MutexGuard<'_, dyn KeySchedule + 'static> {
+    schedule.lock().expect("a key update does not panic")
+}
+
+impl TrafficKey {
+    fn new((sequence, secrets): Secrets) -> Result<Self, Error> {
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+            unreachable!("only TLS13_AES_128_GCM_SHA256 is configured");
+        };
+        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| Error::EncryptError)?;
+        Ok(Self { key: LessSafeKey::new(key), iv, sequence })
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        self.sequence += 1;
+        Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, self.sequence - 1).0)
+    }
+}
+
+impl RecordEncrypter {
+    /// Encrypts as much of `plaintext` as is sure to fit `output`, and returns the size of the records.
+    pub fn encrypt_records(
+        &mut self,
+        plaintext: &mut impl Buf,
+        output: &mut [u8],
+    ) -> Result<usize, Error> {
+        let mut output_bytes = 0;
+        while plaintext.has_remaining() && output_bytes + MAX_RECORD_BYTES <= output.len() {
+            let record = &mut output[output_bytes..];
+            if self.is_update_requested || self.key.sequence + 1 >= self.max_record_count {
+                output_bytes += self.encrypt_record(HANDSHAKE, &mut { KEY_UPDATE }, record)?;
+                self.key = TrafficKey::new(lock_schedule(&self.schedule).update_send_secrets()?)?;
+                self.is_update_requested = false;
+            } else {
+                output_bytes += self.encrypt_record(APPLICATION_DATA, plaintext, record)?;
+            }
+        }
+        Ok(output_bytes)
+    }
+
+    fn encrypt_record(
+        &mut self,
+        content_type: u8,
+        plaintext: &mut impl Buf,
+        output: &mut [u8],
+    ) -> Result<usize, Error> {
+        let content_bytes = plaintext.remaining().min(MAX_CONTENT_BYTES);
+        let length = ((content_bytes + TRAILER_BYTES) as u16).to_be_bytes();
+        let (header, body) = output.split_at_mut(RECORD_HEADER_BYTES);
+        header.copy_from_slice(&[APPLICATION_DATA, 3, 3, length[0], length[1]]);
+        let (content, trailer) = body[..content_bytes + TRAILER_BYTES].split_at_mut(content_bytes);
+        let (nonce, aad, key) = (self.key.take_nonce(), Aad::from(header), &self.key.key);
+        let result = if let Some(source) = plaintext.chunk().get(..content_bytes) {
+            (key.seal_out_of_place_scatter(nonce, aad, source, content, &[content_type], trailer))
+                .map(|()| plaintext.advance(content_bytes))
+        } else {
+            plaintext.copy_to_slice(content);
+            key.seal_in_place_scatter(nonce, aad, content, &[content_type], trailer)
+        };
+        result.map_err(|_| Error::EncryptError)?;
+        Ok(RECORD_HEADER_BYTES + content_bytes + TRAILER_BYTES)
+    }
+}
+
+impl RecordDecrypter {
+    /// Decrypts one whole record in place, and returns its application data, which can be empty.
+    /// The connection must end after an error.
+    pub fn decrypt_record<'a>(&mut self, record: &'a mut [u8]) -> Result<&'a [u8], Error> {
+        // The tag covers the header, so a changed type or version fails as well.
+        let (header, body) = record.split_at_mut(RECORD_HEADER_BYTES);
+        let nonce = self.key.take_nonce();
+        let plaintext = (self.key.key.open_in_place(nonce, Aad::from(header), body))
+            .map_err(|_| Error::DecryptError)?;
+        let type_index = (plaintext.iter().rposition(|&byte| byte != 0))
+            .ok_or(InvalidMessage::InvalidContentType)?;
+        match (plaintext[type_index], &plaintext[..type_index]) {
+            (APPLICATION_DATA, content) => Ok(content),
+            (HANDSHAKE, content @ (KEY_UPDATE | KEY_UPDATE_REQUEST)) => {
+                self.is_update_requested |= content == KEY_UPDATE_REQUEST;
+                self.key =
+                    TrafficKey::new(lock_schedule(&self.schedule).update_receive_secrets()?)?;
+                Ok(&[])
+            }
+            (ALERT, &[_, description]) => Err(Error::AlertReceived(description.into())),
+            _ => Err(InvalidMessage::UnexpectedMessage("after the handshake").into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use futures::future::try_join;
+    use qblock_protocol::{ClusterId, Role};
+    use tokio::io::duplex;
+
+    use super::super::handshake::perform_handshake;
+    use super::super::tls::TlsConfigurations;
+    use super::{Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes};
+    use crate::CertificateAuthority;
+
+    async fn create_client_and_server() -> [(RecordEncrypter, RecordDecrypter); 2] {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = CertificateAuthority::generate(ClusterId::new(1)).unwrap();
+        let expiry_time = SystemTime::now() + Duration::from_hours(1);
+        let credentials = authority.issue_credentials(Role::Node, "node", expiry_time).unwrap();
+        credentials.save(directory.path()).unwrap();
+        let mut tls = TlsConfigurations::load(directory.path()).unwrap();
+        let (mut client_stream, mut server_stream) = duplex(1 << 16);
+        let (client, server) = try_join(
+            perform_handshake(tls.create_client(Role::Node).unwrap(), &mut client_stream),
+            perform_handshake(tls.create_server().unwrap(), &mut server_stream),
+        )
+        .await
+        .unwrap();
+        [client, server].map(|session| (session.encrypter, session.decrypter))
+    }
+
+    fn encrypt_message(encrypter: &mut RecordEncrypter, mut message: &[u8]) -> Vec<u8> {
+        let mut output = vec![0; message.len() + 2 * MAX_RECORD_BYTES];
+        let output_bytes = encrypter.encrypt_records(&mut message, &mut output).unwrap();
+        output[..output_bytes].to_vec()
+    }
+
+    fn decrypt_message(decrypter: &mut RecordDecrypter, records: &[u8]) -> Result<Vec<u8>, Error> {
+        let (mut message, mut records) = (Vec::new(), &mut records.to_vec()[..]);
+        while let Some(header) = records.first_chunk() {
+            let record_bytes = parse_record_bytes(header)?;
+            let record = records.split_off_mut(..record_bytes).ok_or(Error::DecryptError)?;
+            message.extend(decrypter.decrypt_record(record)?);
+        }
+        Ok(message)
+    }
+
+    #[tokio::test]
+    async fn replaces_key_before_it_exceeds_its_record_limit() {
+        let [(mut encrypter, _), (_, mut decrypter)] = create_client_and_server().await;
+        assert_eq!(encrypter.max_record_count, 1 << 24);
+        encrypter.max_record_count = 4;
+
+        for length in [1, 16_384, 16_385, 200_000, 7] {
+            let message: Vec<_> = (0..length).map(|index| (index % 3) as u8).collect();
+            let records = encrypt_message(&mut encrypter, &message);
+
+            assert!(decrypt_message(&mut decrypter, &records) == Ok(message), "length={length}");
+            assert!(encrypter.key.sequence < 4, "length={length}");
+        }
+    }
+
+    #[tokio::test]
+    async fn rejects_changed_repeated_and_reflected_records() {
+        let [(mut encrypter, mut own_decrypter), (_, mut decrypter)] =
+            create_client_and_server().await;
+        let record = encrypt_message(&mut encrypter, b"message");
+        let sequence = decrypter.key.sequence;
+
+        for index in 0..record.len() {
+            let mut changed_record = record.clone();
+            changed_record[index] ^= 4;
+            assert!(decrypt_message(&mut decrypter, &changed_record).is_err(), "index={index}");
+            decrypter.key.sequence = sequence;
+        }
+        assert_eq!(decrypt_message(&mut own_decrypter, &record), Err(Error::DecryptError));
+        assert_eq!(decrypt_message(&mut decrypter, &record), Ok(b"message".into()));
+        assert_eq!(decrypt_message(&mut decrypter, &record), Err(Error::DecryptError));
+    }
+}
