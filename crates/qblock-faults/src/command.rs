@@ -1,6 +1,7 @@
 //! The `qblock` command line of one cluster.
 
-use std::path::PathBuf;
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::time::Duration;
 
@@ -15,21 +16,27 @@ pub const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Each method takes the arguments as one string, split at white space.
 pub struct CommandLine {
-    pub executable: PathBuf,
+    /// Changes at an upgrade.
+    pub executable: RefCell<PathBuf>,
     pub cluster_path: PathBuf,
 }
 
 impl CommandLine {
+    pub fn new(executable: &Path, cluster_path: &Path) -> Self {
+        Self { executable: executable.to_owned().into(), cluster_path: cluster_path.to_owned() }
+    }
+
     /// Returns the command's JSON output, or `null` if it prints none.
     pub async fn run_command(&self, arguments: &str) -> Result<Value> {
-        let Output { status, stdout, stderr } = Command::new(&self.executable)
+        let executable = self.executable.borrow().clone();
+        let Output { status, stdout, stderr } = Command::new(&executable)
             .args(arguments.split_whitespace())
             .arg("--json")
             .env("QBLOCK_CLUSTER", &self.cluster_path)
             .kill_on_drop(true)
             .output()
             .await
-            .with_context(|| format!("cannot run {:?}", self.executable))?;
+            .with_context(|| format!("cannot run {executable:?}"))?;
         let stderr = String::from_utf8_lossy(&stderr);
         ensure!(status.success(), "`qblock {arguments}` failed with {status}: {}", stderr.trim());
         Ok(serde_json::from_slice(&stdout).unwrap_or_default())

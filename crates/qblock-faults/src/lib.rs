@@ -3,7 +3,9 @@
 //! The harness knows a cluster only through NBD, the command line and the process directories, so
 //! it can check any build. Its futures are not `Send`, and need no `LocalSet`.
 
+mod churn;
 mod command;
+mod disk;
 mod injection;
 mod local;
 mod recorder;

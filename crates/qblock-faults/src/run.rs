@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use tokio::try_join;
 
 use crate::command::CommandLine;
+use crate::recorder::Recorder;
 use crate::workload::{Workload, WorkloadOptions};
 
 const FSCK_FINDINGS: [&str; 5] = [
@@ -49,13 +50,26 @@ pub struct Report {
     pub longest_request_milliseconds: u128,
     /// Requests by outcome, catalog commands and faults.
     pub event_counts: BTreeMap<String, u64>,
-    pub fsck: Value,
+    pub fsck: Option<Value>,
+}
+
+impl Report {
+    pub(crate) fn new(
+        recorder: &Recorder,
+        seed: u64,
+        load_seconds: u64,
+        fsck: Option<Value>,
+    ) -> Self {
+        let longest_request_milliseconds = recorder.get_longest_request().as_millis();
+        let event_counts = recorder.get_event_counts();
+        Self { seed, load_seconds, longest_request_milliseconds, event_counts, fsck }
+    }
 }
 
 /// Sends load to a running cluster, whose faults must end with the load.
 pub async fn record_cluster(options: &RecordOptions) -> Result<Report> {
     let RecordOptions { qblock, cluster, gateways, fill_size, workload: options } = options;
-    let command_line = CommandLine { executable: qblock.clone(), cluster_path: cluster.clone() };
+    let command_line = CommandLine::new(qblock, cluster);
     let workload =
         Workload::create(&command_line, gateways.clone(), options, fill_size.as_u64()).await?;
     let wait_for_faults = async {
@@ -89,16 +103,12 @@ pub async fn run_and_check(
     if let Err(error) = &result {
         recorder.log_event(format_args!("the run has failed: {error}"));
     }
-    recorder.check_history()?;
-    let (load_seconds, fsck) = result?;
+    let (load_seconds, fsck) = recorder.check_history().and(result).with_context(|| {
+        let step_count = recorder.get_event_counts().get("fault_steps").copied().unwrap_or(0);
+        format!("the check has failed after fault_steps={step_count}")
+    })?;
     workload.delete_volumes().await?;
-    Ok(Report {
-        seed,
-        load_seconds,
-        longest_request_milliseconds: recorder.get_longest_request().as_millis(),
-        event_counts: recorder.get_event_counts(),
-        fsck,
-    })
+    Ok(Report::new(recorder, seed, load_seconds, Some(fsck)))
 }
 
 /// Returns the first `fsck` report without findings.

@@ -3,19 +3,25 @@
 mod plan;
 mod process;
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::plan::FaultMix;
 use self::plan::{Fault, Relocation, Step};
-use self::process::{CONTROLLER_COUNT, Process, ProcessName, Role};
+use self::process::CONTROLLER_COUNT;
+pub use self::process::{Process, ProcessName, Role};
 use crate::command::iter_items;
+use crate::disk::{DiskMode, VolatileDisk};
 use crate::workload::Workload;
 
 pub const GATEWAY_COUNT: u32 = 3;
@@ -23,25 +29,70 @@ pub const GATEWAY_COUNT: u32 = 3;
 const ROLLBACK_AGE: Duration = Duration::from_secs(3);
 /// Time after which `status` no longer shows the report of a process that has stopped.
 const STATUS_LAG: Duration = Duration::from_secs(6);
+/// Time for which syncs are ignored before a power loss in [`FaultMix::IgnoredSyncs`].
+const IGNORED_SYNC_DURATION: Duration = Duration::from_secs(1);
+const FLIPPED_BIT_COUNT: usize = 400;
+const INTERRUPTED_START_COUNT: usize = 4;
+/// Covers the migration of a small data directory.
+const MAX_START_DELAY: Duration = Duration::from_millis(150);
 
 pub struct Injector<'a> {
-    pub workload: &'a Workload<'a>,
-    pub node_count: u32,
-    pub quota_bytes: u64,
+    workload: &'a Workload<'a>,
+    node_count: u32,
+    quota_bytes: u64,
+    /// Empty unless the faults need them.
+    disks: &'a BTreeMap<ProcessName, VolatileDisk>,
+    rng: RefCell<SmallRng>,
 }
 
-impl Injector<'_> {
+impl<'a> Injector<'a> {
+    pub fn new(
+        workload: &'a Workload<'a>,
+        node_count: u32,
+        quota_bytes: u64,
+        disks: &'a BTreeMap<ProcessName, VolatileDisk>,
+        seed: u64,
+    ) -> Self {
+        Self { workload, node_count, quota_bytes, disks, rng: SmallRng::seed_from_u64(seed).into() }
+    }
+
     /// All processes are running when this succeeds.
-    pub async fn inject_faults(&self, seed: u64, duration: Duration) -> Result<()> {
-        let rng = &mut SmallRng::seed_from_u64(seed);
+    pub async fn inject_faults(&self, mix: FaultMix, duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
         self.run_command("config set replacement_grace_period 6s").await?;
         while Instant::now() < deadline {
-            let step = Step::generate(rng, self.node_count);
-            self.run_step(&step).await.with_context(|| format!("in the step with {step}"))?;
+            let step = Step::generate(&mut self.rng.borrow_mut(), self.node_count, mix);
+            self.run_step(&step, mix).await.with_context(|| format!("in the step with {step}"))?;
             self.check_processes()?;
         }
         Ok(())
+    }
+
+    /// Kills all processes under load, and interrupts their first starts with `executable`.
+    pub async fn upgrade_cluster(&self, executable: &Path) -> Result<()> {
+        self.sample_fill().await?;
+        self.workload.recorder.log_event(format_args!("upgrading to {executable:?}"));
+        let processes =
+            || ProcessName::iter_all(self.node_count).map(|name| self.get_process(name));
+        processes().try_for_each(|process| process.send_signal(Signal::KILL))?;
+        self.workload.command_line.run_command("cluster down").await?;
+        self.workload.command_line.executable.replace(executable.to_owned());
+        for round in 0..INTERRUPTED_START_COUNT {
+            let max_delay = MAX_START_DELAY / (1 << (INTERRUPTED_START_COUNT - 1 - round));
+            let interrupt_start = async |process: Process| {
+                let delay = self.rng.borrow_mut().random_range(Duration::ZERO..max_delay);
+                process.interrupt_start(delay).await
+            };
+            try_join_all(
+                processes()
+                    .filter(|process| process.name.role != Role::Gateway)
+                    .map(interrupt_start),
+            )
+            .await?;
+        }
+        self.workload.command_line.run_command("cluster up --detach").await?;
+        self.workload.recorder.count_events("upgrades", 1);
+        self.workload.read_all_blocks(0).await
     }
 
     pub fn check_processes(&self) -> Result<()> {
@@ -49,7 +100,7 @@ impl Injector<'_> {
             .try_for_each(|name| self.get_process(name).check_health())
     }
 
-    async fn run_step(&self, step: &Step) -> Result<()> {
+    async fn run_step(&self, step: &Step, mix: FaultMix) -> Result<()> {
         for &(name, _) in step.faults.iter().filter(|(_, fault)| *fault == Fault::Rollback) {
             self.workload.recorder.log_event(format_args!("restarting {name} for a backup"));
             self.get_process(name).back_up_data().await?;
@@ -62,18 +113,30 @@ impl Injector<'_> {
         }
         sleep(step.delay).await;
 
+        if mix == FaultMix::IgnoredSyncs {
+            self.disks.values().for_each(|disk| disk.set_mode(DiskMode::IgnoringSyncs));
+            sleep(IGNORED_SYNC_DURATION).await;
+        }
+        let lagging_nodes = || step.lagging_nodes.iter().map(|&name| self.get_process(name));
+        lagging_nodes().try_for_each(|node| node.send_signal(Signal::STOP))?;
+        sleep(step.lag).await;
         let end_time = Instant::now() + step.duration;
         self.start_faults(step).await?;
+        (lagging_nodes()
+            .filter(|node| step.iter_targets(Role::Node).all(|name| name != node.name)))
+        .try_for_each(|node| node.send_signal(Signal::CONT))?;
         sleep_until(end_time).await;
-        self.end_faults(step, |role| role == Role::Gateway).await?;
-        if step.iter_targets(Role::Node).count() <= 1 {
-            let gateway = step.iter_targets(Role::Gateway).next();
-            let gateway_index = gateway.map_or(0, |name| name.index as usize);
-            (self.workload.read_all_blocks(gateway_index).await)
-                .context("promise 3: a block is unreadable with at most one node down")?;
-            self.workload.recorder.count_events("full_reads_during_faults", 1);
+        self.end_faults(step, |name| name.role == Role::Gateway).await?;
+        if step.absent_nodes.is_empty() {
+            if step.iter_targets(Role::Node).count() <= 1 {
+                let gateway = step.iter_targets(Role::Gateway).next();
+                self.read_during_faults(gateway.map_or(0, |name| name.index)).await?;
+            }
+            self.end_faults(step, |name| name.role != Role::Gateway).await?;
+        } else {
+            self.read_without_each_node(step).await?;
+            self.end_faults(step, |name| name.role == Role::Controller).await?;
         }
-        self.end_faults(step, |role| role != Role::Gateway).await?;
         self.workload.recorder.log_event("all processes are running");
 
         if let Some((_, undo_command)) = &commands {
@@ -94,31 +157,83 @@ impl Injector<'_> {
         recorder.count_events("fault_steps_killing_all", is_total.into());
         for &(name, fault) in &step.faults {
             recorder.count_events(format!("fault_{:?}_{fault:?}", name.role).to_lowercase(), 1);
-            self.get_process(name).send_signal(match fault {
-                Fault::Pause => Signal::STOP,
-                Fault::Terminate => Signal::TERM,
-                Fault::Kill | Fault::Wipe | Fault::Rollback => Signal::KILL,
-            })?;
+            let process = self.get_process(name);
+            match fault {
+                Fault::Pause => process.send_signal(Signal::STOP)?,
+                Fault::Terminate => process.send_signal(Signal::TERM)?,
+                Fault::HungDisk => self.disks[&name].set_mode(DiskMode::Hung),
+                _ => process.send_signal(Signal::KILL)?,
+            }
+            // A killed process waits for its sync in progress, which the power loss must interrupt.
+            if fault.is_power_loss() {
+                self.disks[&name].set_mode(DiskMode::IgnoringSyncs);
+            }
         }
-        for &(name, fault) in step.faults.iter().filter(|(_, fault)| *fault != Fault::Pause) {
+        let has_exited = |fault: &Fault| !matches!(fault, Fault::Pause | Fault::HungDisk);
+        for &(name, fault) in step.faults.iter().filter(|(_, fault)| has_exited(fault)) {
             let process = self.get_process(name);
             process.wait_for_exit().await?;
             match fault {
                 Fault::Wipe => process.delete_data()?,
                 Fault::Rollback => process.restore_data()?,
+                _ if fault.is_power_loss() => self.apply_power_loss(&self.disks[&name], fault),
                 _ => {}
             }
         }
         Ok(())
     }
 
-    async fn end_faults(&self, step: &Step, is_selected: impl Fn(Role) -> bool) -> Result<()> {
+    fn apply_power_loss(&self, disk: &VolatileDisk, fault: Fault) {
+        let rng = &mut SmallRng::from_rng(&mut *self.rng.borrow_mut());
+        disk.modify_image(|image| {
+            self.workload.recorder.count_events("lost_sectors", image.lose_unsynced_changes(rng));
+            match fault {
+                Fault::DamagedLastWrite => image.damage_last_write(rng),
+                Fault::BitFlips => image.flip_bits(rng, FLIPPED_BIT_COUNT),
+                _ => {}
+            }
+        });
+        disk.resume_requests();
+    }
+
+    async fn end_faults(
+        &self,
+        step: &Step,
+        is_selected: impl Fn(ProcessName) -> bool,
+    ) -> Result<()> {
         let end_fault = async |&(name, fault): &(ProcessName, Fault)| match fault {
             Fault::Pause => self.get_process(name).send_signal(Signal::CONT),
+            Fault::HungDisk => {
+                self.disks[&name].resume_requests();
+                Ok(())
+            }
             _ => self.get_process(name).restart().await,
         };
-        let faults = step.faults.iter().filter(|(name, _)| is_selected(name.role));
+        let faults = step.faults.iter().filter(|&&(name, _)| is_selected(name));
         try_join_all(faults.map(end_fault)).await.map(drop)
+    }
+
+    /// Restarts the step's nodes, and reads all blocks while each of `absent_nodes` in turn is down.
+    async fn read_without_each_node(&self, step: &Step) -> Result<()> {
+        let first_node = step.absent_nodes[0];
+        self.end_faults(step, |name| name.role == Role::Node && name != first_node).await?;
+        for &name in &step.absent_nodes {
+            let process = self.get_process(name);
+            if name != first_node {
+                process.send_signal(Signal::KILL)?;
+                process.wait_for_exit().await?;
+                self.get_process(first_node).restart().await?;
+            }
+            self.read_during_faults(name.index % GATEWAY_COUNT).await?;
+        }
+        self.get_process(step.absent_nodes[1]).restart().await
+    }
+
+    async fn read_during_faults(&self, gateway_index: u32) -> Result<()> {
+        (self.workload.read_all_blocks(gateway_index as usize).await)
+            .context("promise 3: a block is unreadable with at most one node down")?;
+        self.workload.recorder.count_events("full_reads_during_faults", 1);
+        Ok(())
     }
 
     /// Until a process that lost its data has caught up, one more fault can remove a majority.

@@ -8,7 +8,7 @@ use std::{fmt, io};
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Command;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::GATEWAY_COUNT;
 use crate::command::{CommandLine, RECOVERY_TIMEOUT};
@@ -16,7 +16,7 @@ use crate::command::{CommandLine, RECOVERY_TIMEOUT};
 pub const CONTROLLER_COUNT: u32 = 3;
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
     Node,
     Controller,
@@ -27,7 +27,7 @@ impl Role {
     pub const ALL: [Self; 3] = [Self::Node, Self::Controller, Self::Gateway];
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ProcessName {
     pub role: Role,
     pub index: u32,
@@ -81,6 +81,21 @@ impl Process<'_> {
         self.command_line.run_command(&arguments).await.map(drop)
     }
 
+    /// Starts the process and kills it after `delay`.
+    pub async fn interrupt_start(&self, delay: Duration) -> Result<()> {
+        let kill_later = async {
+            while !self.is_running()? {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(delay).await;
+            self.send_signal(Signal::KILL)
+        };
+        // The start fails if the kill precedes its end.
+        let (_, result) = tokio::join!(self.restart(), timeout(RECOVERY_TIMEOUT, kill_later));
+        result??;
+        self.wait_for_exit().await
+    }
+
     /// Kills the process, copies its data directory, and starts it again.
     pub async fn back_up_data(&self) -> Result<()> {
         self.send_signal(Signal::KILL)?;
@@ -106,7 +121,7 @@ impl Process<'_> {
         Ok(matches!(lock_result, Err(TryLockError::WouldBlock)))
     }
 
-    fn resolve_path(&self, file_name: &str) -> PathBuf {
+    pub fn resolve_path(&self, file_name: &str) -> PathBuf {
         self.command_line.cluster_path.join(self.name.to_string()).join(file_name)
     }
 }

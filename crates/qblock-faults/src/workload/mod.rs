@@ -23,7 +23,7 @@ use crate::session::{PAGES_PER_STRIPE, Session};
 
 const MIN_VOLUME_PAGE_COUNT: u64 = 2 * PAGES_PER_STRIPE;
 
-#[derive(Clone, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct WorkloadOptions {
     /// Seed of the requests and faults; volume names start with `faults-SEED-`
     #[arg(long, default_value_t = 1)]

@@ -122,11 +122,26 @@ fn keeps_keys_and_data_private_to_their_owner() {
 }
 
 #[test]
-fn refuses_volume_deletion_to_all_roles_but_admin() {
+fn refuses_changes_to_all_roles_but_admin() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("snapshot create quickstart@first");
     for name in ["node-0", "gateway-0", "monitor-0"] {
-        let delete_volume = format!("volume delete quickstart --yes --cluster cluster/{name}");
-        cluster.assert_fails(&delete_volume, "role may not call");
+        for command in [
+            "volume create other --size 1MiB",
+            "volume delete quickstart --yes --force",
+            "volume resize quickstart --size 2GiB",
+            "volume clone quickstart@first other",
+            "snapshot create quickstart@second",
+            "snapshot revert quickstart@first --yes --force",
+            "snapshot delete quickstart@first --yes",
+            "pool create other",
+            "node drain node-0",
+            "node set-quota node-0 32MiB",
+            "config set low_water 90%",
+        ] {
+            cluster
+                .assert_fails(&format!("{command} --cluster cluster/{name}"), "role may not call");
+        }
     }
     cluster.run("credentials issue admin operator --output operator");
     cluster.run("volume delete quickstart --yes --cluster operator");
