@@ -27,4 +27,10 @@ pub enum NodeError {
          node_id={node_id}; use this node's own directory or an empty one"
     )]
     WrongDirectory { stored_node_id: NodeId, node_id: NodeId },
+    #[error(
+        "node {name:?} is already running on host {host:?} at {address}, so this process uses a copy \
+         of its directory or certificate; stop one of the two, or enroll this one under a new name \
+         with an empty data directory"
+    )]
+    Duplicate { name: String, host: String, address: String },
 }

@@ -14,6 +14,7 @@ pub(crate) struct Events {
     pub resolution_needed: Notify,
     pub payload_needed: Notify,
     pub floors_added: Notify,
+    pub relay_offered: Notify,
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
     incomplete_keys: RefCell<Vec<BlockKey>>,

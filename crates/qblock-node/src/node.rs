@@ -6,8 +6,8 @@ use qblock_disk::Disk;
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::rows::RowGrant;
 use qblock_protocol::{AttachEpoch, GroupId, Member, NodeId, VolumeId};
-use qblock_quorum::Cluster;
-use qblock_rpc::{Listener, Network};
+use qblock_quorum::{Cluster, ClusterConfig};
+use qblock_rpc::{Listener, Network, RelayNetwork};
 use qblock_store::Store;
 use tokio::task::JoinSet;
 
@@ -22,7 +22,7 @@ const IDLE_INTERVAL_COUNT: u32 = 2;
 
 /// A storage node. Clones share it. Its futures need a tokio `LocalSet`.
 #[derive(Clone)]
-pub struct Node(Rc<NodeContext>);
+pub struct Node(Rc<NodeContext>, RelayNetwork);
 
 impl Node {
     /// Recovers the node from `disk`. `seed` must differ at every start.
@@ -33,7 +33,9 @@ impl Node {
         seed: u64,
     ) -> Result<Self, NodeError> {
         let (store, recovery) = Store::open(disk, config.store.clone()).await?;
-        let cluster = Cluster::new(network, config.cluster.clone(), seed);
+        let network = RelayNetwork::new(network, !seed);
+        let cluster_config = ClusterConfig { is_relay: false, ..config.cluster.clone() };
+        let cluster = Cluster::new(Rc::new(network.clone()), cluster_config, seed);
         let journal = Journal::recover(&recovery, |update| {
             cluster.merge_state(update);
         })?;
@@ -41,7 +43,7 @@ impl Node {
         node.restore_row_ledger();
         membership::start(&node, &recovery).await?;
         node.restore_retained_slots();
-        Ok(Self(node))
+        Ok(Self(node, network))
     }
 
     /// Serves `listener` and runs the background tasks until the node must stop, and returns the
@@ -49,7 +51,14 @@ impl Node {
     pub async fn run(&self, listener: Box<dyn Listener>) -> NodeError {
         let node = &self.0;
         let mut tasks = JoinSet::new();
-        tasks.spawn_local(service::create_router(node).serve(listener));
+        let (polled, receiving) = (self.1.clone(), self.1.clone());
+        let router = service::create_router(node)
+            .route(async move |session, request| {
+                session.node.events.relay_offered.notify_one();
+                polled.handle_poll(request).await
+            })
+            .route(async move |_, request| receiving.handle_delivery(request));
+        tasks.spawn_local(router.serve(self.1.extend_listener(listener)));
         tasks.spawn_local(service::run_session_expiry(node.clone()));
         tasks.spawn_local(service::run_retention(node.clone()));
         tasks.spawn_local(service::run_floor_merging(node.clone()));

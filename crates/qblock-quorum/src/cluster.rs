@@ -17,6 +17,7 @@ use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
+use crate::relay::Relay;
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -35,6 +36,8 @@ pub struct ClusterConfig {
     pub min_hedge_delay: Duration,
     /// Time after which a commit mark is sent even if no request to its node follows it.
     pub commit_delay: Duration,
+    /// Whether this process carries packets between nodes after a failed quorum. Nodes do not.
+    pub is_relay: bool,
 }
 
 impl Default for ClusterConfig {
@@ -48,6 +51,7 @@ impl Default for ClusterConfig {
             controller_timeout: Duration::from_secs(15),
             min_hedge_delay: Duration::from_millis(3),
             commit_delay: Duration::from_millis(20),
+            is_relay: true,
         }
     }
 }
@@ -65,6 +69,7 @@ pub struct Cluster {
     pub(crate) read_latency: Cell<Duration>,
     /// The running requests for a group's entry.
     pub(crate) group_refreshes: RefCell<BTreeSet<(GroupId, NodeId)>>,
+    pub(crate) relay: RefCell<Relay>,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
     state_changed: Notify,
@@ -81,6 +86,7 @@ impl Cluster {
             commits: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
+            relay: RefCell::default(),
             config,
             state: RefCell::default(),
             state_observers: RefCell::default(),

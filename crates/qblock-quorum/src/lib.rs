@@ -12,6 +12,7 @@ mod node_connection;
 mod node_pool;
 mod read;
 mod refresh;
+mod relay;
 mod resolve;
 mod vote;
 

@@ -56,10 +56,12 @@ impl Cluster {
 
     /// Fetches the group's entry from each member, in the background. Call it after an attempt has
     /// found no majority: it has dropped the replies that would show a newer epoch, and the outcome of
-    /// a change has no revision until the controllers record it.
+    /// a change has no revision until the controllers record it. The members may also be unable to reach
+    /// each other, so this process becomes their relay.
     pub fn start_group_refresh(self: &Rc<Self>, group_id: GroupId) {
         let Some(group) = self.state().get_group(group_id).copied() else { return };
         for node_id in group.members.map(|member| member.node_id) {
+            self.start_relay(node_id);
             if self.group_refreshes.borrow_mut().insert((group_id, node_id)) {
                 let cluster = Rc::clone(self);
                 spawn_local(async move {

@@ -27,6 +27,16 @@ pub trait Network {
 
     /// Listens on `address` (`host:port`) until the listener is dropped.
     fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError>;
+
+    /// Returns a proof that this process sent `message`, or `None` if the network has no proofs.
+    fn sign_message(&self, _message: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Returns the process of this cluster for which [`Self::sign_message`] returned `signature`.
+    fn verify_signature(&self, _message: &[u8], _signature: &[u8]) -> Option<PeerIdentity> {
+        None
+    }
 }
 
 pub trait Listener {

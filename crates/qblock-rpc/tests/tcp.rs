@@ -1,6 +1,6 @@
 //! Calls over loopback TCP with mutual TLS.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,10 +8,11 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use qblock_protocol::message::relay::{DeliverPacket, PollRelay};
 use qblock_protocol::{ClusterId, Method, PAGE_BYTES, PageMask, Pages, Role, define_methods};
 use qblock_rpc::{
     CertificateAuthority, Connection, Credentials, Frame, FrameKind, MAX_BODY_BYTES, Network,
-    Refusal, Router, RpcError, ServerConnection, TcpNetwork,
+    Refusal, RelayNetwork, Router, RpcError, ServerConnection, TcpNetwork,
 };
 use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
@@ -42,6 +43,8 @@ struct GetPeerName;
 struct Disconnect;
 #[derive(Serialize, Deserialize)]
 struct Unrouted;
+#[derive(Serialize, Deserialize)]
+struct CountCall;
 /// Has the identifier of [`Echo`] but another encoding.
 #[derive(Serialize, Deserialize)]
 struct MalformedEcho(u8);
@@ -55,6 +58,7 @@ define_methods! {
     5: Unrouted => (), [Gateway];
     6: BlockWithReply => (), [Gateway], get_reply_bytes;
     7: EchoPages => Vec<Pages>, [Gateway];
+    80: CountCall => String, [Node, Gateway];
 }
 
 fn get_reply_bytes(request: &BlockWithReply) -> usize {
@@ -167,6 +171,70 @@ async fn assert_connect_fails(connection: Connection, expected_cause: &str) {
     let error = connection.call(&PING).await.unwrap_err();
     assert!(matches!(error, RpcError::ConnectFailed { .. }), "{error}");
     assert!(error.to_string().contains(expected_cause), "{error}");
+}
+
+#[test]
+fn verifies_signature_only_for_unchanged_message_from_own_cluster() {
+    run_test(async |fixture| {
+        let verifier = fixture.create_network(Role::Node, "verifier");
+        let signature = fixture.create_network(Role::Node, "signer").sign_message(b"ping").unwrap();
+        let foreign = Fixture::start().create_network(Role::Node, "signer").sign_message(b"ping");
+
+        let signer = verifier.verify_signature(b"ping", &signature).unwrap();
+
+        assert_eq!((signer.role, &*signer.name), (Role::Node, "signer"));
+        assert_eq!(verifier.verify_signature(b"pong", &signature), None);
+        assert_eq!(verifier.verify_signature(b"ping", &foreign.unwrap()), None);
+    });
+}
+
+#[test]
+fn relays_calls_only_between_nodes_and_not_to_restarted_one() {
+    run_test(async |fixture| {
+        let start_server = |seed| {
+            let server = RelayNetwork::new(fixture.create_network(Role::Node, "relayed"), seed);
+            let state = fixture.state.clone();
+            let router =
+                Router::new(move |connection| Session { connection, state: state.clone() })
+                    .route::<CountCall>(async |session, _| {
+                    session.state.started_count.update(|count| count + 1);
+                    session.connection.peer().name.clone()
+                });
+            spawn_local(router.serve(server.listen("127.0.0.1:0").unwrap()));
+            server
+        };
+        let server = start_server(1);
+        let packets = RefCell::new(Vec::new());
+        let deliver_packet = |receiver: &RelayNetwork, packet| {
+            let (source_address, packet) = (String::new(), Some(packet));
+            receiver.handle_delivery(DeliverPacket { relay_id: 7, source_address, packet });
+        };
+        let carry_packets = async |sender: &RelayNetwork, receiver: &RelayNetwork| loop {
+            for (_, packet) in sender.handle_poll(PollRelay { relay_id: 7 }).await {
+                packets.borrow_mut().push(packet.clone());
+                deliver_packet(receiver, packet);
+            }
+        };
+        let call_as = async |role| {
+            let caller = RelayNetwork::new(fixture.create_network(role, "caller"), 2);
+            // No direct connection is possible to an empty address.
+            let network: Rc<dyn Network> = Rc::new(caller.clone());
+            tokio::select! {
+                biased;
+                never = carry_packets(&caller, &server) => never,
+                never = carry_packets(&server, &caller) => never,
+                reply = Connection::connect(&network, "", Role::Node).call(&CountCall) => reply,
+            }
+        };
+
+        assert_eq!(call_as(Role::Node).await.unwrap(), "caller");
+        let result = call_as(Role::Gateway).await;
+        assert!(matches!(result, Err(RpcError::ConnectFailed { .. })), "result={result:?}");
+        let restarted = start_server(3);
+        packets.take().into_iter().for_each(|packet| deliver_packet(&restarted, packet));
+        sleep(Duration::from_millis(50)).await;
+        assert_eq!(fixture.state.started_count.get(), 1);
+    });
 }
 
 #[test]

@@ -136,6 +136,9 @@ impl Listing<'_> {
         let mut deadline = reader.context.compute_deadline();
         while let Some(&group_id) = self.remaining_group_ids.first() {
             let Ok(Some((request, result))) = timeout_at(deadline, calls.next()).await else {
+                if is_retry {
+                    cluster.start_group_refresh(group_id);
+                }
                 return Err(QuorumError::NoQuorum { group_id, source: last_error });
             };
             let is_refused = matches!(result, Err(CallError::Refused(_)));

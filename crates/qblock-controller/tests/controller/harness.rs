@@ -102,7 +102,7 @@ impl TestNode {
             (self.peer.clone(), self.create_heartbeat(LogPosition::default()));
         let (cluster, witness) = (peer.cluster.clone(), Some(heartbeat.witness));
         let router = Router::new(move |_| cluster.clone())
-            .route::<Hello>(async move |_, _| HelloReply { witness })
+            .route::<Hello>(async move |_, _| HelloReply { witness, boot_id: 0 })
             .route::<FetchState>(async |cluster, request| {
                 cluster.state().create_update(request.known_revision)
             })

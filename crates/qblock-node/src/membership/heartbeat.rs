@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::identity::{check_incarnation, check_witness, request_incarnation};
 use super::metadata::{MetadataChange, Registration};
+use super::probe::check_for_duplicate;
 use super::witness::run_rollback_check;
 use super::{Membership, groups, outcome};
 use crate::NodeError;
@@ -25,6 +26,15 @@ pub(super) async fn run_incarnations(node: &NodeContext) -> Result<Infallible, N
             register_node(node).await?;
             continue;
         };
+        // The first heartbeat would redirect all clients to this process.
+        let address =
+            node.cluster.state().get_node(member.node_id).map(|entry| entry.address.clone());
+        if address.is_some_and(|address| address != node.config.description.address) {
+            check_for_duplicate(node, member.node_id).await?;
+        }
+        if node.identity.get_member().is_none() {
+            continue;
+        }
         tokio::select! {
             biased;
             () = node.membership.identity.member_lost.notified() => {}
@@ -42,6 +52,11 @@ async fn register_node(node: &NodeContext) -> Result<(), NodeError> {
         unreachable!("the node has no member, but registration={registration:?}");
     };
     node.wait_until_metadata_durable().await;
+    if let Some(replaced) = replaces {
+        // Without the controllers the registration fails too.
+        node.cluster.refresh_state().await.ok();
+        check_for_duplicate(node, replaced.node_id).await?;
+    }
     let request =
         RegisterNode { request_id, replaces, description: node.config.description.clone() };
     match node.cluster.call_controller(&request).await {

@@ -72,7 +72,11 @@ pub(super) fn check_incarnation(node: &NodeContext, other: Member) {
 }
 
 fn handle_rollback(node: &NodeContext, member: Member, evidence: &dyn std::fmt::Debug) {
-    tracing::warn!(?member, ?evidence, "the disk was rolled back; rejoining as a new incarnation");
+    tracing::warn!(
+        ?member,
+        ?evidence,
+        "the disk was rolled back or copied; rejoining as a new incarnation"
+    );
     node.membership.counters.borrow_mut().detected_rollbacks += 1;
     request_incarnation(node, Some(member));
 }
@@ -88,5 +92,5 @@ pub(super) async fn check_witness_durably(node: &NodeContext, witness: Option<Wi
 
 pub(super) async fn handle_hello(node: &NodeContext, request: Hello) -> HelloReply {
     check_witness_durably(node, request.witness).await;
-    HelloReply { witness: node.membership.get_witness() }
+    HelloReply { witness: node.identity.get_witness(), boot_id: node.identity.boot.get().boot_id }
 }

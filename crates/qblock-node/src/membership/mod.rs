@@ -18,6 +18,7 @@ mod metadata;
 mod outcome;
 mod partners;
 mod planner;
+mod probe;
 mod purge;
 mod rebuild;
 mod source;
@@ -175,6 +176,10 @@ pub(crate) async fn run(node: Rc<NodeContext>) -> NodeError {
     tasks.spawn_local(witness::save_witnesses_periodically(Rc::clone(&node)));
     tasks.spawn_local(planner::run_planner(Rc::clone(&node)));
     tasks.spawn_local(purge::run_purges(Rc::clone(&node)));
+    let prober = Rc::clone(&node);
+    tasks.spawn_local(async move {
+        probe::run_partner_probes(&prober, || prober.membership.list_partners()).await;
+    });
     let Err(error) = heartbeat::run_incarnations(&node).await;
     error
 }

@@ -5,6 +5,7 @@ pub mod block;
 pub mod change;
 pub mod control;
 pub mod inspect;
+pub mod relay;
 pub mod repair;
 pub mod rows;
 pub mod session;

@@ -41,6 +41,8 @@ pub struct Hello {
 pub struct HelloReply {
     /// The node's current position; `None` until the node has an incarnation.
     pub witness: Option<Witness>,
+    /// Distinguishes two processes that run as the same node.
+    pub boot_id: u32,
 }
 
 /// Asks a node or any controller for the entries changed after `known_revision`.

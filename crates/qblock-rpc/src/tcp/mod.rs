@@ -6,6 +6,7 @@ mod poller;
 mod receive_queue;
 mod record;
 mod send_queue;
+mod signature;
 mod socket;
 mod stream;
 mod tls;
@@ -32,7 +33,7 @@ use self::link::{LinkResources, TcpLink};
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::TlsConfigurations;
-use crate::{CredentialsError, Link, Listener, Network, RpcError};
+use crate::{CredentialsError, Link, Listener, Network, PeerIdentity, RpcError};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the memory that unauthenticated peers can use.
@@ -136,6 +137,14 @@ impl Network for TcpNetwork {
         let (sender, links) = unbounded_channel();
         let accept_task = spawn_local(self.clone().accept_links(listener, sender)).abort_handle();
         Ok(Box::new(TlsListener { local_address, links, accept_task }))
+    }
+
+    fn sign_message(&self, message: &[u8]) -> Option<Vec<u8>> {
+        self.tls.borrow().signer.sign_message(message)
+    }
+
+    fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
+        self.tls.borrow().signer.verify_signature(message, signature)
     }
 }
 

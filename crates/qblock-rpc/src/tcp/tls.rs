@@ -14,6 +14,7 @@ use rustls::server::{NoServerSessionStorage, UnbufferedServerConnection, WebPkiC
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use super::signature::MessageSigner;
 use crate::credentials::format_server_name;
 use crate::{Credentials, CredentialsError};
 
@@ -22,6 +23,7 @@ pub(super) struct TlsConfigurations {
     credentials: Credentials,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    pub(super) signer: MessageSigner,
 }
 
 impl TlsConfigurations {
@@ -47,6 +49,12 @@ impl TlsConfigurations {
         let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
             .build()
             .map_err(|error| rustls::Error::General(error.to_string()))?;
+        let signer = MessageSigner {
+            certificate: chain[0].clone(),
+            key: provider.key_provider.load_private_key(key.clone_key())?,
+            verifier: client_verifier.clone(),
+            algorithms: provider.signature_verification_algorithms,
+        };
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(client_verifier)
@@ -63,6 +71,7 @@ impl TlsConfigurations {
             credentials,
             client: Arc::new(client),
             server: Arc::new(server),
+            signer,
         })
     }
 

@@ -125,6 +125,15 @@ impl Network for Endpoint {
         self.network.bindings.borrow_mut().insert(address.to_owned(), binding);
         Ok(Box::new(SimulatedListener { address: address.to_owned(), links }))
     }
+
+    fn sign_message(&self, _: &[u8]) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&(self.host.identity.role, &self.host.identity.name)).ok()
+    }
+
+    fn verify_signature(&self, _: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
+        let (role, name) = postcard::from_bytes(signature).ok()?;
+        Some(PeerIdentity { role, name, certificate_serial: 0 })
+    }
 }
 
 struct SimulatedListener {

@@ -57,6 +57,7 @@ impl Driver {
     }
 
     /// With all controllers and `absent_name` down, a new gateway reads every volume and snapshot.
+    /// In half of the checks no node can reach another.
     async fn read_without_node(&self, absent_name: &str) {
         let (cluster, node_names) = (&self.cluster, self.cluster.list_node_names());
         tracing::info!(absent_name, "checking availability");
@@ -67,6 +68,13 @@ impl Driver {
             }
         }
         cluster.network().remove_faults();
+        if self.draw_bool(0.5) {
+            cluster.increment_counter("checks.availability_with_separated_nodes");
+            cluster.network().add_rule(RuleAction::Drop, move |message| {
+                let is_node = |name: &str| node_names.iter().any(|node_name| node_name == name);
+                is_node(&message.sender) && is_node(&message.receiver)
+            });
+        }
         let gateway = cluster.add_gateway();
         for volume in self
             .list_volumes()

@@ -6,6 +6,7 @@ use futures::future::join;
 use qblock_client::{ClientConfig, Volume};
 use qblock_protocol::message::block::{Accept, Prepare};
 use qblock_protocol::message::control::NodeCommand;
+use qblock_protocol::message::relay::DeliverPacket;
 use qblock_protocol::{Ballot, Version};
 use qblock_sim::{Cluster, RuleAction, RuleId, wait_until};
 use tokio::time::sleep;
@@ -18,6 +19,7 @@ use crate::support::{
 
 /// Stops repair and resolution by the nodes.
 fn separate_nodes(cluster: &Cluster) -> RuleId {
+    cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<DeliverPacket>());
     cluster.network().add_rule(RuleAction::Drop, |message| {
         message.sender.starts_with("node") && message.receiver.starts_with("node")
     })

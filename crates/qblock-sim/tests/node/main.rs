@@ -1,6 +1,7 @@
 //! Directed tests of a node's background work: repair, resolution and reclamation.
 
 mod floors;
+mod partition;
 mod reclamation;
 mod repair;
 mod resolution;

@@ -1,6 +1,8 @@
 //! The methods of `qblock-protocol`, without their types.
 
-use qblock_protocol::message::{authority, block, change, control, inspect, repair, rows, session};
+use qblock_protocol::message::{
+    authority, block, change, control, inspect, relay, repair, rows, session,
+};
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -59,5 +61,6 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies;
+    relay: PollRelay, DeliverPacket;
     authority: RequestCertificate;
 };

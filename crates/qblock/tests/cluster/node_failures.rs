@@ -1,9 +1,14 @@
 //! Nodes that are killed, paused, absent or damaged while clients read and write.
 
+use std::io::read_to_string;
+use std::process::{Command, Stdio};
+
 use qblock::launcher::Signal;
 use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES};
 
-use crate::support::{MIB, TestCluster, VerifiedVolume, generate_data, sum_node_field, wait_until};
+use crate::support::{
+    KillOnDrop, MIB, TestCluster, VerifiedVolume, generate_data, sum_node_field, wait_until,
+};
 
 #[test]
 fn keeps_acknowledged_writes_when_all_processes_are_killed_under_load() {
@@ -169,4 +174,29 @@ fn never_returns_data_from_damaged_metadata_and_restores_the_node() {
     }
     cluster.kill_process("node-1");
     volume.verify_content();
+}
+
+#[test]
+fn refuses_copy_of_running_node_and_keeps_original() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let volume = cluster.create_volume("disk", "8MiB");
+    let original = cluster.wait_for_health("ok")["nodes"][0].clone();
+    let copy_path = cluster.path().with_file_name("copy");
+    cluster.send_signal("node-0", Signal::STOP);
+    let copy =
+        Command::new("cp").arg("-a").arg(cluster.path().join("node-0")).arg(&copy_path).status();
+    assert!(copy.unwrap().success());
+    cluster.send_signal("node-0", Signal::CONT);
+    volume.write_all(0, &generate_data(1, MIB));
+
+    let command = "node run --config copy/config.toml --host cloned --listen 127.0.0.1:0";
+    let mut duplicate =
+        KillOnDrop(cluster.create_command(command).stderr(Stdio::piped()).spawn().unwrap());
+
+    wait_until(|| duplicate.0.try_wait().unwrap().is_some(), |&has_exited| has_exited);
+    let message = read_to_string(duplicate.0.stderr.take().unwrap()).unwrap();
+    assert!(message.contains("\"node-0\" is already running"), "message={message}");
+    let node = &cluster.wait_for_health("ok")["nodes"][0];
+    assert_eq!((&node["address"], &node["host"]), (&original["address"], &original["host"]));
+    assert_eq!(node["counters"]["detected_rollbacks"], 0);
 }

@@ -1,0 +1,33 @@
+//! Messages with which a client carries packets between nodes that cannot reach each other.
+//!
+//! The nodes sign their packets, so the client can lose or repeat one, but not forge it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::define_methods;
+
+define_methods! {
+    280: PollRelay => Vec<(String, Bytes)>, [Admin, Gateway];
+    281: DeliverPacket => (), [Admin, Gateway];
+}
+
+/// Time after which a node answers a [`PollRelay`] without packets.
+pub const RELAY_POLL_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Offers the sender as a relay, and waits for packets. Each comes with its destination address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PollRelay {
+    /// A random value that identifies the relay.
+    pub relay_id: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeliverPacket {
+    pub relay_id: u64,
+    pub source_address: String,
+    /// `None` if the relay cannot reach `source_address`.
+    pub packet: Option<Bytes>,
+}
