@@ -131,6 +131,13 @@ impl Client {
     }
 
     pub fn get_counters(&self) -> ClientCounters {
+        let totals = self.cluster().take_flow_totals();
+        self.session.context.counters.borrow_mut().skipped_message_count += totals.skipped_count;
+        for (volume_id, duration) in totals.queue_times {
+            if let Some(volume) = self.session.volumes.borrow().get(&volume_id) {
+                volume.record_queue_time(duration);
+            }
+        }
         let volumes = (self.session.volumes.borrow().values())
             .map(|volume| (volume.name.clone(), *volume.counters.borrow()))
             .collect();

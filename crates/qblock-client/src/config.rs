@@ -37,9 +37,6 @@ pub struct ClientConfig {
     pub min_credit_count: u32,
     /// Interval at which credits beyond the recent demand are returned.
     pub credit_return_interval: Duration,
-    /// Size of the acknowledged writes that one node may leave unanswered. Beyond it the node
-    /// misses writes and repairs them later.
-    pub max_backlog_bytes: usize,
     /// Time for which a volume stays attached after its last handle was dropped, so that a
     /// reconnecting user needs no controller. Another client can take the volume meanwhile.
     pub detach_delay: Duration,
@@ -65,7 +62,6 @@ impl Default for ClientConfig {
             reserve_share_blocks: 32,
             min_credit_count: 8,
             credit_return_interval: Duration::from_secs(2),
-            max_backlog_bytes: 64 << 20,
             detach_delay: Duration::from_secs(30),
             version_cache_stripes: 1 << 17,
             read_history_blocks: 1 << 17,

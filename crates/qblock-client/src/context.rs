@@ -4,13 +4,12 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use qblock_protocol::{Holder, NodeId, VolumeEntry, VolumeId};
+use qblock_protocol::{Holder, VolumeEntry, VolumeId};
 use qblock_quorum::{Backoff, Cluster, QuorumError};
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
-use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache, WritePacer};
+use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
 pub(crate) struct ClientContext {
@@ -19,9 +18,6 @@ pub(crate) struct ClientContext {
     pub holder: Holder,
     pub credits: Rc<CreditLedger>,
     pub shares: ReserveShares,
-    pub pacer: WritePacer,
-    /// Size of the acknowledged writes that each node has yet to answer.
-    pub backlog_bytes: RefCell<FxHashMap<NodeId, usize>>,
     pub missed_discards: MissedDiscards,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
@@ -34,8 +30,6 @@ impl ClientContext {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             credits: CreditLedger::new(Rc::clone(&cluster), &config),
             shares: ReserveShares::new(&config),
-            pacer: WritePacer::default(),
-            backlog_bytes: RefCell::default(),
             missed_discards: MissedDiscards::default(),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),

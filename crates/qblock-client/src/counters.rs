@@ -1,6 +1,7 @@
 //! Totals since the client was created, for metrics and benchmarks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qblock_protocol::LatencyHistogram;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ pub struct ClientCounters {
     pub resent_block_count: u64,
     /// Committed blocks that one member refused or did not answer.
     pub missed_block_count: u64,
+    /// Third copies that were never sent, because their node was slow or silent.
+    pub skipped_message_count: u64,
     /// Stripes that took two phases, because a member had no reservation or an accept failed.
     pub two_phase_stripe_count: u64,
     /// Repeated reservations and accepts, for any reason.
@@ -62,6 +65,9 @@ pub struct RequestCounters {
     pub discard_count: u64,
     pub discard_bytes: u64,
     pub error_count: u64,
+    /// The sum of the requests' latencies, and the part that they waited for flow control.
+    pub latency_microseconds: u64,
+    pub queued_microseconds: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +78,13 @@ pub(crate) enum RequestKind {
 }
 
 impl RequestCounters {
-    pub(crate) fn record_request(&mut self, kind: RequestKind, length_bytes: u64, is_ok: bool) {
+    pub(crate) fn record_request(
+        &mut self,
+        kind: RequestKind,
+        length_bytes: u64,
+        latency: Duration,
+        is_ok: bool,
+    ) {
         let (count, total_bytes) = match kind {
             _ if !is_ok => return self.error_count += 1,
             RequestKind::Read => (&mut self.read_count, &mut self.read_bytes),
@@ -80,6 +92,7 @@ impl RequestCounters {
             RequestKind::Discard => (&mut self.discard_count, &mut self.discard_bytes),
         };
         *count += 1;
+        self.latency_microseconds += latency.as_micros() as u64;
         *total_bytes = total_bytes.wrapping_add(length_bytes);
     }
 }

@@ -18,6 +18,7 @@
 //! ```
 
 pub mod admin;
+mod admission;
 mod attachment;
 mod block_range;
 mod client;

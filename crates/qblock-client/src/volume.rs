@@ -11,6 +11,7 @@ use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
+use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
 use crate::counters::RequestKind;
 use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
@@ -97,6 +98,7 @@ impl Volume {
             let Some(range) = self.check_range(offset, length as u64)? else {
                 return Ok(Vec::new());
             };
+            let _permit = self.state.admit_request(RequestCost::from_transfer(false, length)).await;
             Ok(self.prepare_read(&range).await?.read_segments(range).await?)
         }
         .await;
@@ -115,7 +117,8 @@ impl Volume {
             self.check_writable()?;
             check_length(length)?;
             let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
-            self.state.submit_request(self.open_epoch, range, Some(data)).await
+            let cost = RequestCost::from_transfer(true, length);
+            self.state.admit_write(cost, self.open_epoch, range, Some(data)).await
         }
         .await;
         self.record_request(RequestKind::Write, length as u64, start_time, result)
@@ -129,7 +132,8 @@ impl Volume {
             self.check_writable()?;
             let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
             if length <= MAX_REQUEST_BYTES as u64 {
-                self.state.submit_request(self.open_epoch, range, None).await
+                let cost = RequestCost::from_discard(1, length);
+                self.state.admit_write(cost, self.open_epoch, range, None).await
             } else {
                 Box::pin(self.state.discard_stored_blocks(self.open_epoch, range)).await
             }
@@ -242,12 +246,18 @@ impl Volume {
         start_time: Instant,
         result: Result<T, VolumeError>,
     ) -> Result<T, VolumeError> {
-        self.state.counters.borrow_mut().record_request(kind, length_bytes, result.is_ok());
+        let latency = start_time.elapsed();
+        self.state.counters.borrow_mut().record_request(
+            kind,
+            length_bytes,
+            latency,
+            result.is_ok(),
+        );
         let counters = &mut *self.state.context.counters.borrow_mut();
-        counters.requests.record_request(kind, length_bytes, result.is_ok());
+        counters.requests.record_request(kind, length_bytes, latency, result.is_ok());
         match kind {
-            RequestKind::Read => counters.read_latency.record_latency(start_time.elapsed()),
-            RequestKind::Write => counters.write_latency.record_latency(start_time.elapsed()),
+            RequestKind::Read => counters.read_latency.record_latency(latency),
+            RequestKind::Write => counters.write_latency.record_latency(latency),
             RequestKind::Discard => {}
         }
         if let Err(error) = &result {

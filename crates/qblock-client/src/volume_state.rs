@@ -8,6 +8,7 @@ use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use crate::RequestCounters;
+use crate::admission::VolumeAdmission;
 use crate::attachment::AttachmentState;
 use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
@@ -21,6 +22,7 @@ pub(crate) struct VolumeState {
     pub open_count: Cell<usize>,
     pub last_close_time: Cell<Instant>,
     pub attachment: AttachmentState,
+    pub admission: VolumeAdmission,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     /// Writes and discards that have no result yet.
     pub pending_requests: PendingSet,
@@ -40,6 +42,7 @@ impl VolumeState {
             open_count: Cell::new(0),
             last_close_time: Cell::new(Instant::now()),
             attachment: AttachmentState::default(),
+            admission: VolumeAdmission::default(),
             queue: RefCell::new(WriteQueue::new()),
             pending_requests: PendingSet::default(),
             pending_replicas: PendingSet::default(),

@@ -24,6 +24,18 @@ impl GatewayCounters {
             report.open_connection_count += nbd.open_connection_count;
             report.read_latency.merge(&client.read_latency);
             report.write_latency.merge(&client.write_latency);
+            for (name, counters) in &client.volumes {
+                let request_count =
+                    counters.read_count + counters.write_count + counters.discard_count;
+                if request_count > 0 {
+                    let traffic = report.volumes.entry(name.clone()).or_default();
+                    traffic.request_count += request_count;
+                    traffic.read_bytes += counters.read_bytes;
+                    traffic.written_bytes += counters.write_bytes;
+                    traffic.latency_microseconds += counters.latency_microseconds;
+                    traffic.queued_microseconds += counters.queued_microseconds;
+                }
+            }
             for (name, value) in [
                 ("reads", client.requests.read_count),
                 ("read_bytes", client.requests.read_bytes),
@@ -34,6 +46,8 @@ impl GatewayCounters {
                 ("copy_read_bytes", client.copy_read_bytes),
                 ("cross_rack_read_bytes", client.cross_rack_read_bytes),
                 ("write_retries", client.write_retry_count),
+                ("missed_copies", client.missed_block_count),
+                ("skipped_messages", client.skipped_message_count),
                 ("space_waits", client.space_wait_count),
                 ("errors_out_of_space", nbd.out_of_space_error_count),
                 ("errors_permission", nbd.permission_error_count),

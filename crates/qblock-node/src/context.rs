@@ -1,6 +1,6 @@
 //! The node's subsystems, which [`Replica`] does not include.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use qblock_protocol::{
     REPLICA_COUNT, StateUpdate, Version, VolumeEntry, VolumeId,
 };
 use qblock_quorum::Cluster;
+use qblock_rpc::WindowGrantor;
 use qblock_store::{LogSequence, ReadError, Scope, Store, WriteError};
 use smallvec::SmallVec;
 use tokio::sync::Notify;
@@ -23,6 +24,7 @@ use crate::membership::{Membership, MetadataChange};
 use crate::pacer::Pacer;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
+use crate::repair_debt::DebtLimiter;
 use crate::replica::Replica;
 use crate::report::SpaceRefusal;
 use crate::rows::Rows;
@@ -32,6 +34,8 @@ pub(crate) struct NodeContext {
     pub replica: Rc<Replica>,
     pub membership: Membership,
     pub pacer: Pacer,
+    pub grantor: Rc<RefCell<WindowGrantor>>,
+    pub debt: RefCell<DebtLimiter>,
     pub sessions: SessionRegistry,
     pub retention: Retention,
     pub rows: Rows,
@@ -70,6 +74,8 @@ impl NodeContext {
             ),
             retention: Retention::default(),
             rows: Rows::default(),
+            grantor: Rc::default(),
+            debt: RefCell::default(),
             sessions: SessionRegistry::default(),
             reclamation: Reclamation::default(),
             copy_fetches: CopyFetches::default(),

@@ -18,6 +18,7 @@ mod node;
 mod pacer;
 mod reclamation;
 mod repair;
+mod repair_debt;
 mod replica;
 mod report;
 mod resolution;

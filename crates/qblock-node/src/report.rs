@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
+use crate::repair_debt::RepairProgress;
 
 /// Time for which a node reports a refusal. Nodes added meanwhile can have changed its prospects.
 const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
@@ -76,6 +77,8 @@ pub struct NodeCounters {
     /// The part of `repaired_block_count` that had a single reachable copy.
     pub repaired_last_copy_count: u64,
     pub scrubbed_block_count: u64,
+    /// Third copies that clients were permitted to skip while this node was slow.
+    pub permitted_skip_count: u64,
 }
 
 pub(crate) fn convert_slots_to_bytes(slot_count: u32) -> u64 {
@@ -128,7 +131,12 @@ impl NodeContext {
         let mut counters = BTreeMap::new();
         flatten_counters(String::new(), json!(*self.counters.borrow()), &mut counters);
         flatten_counters(String::new(), json!(self.store.get_counters()), &mut counters);
+        let (debt, grantor, now) = (self.debt.borrow(), self.grantor.borrow(), Instant::now());
         let mut report = NodeReport {
+            repair_debt_limit_count: debt.get_limit(RepairProgress::from_replica(self), now),
+            slow_seconds: debt.get_slow_duration(now).map(|duration| duration.as_secs()),
+            window_bytes: grantor.get_window_bytes() as u64,
+            queueing_delay_microseconds: grantor.get_delay(now).as_micros() as u64,
             space: self.create_space_report(),
             repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
             is_out_of_space: self.is_out_of_space(),

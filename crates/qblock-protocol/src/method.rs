@@ -6,6 +6,8 @@ use serde::de::DeserializeOwned;
 use serde::de::value::{self, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
+use crate::message::demand::Demand;
+
 /// Version of the frame layout and of all messages. Peers with different versions refuse each other.
 pub const WIRE_FORMAT_VERSION: u32 = 3;
 
@@ -47,25 +49,25 @@ pub trait Method: Serialize + DeserializeOwned + 'static {
     const ROLES: &'static [Role];
     type Reply: Serialize + DeserializeOwned + 'static;
 
-    /// Returns the most payload that the reply can carry. It counts as the request's memory.
-    fn count_requested_bytes(&self) -> usize {
-        0
+    /// Returns `None` for a request that needs no window, and is sent at once.
+    fn get_demand(&self) -> Option<Demand> {
+        None
     }
 }
 
 /// Implements [`Method`] for each line of the form `ID: Request => Reply, [Role, ...];`. A
-/// function after the roles implements [`Method::count_requested_bytes`].
+/// function after the roles implements [`Method::get_demand`].
 #[macro_export]
 macro_rules! define_methods {
-    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*] $(, $count_bytes:path)?;)*) => {$(
+    ($($id:literal: $request:ty => $reply:ty, [$($role:ident),*] $(, $describe:path)?;)*) => {$(
         impl $crate::Method for $request {
             const ID: u16 = $id;
             const NAME: &'static str = stringify!($request);
             const ROLES: &'static [$crate::Role] = &[$($crate::Role::$role),*];
             type Reply = $reply;
 
-            $(fn count_requested_bytes(&self) -> usize {
-                $count_bytes(self)
+            $(fn get_demand(&self) -> Option<$crate::message::demand::Demand> {
+                Some($describe(self))
             })?
         }
     )*};

@@ -13,6 +13,7 @@ mod node_pool;
 mod read;
 mod refresh;
 mod relay;
+mod replica_lag;
 mod resolve;
 mod vote;
 

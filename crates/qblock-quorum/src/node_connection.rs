@@ -1,6 +1,6 @@
 //! One connection to a node, which carries no request before the node has answered `Hello`.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::CallError;
+use crate::replica_lag::SkipPermits;
 
 /// Calls beyond this count fail while the handshake is unfinished, as it is with a paused node.
 const MAX_CALLS_DURING_HANDSHAKE: usize = 1024;
@@ -26,6 +27,7 @@ struct Shared {
     handshake_result: OnceCell<Result<(), CallError>>,
     handshake_ended: Notify,
     pending_call_count: Cell<usize>,
+    skip_permits: RefCell<SkipPermits>,
 }
 
 /// Counts one pending call until it is dropped.
@@ -39,6 +41,7 @@ impl Drop for PendingCall<'_> {
 
 impl NodeConnection {
     pub(crate) fn new(node_id: NodeId, connection_id: u64, connection: Connection) -> Self {
+        connection.set_suspended(true);
         Self(Rc::new(Shared {
             node_id,
             connection_id,
@@ -46,6 +49,7 @@ impl NodeConnection {
             handshake_result: OnceCell::new(),
             handshake_ended: Notify::new(),
             pending_call_count: Cell::new(0),
+            skip_permits: RefCell::default(),
         }))
     }
 
@@ -62,6 +66,10 @@ impl NodeConnection {
         self.0.pending_call_count.get()
     }
 
+    pub(crate) fn skip_permits(&self) -> &RefCell<SkipPermits> {
+        &self.0.skip_permits
+    }
+
     /// The underlying connection, for notifications, closing and the queue size.
     pub fn rpc(&self) -> &Connection {
         &self.0.connection
@@ -72,7 +80,7 @@ impl NodeConnection {
         matches!(self.0.handshake_result.get(), Some(Ok(()))) && !self.rpc().is_closed()
     }
 
-    /// Sends `request` when first polled. Closes the connection if `call_timeout` expires.
+    /// Queues `request` when first polled. Fails once it has made no progress for `call_timeout`.
     pub async fn call<M: Method>(
         &self,
         request: &M,
@@ -83,17 +91,21 @@ impl NodeConnection {
         loop {
             match self.0.handshake_result.get() {
                 Some(result) => break result.clone()?,
+                // It waits in its volume's queue, which limits the lag and keeps the order.
+                None if request.get_demand().is_some() => break,
                 None if self.pending_call_count() > MAX_CALLS_DURING_HANDSHAKE => {
                     return Err(RpcError::QueueFull.into());
                 }
                 None => self.0.handshake_ended.notified().await,
             }
         }
-        let reply = timeout(call_timeout, self.rpc().call(request)).await.map_err(|_| {
-            self.rpc().close();
-            CallError::TimedOut(call_timeout)
-        })?;
-        Ok(reply?)
+        self.rpc().call_with_timeout(request, call_timeout).await.map_err(|error| {
+            match (error, self.0.handshake_result.get()) {
+                (_, Some(Err(error))) => error.clone(),
+                (RpcError::TimedOut, _) => CallError::TimedOut(call_timeout),
+                (error, _) => error.into(),
+            }
+        })
     }
 
     /// Checks the node's name and gives it `witness` to compare with its log (R9).
@@ -114,8 +126,9 @@ impl NodeConnection {
         let result = timeout(call_timeout, handshake)
             .await
             .unwrap_or(Err(CallError::TimedOut(call_timeout)));
-        if result.is_err() {
-            self.rpc().close();
+        match result {
+            Ok(()) => self.rpc().set_suspended(false),
+            Err(_) => self.rpc().close(),
         }
         self.0.handshake_result.get_or_init(|| result.clone());
         self.0.handshake_ended.notify_waiters();

@@ -1,13 +1,14 @@
 //! The current connection to each node, its responsiveness and its latest witness.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::session::{ReportWitnesses, Witness};
-use qblock_protocol::{Method, NodeId, Role};
-use qblock_rpc::Connection;
+use qblock_protocol::{Method, NodeId, Role, VolumeId};
+use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
 
@@ -22,6 +23,8 @@ const SLOW_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) struct NodePool {
     peers: BTreeMap<NodeId, Peer>,
     last_connection_id: u64,
+    /// From the connections that have ended.
+    flow_totals: FlowTotals,
 }
 
 #[derive(Default)]
@@ -99,6 +102,23 @@ impl Cluster {
         connection.map_or(0, NodeConnection::pending_call_count)
     }
 
+    /// Returns `None` if there is no connection to `node_id`.
+    pub fn get_flow_status(&self, node_id: NodeId) -> Option<FlowStatus> {
+        let pool = self.nodes.borrow();
+        Some(pool.peers.get(&node_id)?.connection.as_ref()?.rpc().get_flow_status())
+    }
+
+    pub(crate) fn record_queue_time(&self, volume_id: VolumeId, duration: Duration) {
+        *self.nodes.borrow_mut().flow_totals.queue_times.entry(volume_id).or_default() += duration;
+    }
+
+    pub fn take_flow_totals(&self) -> FlowTotals {
+        let pool = &mut *self.nodes.borrow_mut();
+        let connections = pool.peers.values().filter_map(|peer| peer.connection.as_ref());
+        connections.for_each(|item| pool.flow_totals.merge(item.rpc().take_flow_totals()));
+        mem::take(&mut pool.flow_totals)
+    }
+
     pub fn get_witness(&self, node_id: NodeId) -> Option<Witness> {
         self.nodes.borrow().peers.get(&node_id)?.witness
     }
@@ -162,6 +182,7 @@ async fn monitor_connection(
         Err(error) => error,
     };
     tracing::debug!(%node_id, %error, "connection to node ended");
+    cluster.upgrade()?.nodes.borrow_mut().flow_totals.merge(connection.rpc().take_flow_totals());
     cluster
         .upgrade()?
         .update_peer(node_id, |peer| peer.record_failure(connection.connection_id(), error));

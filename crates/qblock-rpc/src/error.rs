@@ -19,6 +19,12 @@ pub enum RpcError {
     #[error("the connection's send queue is full")]
     QueueFull,
     /// The request was not sent.
+    #[error("the third copy was skipped, because the node lags")]
+    Skipped,
+    /// The request may or may not have been handled.
+    #[error("the call made no progress within its timeout")]
+    TimedOut,
+    /// The request was not sent.
     #[error("request of {body_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes")]
     RequestTooLarge { body_bytes: usize },
     #[error("request refused: {0}")]

@@ -9,9 +9,12 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use qblock_protocol::{Method, Role};
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_local};
+use tokio::time::Instant;
 
+use crate::flow::{Arrival, WindowGrantor};
 use crate::segments::{Segments, count_body_bytes, decode_body, encode_body};
 use crate::{Frame, FrameKind, Link, Listener, MAX_BODY_BYTES, PeerIdentity, Refusal};
 
@@ -36,13 +39,23 @@ pub struct Router<S> {
     create_session: Box<dyn Fn(ServerConnection) -> S>,
     is_revoked: Box<dyn Fn(&PeerIdentity) -> bool>,
     routes: FxHashMap<u16, Route<S>>,
+    grantor: Rc<RefCell<WindowGrantor>>,
 }
 
 impl<S: 'static> Router<S> {
     /// `create_session` runs once for each accepted connection. The session is dropped when the
     /// connection has ended and its last handler has released it.
     pub fn new(create_session: impl Fn(ServerConnection) -> S + 'static) -> Self {
+        Self::with_grantor(Rc::default(), create_session)
+    }
+
+    /// Like [`Self::new`], for a server that reads the state of its flow control.
+    pub fn with_grantor(
+        grantor: Rc<RefCell<WindowGrantor>>,
+        create_session: impl Fn(ServerConnection) -> S + 'static,
+    ) -> Self {
         Self {
+            grantor,
             create_session: Box::new(create_session),
             is_revoked: Box::new(|_| false),
             routes: FxHashMap::default(),
@@ -58,16 +71,23 @@ impl<S: 'static> Router<S> {
         mut self,
         handler: impl AsyncFn(Rc<S>, M) -> M::Reply + 'static,
     ) -> Self {
-        let handler = Rc::new(handler);
+        let shared = Rc::new((handler, Rc::clone(&self.grantor)));
         let route: Route<S> = Box::new(move |session, role, body| {
             if !M::ROLES.contains(&role) {
                 return Err(Refusal::PermissionDenied { method: M::NAME.into(), role });
             }
             let request = decode_body::<M>(&body)
                 .ok_or_else(|| Refusal::MalformedRequest { method: M::NAME.into() })?;
-            let (handler, requested_bytes) = (handler.clone(), request.count_requested_bytes());
-            let encoded_reply =
-                Box::pin(async move { encode_body(&handler(session, request).await) });
+            let (shared, demand) = (Rc::clone(&shared), request.get_demand());
+            let read_demand = demand.as_ref().filter(|demand| !demand.is_write());
+            let requested_bytes = read_demand.map_or(0, |demand| demand.payload_bytes);
+            let arrival = demand.map(|demand| {
+                shared.1.borrow_mut().record_arrival(&demand, role != Role::Node, Instant::now())
+            });
+            let encoded_reply = Box::pin(async move {
+                let (handler, grantor) = &*shared;
+                encode_reply(&handler(session, request).await, grantor, arrival)
+            });
             Ok(Handler { encoded_reply, requested_bytes })
         });
         let is_new = self.routes.insert(M::ID, route).is_none();
@@ -133,6 +153,17 @@ impl<S: 'static> Router<S> {
             Err(refusal) => request.send_refusal(&refusal),
         }
     }
+}
+
+/// Appends the node's feedback if the request was subject to flow control.
+fn encode_reply(
+    reply: &impl Serialize,
+    grantor: &RefCell<WindowGrantor>,
+    arrival: Option<Arrival>,
+) -> Segments {
+    let Some(arrival) = arrival else { return encode_body(reply) };
+    let feedback = grantor.borrow_mut().record_reply(arrival, Instant::now());
+    encode_body(&(reply, feedback.to_trailer()))
 }
 
 /// The server's handle to an accepted connection.

@@ -8,8 +8,11 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use qblock_protocol::message::demand::{Demand, DemandKind};
 use qblock_protocol::message::relay::{DeliverPacket, PollRelay};
-use qblock_protocol::{ClusterId, Method, PAGE_BYTES, PageMask, Pages, Role, define_methods};
+use qblock_protocol::{
+    ClusterId, Method, PAGE_BYTES, PageMask, Pages, Role, VolumeId, define_methods,
+};
 use qblock_rpc::{
     CertificateAuthority, Connection, Credentials, Frame, FrameKind, MAX_BODY_BYTES, Network,
     Refusal, RelayNetwork, Router, RpcError, ServerConnection, TcpNetwork,
@@ -56,13 +59,14 @@ define_methods! {
     3: GetPeerName => String, [Admin];
     4: Disconnect => (), [Gateway];
     5: Unrouted => (), [Gateway];
-    6: BlockWithReply => (), [Gateway], get_reply_bytes;
+    6: BlockWithReply => (), [Gateway], describe_reply;
     7: EchoPages => Vec<Pages>, [Gateway];
     80: CountCall => String, [Node, Gateway];
 }
 
-fn get_reply_bytes(request: &BlockWithReply) -> usize {
-    request.0
+fn describe_reply(request: &BlockWithReply) -> Demand {
+    let (kind, volume_id) = (DemandKind::Read, VolumeId::ZERO);
+    Demand { kind, volume_id, block_indexes: 0..1, payload_bytes: request.0 }
 }
 
 const HOUR: Duration = Duration::from_hours(1);
@@ -342,14 +346,15 @@ fn reports_full_queue_while_handlers_are_blocked_and_then_recovers() {
 fn starts_only_handlers_whose_replies_fit_memory_bound() {
     run_test(async |fixture| {
         let connection = fixture.connect_as(Role::Gateway);
-        let calls: Vec<_> = (0..200).map(|_| connection.call(&BlockWithReply(1 << 20))).collect();
+        // Notifications ignore the windows, as a faulty client could.
+        (0..200).for_each(|_| connection.notify(&BlockWithReply(1 << 20)).unwrap());
         wait_until(|| fixture.state.started_count.get() >= 96).await;
         fixture.assert_serving().await;
         assert_eq!(fixture.state.started_count.get(), 96);
 
         fixture.state.gate.close();
 
-        assert!(join_all(calls).await.iter().all(Result::is_ok));
+        wait_until(|| fixture.state.finished_count.get() == 200).await;
     });
 }
 

@@ -13,6 +13,7 @@ use tokio::task::spawn_local;
 use tokio::time::Instant;
 
 use super::edit::{BlockEdit, collect_edits};
+use super::flow::split_stripes;
 use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::reserve::{AttemptError, Retry};
@@ -166,8 +167,8 @@ impl VolumeState {
         if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
             self.check_pool_quota(edits).await?;
         }
-        let part_lock = self.context.pacer.pace_write(edits, &mut stripes);
+        split_stripes(&self.context.cluster, &mut stripes);
         let rounds = self.reserve_stripes(&attachment, stripes, submit_time, deadline).await?;
-        Ok(self.commit_stripes(&attachment, rounds, part_lock).await?)
+        Ok(self.commit_stripes(&attachment, rounds).await?)
     }
 }

@@ -3,14 +3,12 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use futures::future::OptionFuture;
 use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, CommitMark, Proposal};
 use qblock_protocol::{Content, RecordKind};
 use qblock_quorum::QuorumError;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::pacing::PartLock;
 use super::plan::{BlockWrite, StripeWrite};
 use super::round::{Round, Voter};
 use super::version_cache::{Base, StripeKey};
@@ -27,12 +25,9 @@ impl VolumeState {
         self: &Rc<Self>,
         attachment: &Attachment,
         rounds: SmallVec<[Round; 1]>,
-        part_lock: Option<PartLock>,
     ) -> Result<(), VolumeError> {
-        let commit_stripe = async |round| {
-            let _guard = OptionFuture::from(part_lock.as_ref().map(PartLock::lock_part)).await;
-            Ok::<_, Infallible>(self.commit_stripe(attachment, round).await)
-        };
+        let commit_stripe =
+            async |round| Ok::<_, Infallible>(self.commit_stripe(attachment, round).await);
         let Ok(results) = try_join_stripes(rounds, &commit_stripe).await;
         results.into_iter().collect()
     }
@@ -51,12 +46,11 @@ impl VolumeState {
                 self.record_commit(&block.proposal);
                 // A member ignores a mark that overtakes its accept, so the third member gets one
                 // after its reply.
-                round.queue_commit_marks(index, |voter| {
-                    result.is_err() || !voter.is_waiting() || round.needs_early_mark(voter)
-                });
+                round.queue_commit_marks(index, |voter| result.is_err() || !voter.is_waiting());
             }
             round.send_urgent_marks();
             let Err(error) = result else {
+                round.limit_replica_lag().await;
                 self.complete_third_member(round);
                 return Ok(());
             };

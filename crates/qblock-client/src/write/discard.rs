@@ -9,6 +9,7 @@ use qblock_protocol::{AttachEpoch, BLOCK_BYTES, STRIPE_BYTES};
 use qblock_quorum::ReadTarget;
 
 use crate::VolumeError;
+use crate::admission::RequestCost;
 use crate::block_range::{get_block_offset, get_touched_indexes};
 use crate::read::Reader;
 use crate::volume_state::VolumeState;
@@ -22,6 +23,8 @@ impl VolumeState {
         open_epoch: AttachEpoch,
         range: Range<u64>,
     ) -> Result<(), VolumeError> {
+        drop(self.admit_request(RequestCost::from_discard(1, 0)).await);
+        let _listing_guard = self.admission.listing_lock.lock().await;
         // Only the holder may discard, even if the range is empty.
         drop(self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?);
         self.pending_requests.wait_for_earlier_operations().await;
@@ -53,8 +56,10 @@ impl VolumeState {
             loop {
                 if result.is_ok() {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
-                    requests
-                        .extend(next_parts.map(|part| self.submit_request(open_epoch, part, None)));
+                    requests.extend(next_parts.map(|part| {
+                        let cost = RequestCost::from_discard(0, part.end - part.start);
+                        self.admit_write(cost, open_epoch, part, None)
+                    }));
                 }
                 let Some(part_result) = requests.next().await else { break };
                 *is_changed |= part_result.as_ref().err().is_none_or(VolumeError::is_indeterminate);

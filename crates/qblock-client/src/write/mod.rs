@@ -1,5 +1,5 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), reserving space
-//! (`credits`, `shares`, `reserve`) and committing (`pacing`, `round`, `voter_call`, `commit`,
+//! (`credits`, `shares`, `reserve`) and committing (`flow`, `round`, `voter_call`, `commit`,
 //! `third_member`).
 
 mod batch;
@@ -8,8 +8,8 @@ mod credits;
 mod discard;
 mod discard_repair;
 mod edit;
+mod flow;
 mod indeterminate;
-mod pacing;
 mod plan;
 mod pool_quota;
 mod queue;
@@ -23,7 +23,6 @@ mod voter_call;
 pub(crate) use batch::WriteRequest;
 pub(crate) use credits::CreditLedger;
 pub(crate) use discard_repair::MissedDiscards;
-pub(crate) use pacing::WritePacer;
 pub(crate) use queue::WriteQueue;
 pub(crate) use shares::ReserveShares;
 pub(crate) use version_cache::VersionCache;

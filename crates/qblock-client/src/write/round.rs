@@ -9,7 +9,6 @@ use futures::future::{LocalBoxFuture, OptionFuture};
 use qblock_protocol::message::block::{AcceptMode, BlockError, VoteHeader};
 use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection, QuorumError};
-use qblock_rpc::RpcError;
 use tokio::time::{Instant, sleep_until};
 
 use super::credits::CreditUse;
@@ -54,21 +53,14 @@ pub(super) enum VoterStatus {
 }
 
 impl Voter {
-    /// Spends up to `credit_count` credits. Fails while the node's backlog is at its limit.
+    /// Spends up to `credit_count` credits.
     fn connect(
         context: &ClientContext,
         group: &GroupEntry,
         member: Member,
         credit_count: usize,
     ) -> Self {
-        let backlog_bytes = context.backlog_bytes.borrow().get(&member.node_id).copied();
-        let connection = match backlog_bytes {
-            Some(bytes) if bytes > context.config.max_backlog_bytes => {
-                Err(RpcError::QueueFull.into())
-            }
-            _ => context.cluster.connect_node(member.node_id),
-        };
-        let (credit_use, connection, status) = match connection {
+        let (credit_use, connection, status) = match context.cluster.connect_node(member.node_id) {
             Ok(connection) => {
                 let credit_use = context.credits.spend_credits(&connection, group, credit_count);
                 (credit_use, Some(connection), VoterStatus::Idle)

@@ -26,11 +26,11 @@ pub(crate) use self::floor::run_floor_merging;
 pub(crate) use self::retention::{Retention, run_retention};
 pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
 use crate::context::NodeContext;
-use crate::{membership, repair, rows};
+use crate::{membership, repair, repair_debt, rows};
 
 pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
-    let (node, cluster) = (node.clone(), node.cluster.clone());
-    let router = Router::new(move |connection| Session::new(&node, connection))
+    let (node, cluster, grantor) = (node.clone(), node.cluster.clone(), node.grantor.clone());
+    let router = Router::with_grantor(grantor, move |connection| Session::new(&node, connection))
         .refuse_revoked_peers(move |peer| {
             cluster.state().revocations().contains(peer.role, &peer.name)
         })
@@ -47,6 +47,7 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(reservation_fence::handle_fence_reservations)
         .route(credits::handle_update_credits)
         .route(credits::handle_poll_credit_recall)
+        .route(repair_debt::handle_request_skips)
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)
         .route(copies::handle_cache_copy)

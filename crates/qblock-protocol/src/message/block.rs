@@ -6,40 +6,29 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::demand::{describe_accept, describe_read, describe_read_copy, describe_read_through};
 use super::session::{LogPosition, Witness};
 use crate::{
-    AttachEpoch, BLOCK_BYTES, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content,
-    GroupEntry, GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PAGE_BYTES, PageMask, Pages,
-    REPLICA_COUNT, Record, ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId,
-    define_methods,
+    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEntry,
+    GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PageMask, Pages, REPLICA_COUNT, Record,
+    ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId, define_methods,
 };
 
 define_methods! {
-    10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway], Read::count_page_bytes;
+    10: Read => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_read;
     11: Prepare => VoteResult<Result<BlockState, BlockError>>, [Admin, Node, Gateway];
     12: Stage => VoteResult<WriteReply>, [Admin, Gateway];
-    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway];
+    13: Accept => VoteResult<WriteReply>, [Admin, Node, Gateway], describe_accept;
     14: Release => (), [Admin, Gateway];
     15: Commit => (), [Admin, Node, Gateway];
     16: UpdateCredits => CreditGrant, [Admin, Gateway];
     17: RaiseFloor => VoteResult<()>, [Admin, Node, Gateway];
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
-    19: ReadCopy => Option<Pages>, [Admin, Node, Gateway], count_block_bytes;
+    19: ReadCopy => Option<Pages>, [Admin, Node, Gateway], describe_read_copy;
     20: CacheCopy => bool, [Admin, Gateway];
     21: FenceReservations => bool, [Node];
-    22: ReadThrough => Option<Pages>, [Admin, Gateway], count_block_bytes;
+    22: ReadThrough => Option<Pages>, [Admin, Gateway], describe_read_through;
     23: PollCreditRecall => bool, [Admin, Gateway];
-}
-
-impl Read {
-    fn count_page_bytes(&self) -> usize {
-        self.blocks.iter().map(|query| query.pages.len() * PAGE_BYTES).sum()
-    }
-}
-
-/// For a request that can make a node load one whole block.
-pub(super) fn count_block_bytes(_: &impl Method) -> usize {
-    BLOCK_BYTES
 }
 
 /// The state under which a request was made.

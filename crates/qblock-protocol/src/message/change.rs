@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::block::count_block_bytes;
 use super::control::SpaceReport;
+use super::demand::describe_block_fetch;
 use super::session::Witness;
 use crate::{
     AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member, Pages,
@@ -13,7 +13,7 @@ use crate::{
 define_methods! {
     250: CompareWitnesses => Option<CompareWitnesses>, [Node];
     251: OfferGroups => OfferReply, [Node];
-    252: FetchCurrentBlock => Option<CurrentBlock>, [Node], count_block_bytes;
+    252: FetchCurrentBlock => Option<CurrentBlock>, [Node], describe_block_fetch;
     253: ExtendChanges => (), [Node];
     254: VoteOnChanges => Option<ChangeVotes>, [Node];
     255: ConfirmPurge => Option<(Witness, Vec<bool>)>, [Node];

@@ -139,7 +139,6 @@ fn generate_client_config(rng: &mut SmallRng) -> ClientConfig {
         version_cache_stripes: pick_item(rng, &[1, 100, 100]),
         hot_read_count: 2,
         block_cache_bytes: pick_item(rng, &[0, 1 << 20]),
-        max_backlog_bytes: pick_item(rng, &[100 << 10, 64 << 20]),
         ..ClientConfig::default()
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_client::{ClientConfig, Volume};
+use qblock_client::Volume;
+use qblock_protocol::Method;
 use qblock_protocol::message::block::{Accept, Prepare};
 use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::relay::DeliverPacket;
@@ -58,24 +59,30 @@ fn acknowledges_without_waiting_for_paused_or_killed_member() {
 }
 
 #[test]
-fn stops_sending_to_silent_member_at_backlog_limit() {
-    let config = ClientConfig { max_backlog_bytes: 4 * BLOCK as usize, ..create_config("first") };
-    run_scenario(create_options(&[400; 3]), config, async |cluster, client, volume| {
-        write_data(&volume, 0, BLOCK, 0).await;
-        cluster.pause_process("node-1");
-        let accepts = record_requests::<Accept>(cluster);
+fn sends_one_window_to_silent_member_and_skips_the_rest() {
+    run_scenario(
+        create_options(&[400; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            write_data(&volume, 0, BLOCK, 0).await;
+            cluster.wait_until_healed().await;
+            cluster.pause_process("node-1");
+            let accepts = record_requests::<Accept>(cluster);
 
-        for seed in 1..=20 {
-            write_data(&volume, 0, BLOCK, seed).await;
-        }
+            for seed in 1..=60 {
+                write_data(&volume, 0, BLOCK, seed).await;
+                sleep(Duration::from_millis(50)).await;
+            }
 
-        assert!(
-            accepts.borrow().iter().filter(|(receiver, _)| **receiver == *"node-1").count() <= 4
-        );
-        assert!(client.get_counters().missed_block_count >= 16);
-        cluster.resume_process("node-1");
-        cluster.wait_until_healed().await;
-    });
+            let accepts = accepts.take().into_iter().filter(|(name, _)| **name == *"node-1");
+            let sent_bytes: usize =
+                accepts.map(|(_, accept)| accept.get_demand().unwrap().compute_cost()).sum();
+            assert!(sent_bytes < 20 * BLOCK as usize, "sent_bytes={sent_bytes}");
+            assert!(client.get_counters().missed_block_count >= 16);
+            cluster.resume_process("node-1");
+            cluster.wait_until_healed().await;
+        },
+    );
 }
 
 #[test]

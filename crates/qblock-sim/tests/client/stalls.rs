@@ -10,9 +10,8 @@ use qblock_store::{Reservation, SpaceClass};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, assert_content, create_config, create_options, create_volume,
-    generate_data, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
-    write_data,
+    BLOCK, PAGE, STRIPE, create_config, create_options, create_volume, generate_data,
+    measure_duration, open_as, run_on_three_nodes, run_scenario, write_data,
 };
 use crate::write_back::raise_credit_window;
 
@@ -67,23 +66,6 @@ fn repeats_refused_overwrite_soon_after_space_returns_while_other_member_is_sile
 
         let expected = REFUSAL_DURATION..REFUSAL_DURATION + Duration::from_millis(400);
         assert!(expected.contains(&duration), "duration={duration:?}");
-    });
-}
-
-#[test]
-fn splits_stripe_write_only_shortly_after_small_write() {
-    run_on_three_nodes(async |cluster, _, volume| {
-        write_data(&volume, STRIPE, PAGE, 1).await;
-        let accepts = record_requests::<Accept>(cluster);
-
-        for (seed, expected_count) in [(2, 4), (3, 16)] {
-            let data = write_data(&volume, 0, STRIPE, seed).await;
-            sleep(Duration::from_secs(1)).await;
-
-            let counts = accepts.take().into_iter().map(|(_, accept)| accept.proposals.len());
-            assert_eq!(counts.max(), Some(expected_count));
-            assert_content(&volume, 0, &data).await;
-        }
     });
 }
 

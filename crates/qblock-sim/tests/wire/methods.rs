@@ -1,7 +1,7 @@
 //! The methods of `qblock-protocol`, without their types.
 
 use qblock_protocol::message::{
-    authority, block, change, control, inspect, relay, repair, rows, session,
+    authority, block, change, control, inspect, lag, relay, repair, rows, session,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -51,6 +51,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, FenceReservations, ReadThrough, PollCreditRecall;
+    lag: RequestSkips;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,

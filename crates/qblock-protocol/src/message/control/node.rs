@@ -70,6 +70,14 @@ pub struct NodeReport {
     pub space: SpaceReport,
     /// Blocks that the node has yet to repair.
     pub repair_backlog_count: u64,
+    /// The backlog up to which gateways may skip this node's third copies while it is slow.
+    pub repair_debt_limit_count: u64,
+    /// Set while gateways find the node much slower than its partners, to the time since they did.
+    pub slow_seconds: Option<u64>,
+    /// The cost that each volume may have in flight to the node.
+    pub window_bytes: u64,
+    /// Mean time for which the latest requests waited on the node.
+    pub queueing_delay_microseconds: u64,
     /// Groups that the node has yet to relocate, join or find a replacement member for.
     pub change_backlog_count: u64,
     /// Groups of which the node is a member and in which it does not vote at present.

@@ -29,6 +29,19 @@ pub struct GatewayReport {
     pub counters: BTreeMap<String, u64>,
     pub read_latency: LatencyHistogram,
     pub write_latency: LatencyHistogram,
+    /// The open and recently closed volumes that have had a request, by name.
+    pub volumes: BTreeMap<String, VolumeTraffic>,
+}
+
+/// Totals of one volume's successful requests. They restart when the gateway reopens the volume.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeTraffic {
+    pub request_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    /// The sum of the requests' latencies, and the part that they waited for limits and windows.
+    pub latency_microseconds: u64,
+    pub queued_microseconds: u64,
 }
 
 /// Lists the processes that have reported to this leader in the last hour, by role and name.

@@ -1,0 +1,269 @@
+//! The queue in which a volume's requests wait before they take any lock or reservation.
+//!
+//! It applies the volume's rate limits, and bounds the work that the volume has started. Reads and
+//! writes wait separately, each in the order of their arrival.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::demand::MESSAGE_COST_BYTES;
+use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, VolumeLimits};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, timeout_at};
+
+use crate::volume_state::VolumeState;
+
+/// Cost of the started reads of one volume, and that of its started writes.
+const MAX_STARTED_BYTES: usize = 8 << 20;
+/// A volume that was idle for this long may use that time's allowance at once.
+const BURST_DURATION: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+pub(crate) struct RequestCost {
+    is_write: bool,
+    /// What counts against `max_iops` and `max_bandwidth`.
+    request_count: u64,
+    transfer_bytes: u64,
+    /// What counts against [`MAX_STARTED_BYTES`].
+    work_bytes: usize,
+}
+
+impl RequestCost {
+    pub fn from_transfer(is_write: bool, length_bytes: usize) -> Self {
+        let (transfer_bytes, work_bytes) = (length_bytes as u64, MESSAGE_COST_BYTES + length_bytes);
+        Self { is_write, request_count: 1, transfer_bytes, work_bytes }
+    }
+
+    /// A discard transfers nothing, but reads and writes a record for each block.
+    pub fn from_discard(request_count: u64, length_bytes: u64) -> Self {
+        let work_bytes = MESSAGE_COST_BYTES + length_bytes as usize / BLOCK_BYTES * PAGE_BYTES;
+        Self { is_write: true, request_count, transfer_bytes: 0, work_bytes }
+    }
+}
+
+/// Applies [`VolumeLimits`]. A request of any size starts once the earlier ones are paid for.
+#[derive(Default)]
+struct RateLimiter {
+    limits: VolumeLimits,
+    /// For each limit, the time until which the admitted requests have used it up.
+    paid_times: [Option<Instant>; 2],
+}
+
+impl RateLimiter {
+    /// Charges the request, or returns the time at which it may start.
+    fn admit_request(
+        &mut self,
+        limits: VolumeLimits,
+        cost: RequestCost,
+        now: Instant,
+    ) -> Result<(), Instant> {
+        if limits != self.limits {
+            *self = Self { limits, paid_times: [None; 2] };
+        }
+        let charges =
+            [(limits.max_iops, cost.request_count), (limits.max_bandwidth, cost.transfer_bytes)];
+        let awaited = self.paid_times.iter().zip(charges).filter(|(_, (_, amount))| *amount > 0);
+        if let Some(paid_time) = awaited.filter_map(|(time, _)| *time).max()
+            && paid_time >= now + BURST_DURATION
+        {
+            return Err(paid_time - BURST_DURATION + Duration::from_nanos(1));
+        }
+        for (paid_time, (rate, amount)) in self.paid_times.iter_mut().zip(charges) {
+            if let Some(rate) = rate {
+                let duration = Duration::from_secs_f64(amount as f64 / rate.max(1) as f64);
+                *paid_time = Some(paid_time.map_or(now, |time| time.max(now)) + duration);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct VolumeAdmission {
+    /// For reads and for writes.
+    lanes: [Lane; 2],
+    limiter: RefCell<RateLimiter>,
+    /// Makes the first read and the first write take turns at the limiter.
+    limiter_lock: Mutex<()>,
+    /// Held by the one discard that lists stored blocks. Its parts are admitted as writes.
+    pub listing_lock: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Lane {
+    started_bytes: Cell<usize>,
+    request_ended: Notify,
+    waiting_count: Cell<usize>,
+    /// Held by the first waiting request.
+    order_lock: Mutex<()>,
+}
+
+/// Counts a started request until it is dropped.
+pub(crate) struct AdmissionPermit<'a> {
+    lane: &'a Lane,
+    work_bytes: usize,
+}
+
+impl Drop for AdmissionPermit<'_> {
+    fn drop(&mut self) {
+        self.lane.started_bytes.update(|bytes| bytes - self.work_bytes);
+        if self.lane.waiting_count.get() > 0 {
+            self.lane.request_ended.notify_one();
+        }
+    }
+}
+
+/// Keeps later requests from overtaking a waiting one, until it is dropped.
+pub(crate) struct QueuePosition {
+    volume: Rc<VolumeState>,
+    cost: RequestCost,
+}
+
+impl Drop for QueuePosition {
+    fn drop(&mut self) {
+        self.volume.admission.get_lane(self.cost).waiting_count.update(|count| count - 1);
+    }
+}
+
+impl VolumeAdmission {
+    fn get_lane(&self, cost: RequestCost) -> &Lane {
+        &self.lanes[usize::from(cost.is_write)]
+    }
+}
+
+impl Lane {
+    fn has_capacity(&self) -> bool {
+        self.started_bytes.get() < MAX_STARTED_BYTES
+    }
+
+    fn start_request(&self, work_bytes: usize) -> AdmissionPermit<'_> {
+        self.started_bytes.update(|bytes| bytes + work_bytes);
+        AdmissionPermit { lane: self, work_bytes }
+    }
+}
+
+impl VolumeState {
+    /// Starts the request if it need not wait, and gives it a position in the queue otherwise.
+    pub fn try_admit_request(
+        self: &Rc<Self>,
+        cost: RequestCost,
+    ) -> Result<AdmissionPermit<'_>, QueuePosition> {
+        let (admission, limits) = (&self.admission, self.get_limits());
+        let lane = admission.get_lane(cost);
+        let is_within_limits = || {
+            limits == VolumeLimits::default()
+                || (admission.limiter_lock.try_lock().is_ok()
+                    && admission
+                        .limiter
+                        .borrow_mut()
+                        .admit_request(limits, cost, Instant::now())
+                        .is_ok())
+        };
+        if lane.waiting_count.get() == 0 && lane.has_capacity() && is_within_limits() {
+            return Ok(lane.start_request(cost.work_bytes));
+        }
+        lane.waiting_count.update(|count| count + 1);
+        Err(QueuePosition { volume: self.clone(), cost })
+    }
+
+    /// Requests start in the order in which these futures are first polled.
+    pub async fn wait_for_admission(&self, position: QueuePosition) -> AdmissionPermit<'_> {
+        let (admission, cost, start_time) = (&self.admission, position.cost, Instant::now());
+        let lane = admission.get_lane(cost);
+        let _order_guard = lane.order_lock.lock().await;
+        while !lane.has_capacity() {
+            lane.request_ended.notified().await;
+        }
+        let _limiter_guard = admission.limiter_lock.lock().await;
+        loop {
+            let (limits, now) = (self.get_limits(), Instant::now());
+            let Err(time) = admission.limiter.borrow_mut().admit_request(limits, cost, now) else {
+                break;
+            };
+            timeout_at(time, self.context.cluster.wait_for_state_change()).await.ok();
+        }
+        self.record_queue_time(start_time.elapsed());
+        lane.start_request(cost.work_bytes)
+    }
+
+    pub async fn admit_request(self: &Rc<Self>, cost: RequestCost) -> AdmissionPermit<'_> {
+        match self.try_admit_request(cost) {
+            Ok(permit) => permit,
+            // Boxed to keep the future of the common case small.
+            Err(position) => Box::pin(self.wait_for_admission(position)).await,
+        }
+    }
+
+    pub fn record_queue_time(&self, duration: Duration) {
+        let microseconds = duration.as_micros() as u64;
+        self.counters.borrow_mut().queued_microseconds += microseconds;
+        self.context.counters.borrow_mut().requests.queued_microseconds += microseconds;
+    }
+
+    fn get_limits(&self) -> VolumeLimits {
+        let state = self.context.cluster.state();
+        state.get_volume(self.volume_id).map(|entry| entry.limits).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Duration, Instant, RateLimiter, RequestCost, VolumeLimits};
+
+    const MIB: usize = 1 << 20;
+
+    /// Returns how many requests start within `duration` after `time`, and advances it.
+    fn count_admitted(
+        limiter: &mut RateLimiter,
+        limits: VolumeLimits,
+        cost: RequestCost,
+        time: &mut Instant,
+        duration: Duration,
+    ) -> usize {
+        let (end_time, mut count) = (*time + duration, 0);
+        while *time < end_time {
+            match limiter.admit_request(limits, cost, *time) {
+                Ok(()) => count += 1,
+                Err(start_time) => *time = start_time.min(end_time),
+            }
+        }
+        count
+    }
+
+    #[test]
+    fn admits_burst_and_then_lower_of_both_rates() {
+        let limits = VolumeLimits { max_iops: Some(100), max_bandwidth: Some(8 * MIB as u64) };
+        let counts = [4096, MIB].map(|length_bytes| {
+            let (mut limiter, mut time) = (RateLimiter::default(), Instant::now());
+            let cost = RequestCost::from_transfer(true, length_bytes);
+            [(); 2].map(|()| {
+                count_admitted(&mut limiter, limits, cost, &mut time, Duration::from_secs(1))
+            })
+        });
+
+        assert_eq!(counts, [[125, 100], [10, 8]]);
+    }
+
+    #[test]
+    fn forgets_debt_of_large_request_when_limit_changes() {
+        let (mut limiter, now) = (RateLimiter::default(), Instant::now());
+        let cost = RequestCost::from_transfer(false, 32 * MIB);
+        let create_limits = |rate| VolumeLimits { max_iops: None, max_bandwidth: Some(rate) };
+        assert_eq!(limiter.admit_request(create_limits(1 << 16), cost, now), Ok(()));
+        assert!(limiter.admit_request(create_limits(1 << 16), cost, now).is_err());
+
+        assert_eq!(limiter.admit_request(create_limits(1 << 30), cost, now), Ok(()));
+    }
+
+    #[test]
+    fn admits_discard_while_bandwidth_is_used_up() {
+        let (mut limiter, now) = (RateLimiter::default(), Instant::now());
+        let limits = VolumeLimits { max_iops: None, max_bandwidth: Some(1 << 16) };
+        limiter.admit_request(limits, RequestCost::from_transfer(true, MIB), now).unwrap();
+
+        let result = limiter.admit_request(limits, RequestCost::from_discard(1, 1 << 25), now);
+
+        assert_eq!(result, Ok(()));
+    }
+}

@@ -1,0 +1,198 @@
+//! The window that a node grants to each volume.
+//!
+//! All volumes get the same window, whatever their gateway, and one that needs less leaves the rest
+//! to the others. The node therefore keeps no account for a connection and never revokes a grant.
+
+use std::mem;
+use std::time::Duration;
+
+use qblock_protocol::message::demand::{Demand, DemandKind, MAX_SMALL_COST_BYTES};
+use qblock_protocol::{PAGE_BYTES, VolumeId};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::Feedback;
+use super::window::{AdaptiveWindow, MAX_WINDOW_BYTES};
+
+const INTERVAL: Duration = Duration::from_millis(20);
+/// A window below the cost of one request makes the volumes of a connection take turns.
+const MIN_WINDOW_BYTES: usize = PAGE_BYTES;
+/// A request may wait for the running disk operation, and then needs two of its own.
+const SERVICE_TIME_FACTOR: u32 = 3;
+/// A disk that is slower than this when idle gets no longer queue for it.
+const MAX_BASE_TIME: Duration = Duration::from_millis(100);
+/// Time constant with which the base time rises.
+const BASE_TIME_PERIOD: Duration = Duration::from_millis(500);
+/// A volume is light while the heaviest one causes this multiple of its cost.
+const HEAVY_COST_FACTOR: usize = 8;
+/// Queueing delay that the small requests of light volumes should rarely exceed.
+const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
+/// The window that light volumes leave to a heavy one. It keeps about half of its throughput.
+const MIN_SHARED_WINDOW_BYTES: usize = 256 << 10;
+
+pub struct WindowGrantor {
+    /// Keeps the mean delay of all requests at its target.
+    window: AdaptiveWindow,
+    /// Keeps the delay of light volumes at their lower target.
+    shared_window_bytes: usize,
+    /// Indexed by [`DemandKind`].
+    service_times: [ServiceTime; 2],
+    volumes: FxHashMap<VolumeId, VolumeCost>,
+    max_recent_cost: usize,
+    interval: Interval,
+    interval_start_time: Option<Instant>,
+    last_delay: Duration,
+}
+
+/// The time that a small request takes on an idle node.
+#[derive(Default)]
+struct ServiceTime {
+    base_time: Option<Duration>,
+    running_count: usize,
+}
+
+#[derive(Default)]
+struct VolumeCost {
+    interval_cost: usize,
+    /// Loses an eighth in each interval.
+    recent_cost: usize,
+}
+
+#[derive(Default)]
+struct Interval {
+    /// The sum of each request's delay in microseconds times its cost.
+    weighted_delay: u128,
+    total_cost: usize,
+    light_count: u32,
+    delayed_light_count: u32,
+}
+
+/// A request between its arrival and its reply.
+pub(crate) struct Arrival {
+    kind: DemandKind,
+    /// `None` for the background work of another node.
+    volume_id: Option<VolumeId>,
+    cost: usize,
+    time: Instant,
+    measures_base_time: bool,
+}
+
+impl Default for WindowGrantor {
+    fn default() -> Self {
+        Self {
+            window: AdaptiveWindow::new(MIN_WINDOW_BYTES),
+            shared_window_bytes: MAX_WINDOW_BYTES,
+            service_times: Default::default(),
+            volumes: FxHashMap::default(),
+            max_recent_cost: 0,
+            interval: Interval::default(),
+            interval_start_time: None,
+            last_delay: Duration::ZERO,
+        }
+    }
+}
+
+impl WindowGrantor {
+    pub fn get_window_bytes(&self) -> usize {
+        self.window.bytes().min(self.shared_window_bytes)
+    }
+
+    /// Returns the mean queueing delay of the latest requests, or zero if the node is idle.
+    pub fn get_delay(&self, now: Instant) -> Duration {
+        let is_recent = self.interval_start_time.is_some_and(|time| now < time + 2 * INTERVAL);
+        let is_busy = self.service_times.iter().any(|time| time.running_count > 0);
+        if is_recent || is_busy { self.last_delay } else { Duration::ZERO }
+    }
+
+    /// Returns whether requests wait so long that background work should yield.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        self.get_delay(now) > LIGHT_TARGET_DELAY
+    }
+
+    pub(crate) fn record_arrival(
+        &mut self,
+        demand: &Demand,
+        is_foreground: bool,
+        now: Instant,
+    ) -> Arrival {
+        let cost = demand.compute_cost();
+        let service_time = &mut self.service_times[demand.kind as usize];
+        let measures_base_time = service_time.running_count == 0
+            && demand.payload_bytes > 0
+            && cost <= MAX_SMALL_COST_BYTES;
+        service_time.running_count += 1;
+        let volume_id = is_foreground.then_some(demand.volume_id);
+        Arrival { kind: demand.kind, volume_id, cost, time: now, measures_base_time }
+    }
+
+    pub(crate) fn record_reply(&mut self, arrival: Arrival, now: Instant) -> Feedback {
+        let Arrival { kind, volume_id, cost, time, measures_base_time } = arrival;
+        let service_time = now - time;
+        let delay =
+            self.service_times[kind as usize].record_reply(service_time, measures_base_time);
+        self.interval.weighted_delay += delay.as_micros() * cost as u128;
+        self.interval.total_cost += cost;
+        if let Some(volume_id) = volume_id {
+            let volume = self.volumes.entry(volume_id).or_default();
+            volume.interval_cost += cost;
+            let volume_cost = volume.recent_cost + volume.interval_cost;
+            if cost <= MAX_SMALL_COST_BYTES
+                && volume_cost * HEAVY_COST_FACTOR < self.max_recent_cost
+            {
+                self.interval.light_count += 1;
+                self.interval.delayed_light_count += u32::from(delay > LIGHT_TARGET_DELAY);
+            }
+        }
+        if now >= *self.interval_start_time.get_or_insert(now) + INTERVAL {
+            self.end_interval(now);
+        }
+        Feedback { window_bytes: self.get_window_bytes(), service_time }
+    }
+
+    fn end_interval(&mut self, now: Instant) {
+        self.interval_start_time = Some(now);
+        let Interval { weighted_delay, total_cost, light_count, delayed_light_count } =
+            mem::take(&mut self.interval);
+        let (mut max_interval_cost, mut max_recent_cost) = (0, 0);
+        self.volumes.retain(|_, volume| {
+            max_interval_cost = max_interval_cost.max(volume.interval_cost);
+            volume.recent_cost = volume.recent_cost * 7 / 8 + mem::take(&mut volume.interval_cost);
+            max_recent_cost = max_recent_cost.max(volume.recent_cost);
+            volume.recent_cost >= PAGE_BYTES
+        });
+        self.max_recent_cost = max_recent_cost;
+        self.last_delay =
+            Duration::from_micros((weighted_delay / total_cost.max(1) as u128) as u64);
+
+        // These steps balance when one interval in twenty delays the light volumes.
+        let shared_window_bytes = if delayed_light_count * 16 > light_count {
+            self.get_window_bytes() * 3 / 4
+        } else {
+            self.shared_window_bytes + self.shared_window_bytes / 64
+        };
+        self.shared_window_bytes =
+            shared_window_bytes.clamp(MIN_SHARED_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        let used_bytes = max_interval_cost.min(self.shared_window_bytes);
+        self.window.adjust(self.last_delay, used_bytes, self.window.bytes() / 16);
+    }
+}
+
+impl ServiceTime {
+    /// Returns the part of `service_time` that the request spent in a queue.
+    fn record_reply(&mut self, service_time: Duration, measures_base_time: bool) -> Duration {
+        self.running_count -= 1;
+        if measures_base_time {
+            // It rises slowly, because other users of the disk also delay an idle node.
+            let sample = service_time.min(MAX_BASE_TIME);
+            self.base_time = Some(match self.base_time {
+                Some(time) if sample < time => (time * 3 + sample) / 4,
+                Some(time) => {
+                    let weight = sample.div_duration_f64(sample + BASE_TIME_PERIOD).max(1.0 / 64.0);
+                    time + (sample - time).mul_f64(weight)
+                }
+                None => sample,
+            });
+        }
+        service_time.saturating_sub(self.base_time.unwrap_or_default() * SERVICE_TIME_FACTOR)
+    }
+}

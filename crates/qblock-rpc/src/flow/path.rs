@@ -1,0 +1,67 @@
+//! The window of one connection, inferred from the delay that the node cannot measure: links,
+//! socket buffers and the threads at both ends.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::window::AdaptiveWindow;
+
+const MIN_WINDOW_BYTES: usize = 128 << 10;
+/// Growth in one interval for each volume, which makes connections share a link by their volumes.
+const STEP_BYTES: usize = 16 << 10;
+/// An interval also lasts at least one round trip.
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(super) struct PathWindow {
+    window: AdaptiveWindow,
+    /// The shortest transit time, which contains no queueing.
+    base_time: Duration,
+    interval: Interval,
+}
+
+struct Interval {
+    start_time: Instant,
+    total_time: Duration,
+    reply_count: u32,
+    peak_cost: usize,
+}
+
+impl Interval {
+    fn new(start_time: Instant) -> Self {
+        Self { start_time, total_time: Duration::ZERO, reply_count: 0, peak_cost: 0 }
+    }
+}
+
+/// One reply, and the state of the connection before it arrived.
+pub(super) struct PathSample {
+    pub send_time: Instant,
+    pub service_time: Duration,
+    pub in_flight_cost: usize,
+    pub volume_count: usize,
+}
+
+impl PathWindow {
+    pub fn new(now: Instant) -> Self {
+        let window = AdaptiveWindow::new(MIN_WINDOW_BYTES);
+        Self { window, base_time: Duration::MAX, interval: Interval::new(now) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.window.bytes()
+    }
+
+    pub fn record_reply(&mut self, sample: PathSample, now: Instant) {
+        let transit_time = (now - sample.send_time).saturating_sub(sample.service_time);
+        self.base_time = self.base_time.min(transit_time);
+        let interval = &mut self.interval;
+        interval.total_time += transit_time;
+        interval.reply_count += 1;
+        interval.peak_cost = interval.peak_cost.max(sample.in_flight_cost);
+        if sample.send_time >= interval.start_time && now >= interval.start_time + MIN_INTERVAL {
+            let delay = (interval.total_time / interval.reply_count).saturating_sub(self.base_time);
+            self.window.adjust(delay, interval.peak_cost, STEP_BYTES * sample.volume_count);
+            *interval = Interval::new(now);
+        }
+    }
+}

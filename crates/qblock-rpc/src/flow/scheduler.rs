@@ -1,0 +1,441 @@
+//! Decides when each request of one connection is sent.
+//!
+//! A request holds its part of the windows only from its transmission to its reply. Volumes that
+//! wait for the connection's window are served by self-clocked fair queueing.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::ops::Range;
+use std::time::Duration;
+
+use qblock_protocol::message::demand::Demand;
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
+use qblock_protocol::{QUORUM_SIZE, REPLICA_COUNT, VolumeId};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::Feedback;
+use super::path::{PathSample, PathWindow};
+use super::volume_queue::{LagTicket, QueuedRequest, VolumeQueue};
+use super::window::INITIAL_WINDOW_BYTES;
+
+/// Cost that volumes with hardly anything in flight may send beyond the windows, all together.
+const UNSCHEDULED_BYTES: usize = 128 << 10;
+/// Cost of the third copies that are kept for a node that has stalled.
+const MAX_LAG_BYTES: usize = 64 << 20;
+/// A node has stalled once it is silent for this multiple of its latency, and for the minimum.
+const STALL_LATENCY_FACTOR: u32 = 4;
+const MIN_STALL_TIME: Duration = Duration::from_millis(25);
+/// Time constant of the mean latency.
+const LATENCY_PERIOD: Duration = Duration::from_millis(500);
+/// A reply with this latency shows that the node is working through a long queue.
+const QUEUED_REPLY_LATENCY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum SchedulerAction<T> {
+    Send(T),
+    /// The request will never be sent.
+    Skip {
+        call_id: u64,
+    },
+    /// The request was sent, and its reply is no longer awaited.
+    Expire {
+        call_id: u64,
+    },
+    ReleaseWrite(LagTicket),
+}
+
+/// The state of one connection's flow control.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowStatus {
+    /// The node's latest grant for each volume.
+    pub granted_bytes: usize,
+    pub path_window_bytes: usize,
+    pub in_flight_cost: usize,
+    /// Cost of the requests that wait for a window, and of the third copies among them.
+    pub queued_cost: usize,
+    pub lag_cost: usize,
+    /// Time from transmission to reply, averaged over time and not over requests.
+    pub latency: Duration,
+    /// The start of the period in which the node has owed a reply and sent none.
+    pub silence_start_time: Option<Instant>,
+    /// Time from which the node counts as stalled unless it replies. `None` if it owes no reply.
+    pub stall_time: Option<Instant>,
+}
+
+/// What flow control has done since these totals were last taken.
+#[derive(Debug, Default)]
+pub struct FlowTotals {
+    pub skipped_count: u64,
+    /// The time that each volume's requests waited for windows. A message counts for its share of
+    /// the members that a request asks.
+    pub queue_times: BTreeMap<VolumeId, Duration>,
+}
+
+impl FlowTotals {
+    pub fn merge(&mut self, other: Self) {
+        self.skipped_count += other.skipped_count;
+        for (volume_id, duration) in other.queue_times {
+            *self.queue_times.entry(volume_id).or_default() += duration;
+        }
+    }
+}
+
+pub(crate) struct Scheduler<T> {
+    pub totals: FlowTotals,
+    /// Has an entry for each volume with a request that is queued or in flight.
+    volumes: FxHashMap<VolumeId, Volume<T>>,
+    /// The volumes that wait only for the connection's window, by their finish tag.
+    ready_volumes: BTreeSet<(u64, VolumeId)>,
+    virtual_time: u64,
+    sent_requests: FxHashMap<u64, SentRequest>,
+    granted_bytes: usize,
+    path: PathWindow,
+    /// Set while nothing may be sent, to the start of that period.
+    suspension_time: Option<Instant>,
+    scheduled_cost: usize,
+    unscheduled_cost: usize,
+    queued_cost: usize,
+    lag_cost: usize,
+    /// For reads and for writes, because a node with a hung disk still answers some reads.
+    progress: [Progress; 2],
+    latency: Duration,
+    last_reply_time: Instant,
+    last_queued_reply_time: Option<Instant>,
+    last_ticket_id: u64,
+    actions: VecDeque<SchedulerAction<T>>,
+}
+
+struct Volume<T> {
+    queue: VolumeQueue<T>,
+    in_flight_cost: usize,
+    /// Set while the volume is in `ready_volumes`.
+    finish_tag: Option<u64>,
+}
+
+struct SentRequest {
+    volume_id: VolumeId,
+    cost: usize,
+    is_write: bool,
+    is_scheduled: bool,
+    send_time: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Progress {
+    in_flight_count: usize,
+    /// The latest reply, or the first request after all were answered.
+    time: Instant,
+}
+
+impl<T> Default for Volume<T> {
+    fn default() -> Self {
+        Self { queue: VolumeQueue::default(), in_flight_cost: 0, finish_tag: None }
+    }
+}
+
+impl<T> Scheduler<T> {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            totals: FlowTotals::default(),
+            volumes: FxHashMap::default(),
+            ready_volumes: BTreeSet::new(),
+            virtual_time: 0,
+            sent_requests: FxHashMap::default(),
+            granted_bytes: INITIAL_WINDOW_BYTES,
+            path: PathWindow::new(now),
+            suspension_time: None,
+            scheduled_cost: 0,
+            unscheduled_cost: 0,
+            queued_cost: 0,
+            lag_cost: 0,
+            progress: [Progress { in_flight_count: 0, time: now }; 2],
+            latency: Duration::ZERO,
+            last_reply_time: now,
+            last_queued_reply_time: None,
+            last_ticket_id: 0,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn clear_requests(&mut self, now: Instant) {
+        *self = Self { totals: mem::take(&mut self.totals), ..Self::new(now) };
+    }
+
+    pub fn poll_action(&mut self) -> Option<SchedulerAction<T>> {
+        self.actions.pop_front()
+    }
+
+    pub fn get_status(&self) -> FlowStatus {
+        let stall_duration =
+            (self.latency * STALL_LATENCY_FACTOR).clamp(MIN_STALL_TIME, SILENT_MEMBER_TIMEOUT);
+        FlowStatus {
+            granted_bytes: self.granted_bytes,
+            path_window_bytes: self.path.bytes(),
+            in_flight_cost: self.scheduled_cost + self.unscheduled_cost,
+            queued_cost: self.queued_cost,
+            lag_cost: self.lag_cost,
+            latency: self.latency,
+            silence_start_time: self.get_silence_start(),
+            stall_time: self.get_silence_start().map(|time| time + stall_duration),
+        }
+    }
+
+    pub fn set_suspended(&mut self, is_suspended: bool, now: Instant) {
+        self.suspension_time = is_suspended.then_some(now);
+        self.send_queued_requests(now);
+    }
+
+    /// Returns `message` if it is to be sent at once, and queues it otherwise.
+    pub fn submit_request(
+        &mut self,
+        call_id: u64,
+        demand: Demand,
+        message: T,
+        now: Instant,
+    ) -> Option<T> {
+        let (volume_id, cost) = (demand.volume_id, demand.compute_cost());
+        let has_connection_window = self.ready_volumes.is_empty() && self.has_window(1);
+        let volume = self.volumes.entry(volume_id).or_default();
+        let is_scheduled = has_connection_window && volume.in_flight_cost < self.granted_bytes;
+        let is_light = volume.in_flight_cost.max(self.unscheduled_cost) + cost <= UNSCHEDULED_BYTES;
+        if volume.queue.is_empty() && self.suspension_time.is_none() && (is_scheduled || is_light) {
+            volume.in_flight_cost += cost;
+            self.record_transmission(call_id, &demand, is_scheduled, now);
+            return Some(message);
+        }
+        volume.queue.push_request(call_id, demand, message, now);
+        self.queued_cost += cost;
+        self.update_volume(volume_id);
+        self.send_queued_requests(now);
+        None
+    }
+
+    pub fn is_in_flight(&self, call_id: u64) -> bool {
+        self.sent_requests.contains_key(&call_id)
+    }
+
+    /// Frees the request's windows. A refusal has no `feedback`.
+    pub fn handle_reply(&mut self, call_id: u64, feedback: Option<Feedback>, now: Instant) {
+        let Some(request) = self.sent_requests.remove(&call_id) else { return };
+        let latency = now - request.send_time;
+        let interval = now - self.last_reply_time;
+        let weight = interval.div_duration_f64(interval + LATENCY_PERIOD);
+        self.latency = self.latency.mul_f64(1.0 - weight) + latency.mul_f64(weight);
+        self.last_reply_time = now;
+        self.progress[usize::from(request.is_write)].time = now;
+        if latency >= QUEUED_REPLY_LATENCY {
+            self.last_queued_reply_time = Some(now);
+        }
+        if let Some(Feedback { window_bytes, service_time }) = feedback {
+            self.granted_bytes = window_bytes.max(1);
+            let sample = PathSample {
+                send_time: request.send_time,
+                service_time,
+                in_flight_cost: self.scheduled_cost,
+                volume_count: self.volumes.len(),
+            };
+            self.path.record_reply(sample, now);
+        }
+        self.release_windows(&request);
+        self.send_queued_requests(now);
+    }
+
+    /// Removes a request from its queue, if it is still there.
+    pub fn withdraw_request(&mut self, call_id: u64, volume_id: VolumeId) {
+        if self.queued_cost > 0 {
+            self.remove_requests(volume_id, |queue| {
+                queue.remove_last_match(|request| request.call_id == call_id)
+            });
+        }
+    }
+
+    /// Returns the latest time at which a call that started at `start_time` came closer to its
+    /// reply. `is_flow_controlled` tells whether it was passed to [`Self::submit_request`].
+    pub fn get_progress_time(
+        &self,
+        call_id: u64,
+        is_flow_controlled: bool,
+        start_time: Instant,
+    ) -> Instant {
+        let own_time = match self.sent_requests.get(&call_id) {
+            Some(request) => request.send_time,
+            None if is_flow_controlled => self.last_reply_time.max(start_time),
+            None => start_time,
+        };
+        self.last_queued_reply_time.map_or(own_time, |time| time.max(own_time))
+    }
+
+    /// Frees the windows of the requests that have made no progress for `timeout`, which the node
+    /// or the network must have lost.
+    pub fn expire_requests(&mut self, timeout: Duration, now: Instant) {
+        if self.last_queued_reply_time.is_some_and(|time| now < time + timeout) {
+            return;
+        }
+        let is_expired = |_: &u64, request: &mut SentRequest| now >= request.send_time + timeout;
+        let expired: Vec<_> = self.sent_requests.extract_if(is_expired).collect();
+        for (call_id, request) in expired {
+            self.release_windows(&request);
+            self.actions.push_back(SchedulerAction::Expire { call_id });
+        }
+        self.send_queued_requests(now);
+    }
+
+    /// Makes the queued writes to `block_indexes` third copies, because their quorum is complete.
+    /// Returns a ticket if the write must wait for its `ReleaseWrite` or be skipped. Takes
+    /// `follower` if there is such a write, and sends it directly afterwards.
+    ///
+    /// A stalled node delays no write. Its third copies are kept for `SILENT_MEMBER_TIMEOUT`.
+    pub fn handle_quorum(
+        &mut self,
+        volume_id: VolumeId,
+        block_indexes: &Range<u32>,
+        follower: &mut Option<T>,
+        now: Instant,
+    ) -> Option<LagTicket> {
+        let queue = &mut self.volumes.get_mut(&volume_id)?.queue;
+        let cost = queue.mark_third_copies(block_indexes, follower, now);
+        self.lag_cost += cost;
+        if cost == 0 || self.check_stall(volume_id, now) {
+            return None;
+        }
+        self.last_ticket_id += 1;
+        let ticket = LagTicket(self.last_ticket_id);
+        self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket).then_some(ticket)
+    }
+
+    /// If the node has stalled, releases the volume's waiting writes, skips the third copies beyond
+    /// the limits of time and memory, and returns `true`.
+    pub fn check_stall(&mut self, volume_id: VolumeId, now: Instant) -> bool {
+        if self.get_status().stall_time.is_none_or(|time| now < time) {
+            return false;
+        }
+        let expiry_time = now.checked_sub(SILENT_MEMBER_TIMEOUT);
+        let mut excess_cost = self.lag_cost.saturating_sub(MAX_LAG_BYTES);
+        let expiry_time = expiry_time.filter(|&time| self.get_silence_start() <= Some(time));
+        self.remove_requests(volume_id, |queue| {
+            queue.raise_lag_limit();
+            let request =
+                queue.remove_copy_before(if excess_cost > 0 { now } else { expiry_time? })?;
+            excess_cost = excess_cost.saturating_sub(request.demand.compute_cost());
+            Some(request)
+        });
+        true
+    }
+
+    /// Skips the queued third copies that touch `block_indexes`.
+    pub fn skip_third_copies(&mut self, volume_id: VolumeId, block_indexes: &Range<u32>) {
+        self.remove_requests(volume_id, |queue| {
+            queue.remove_last_match(|request| {
+                request.quorum_time.is_some() && request.demand.overlaps(block_indexes)
+            })
+        });
+    }
+
+    /// Skips each request that `remove_request` returns.
+    fn remove_requests(
+        &mut self,
+        volume_id: VolumeId,
+        mut remove_request: impl FnMut(&mut VolumeQueue<T>) -> Option<QueuedRequest<T>>,
+    ) {
+        while let Some(volume) = self.volumes.get_mut(&volume_id)
+            && let Some(request) = remove_request(&mut volume.queue)
+        {
+            self.record_removal(&request);
+            self.totals.skipped_count += u64::from(request.quorum_time.is_some());
+            self.actions.push_back(SchedulerAction::Skip { call_id: request.call_id });
+        }
+        self.update_volume(volume_id);
+    }
+
+    fn get_silence_start(&self) -> Option<Instant> {
+        let awaited = self.progress.iter().filter(|progress| progress.in_flight_count > 0);
+        self.suspension_time.or_else(|| awaited.map(|progress| progress.time).min())
+    }
+
+    /// A grant below the cost of one request limits the connection, which always has room for one.
+    fn has_window(&self, new_volume_count: usize) -> bool {
+        let granted_bytes =
+            self.granted_bytes.saturating_mul(self.volumes.len() + new_volume_count);
+        self.suspension_time.is_none() && self.scheduled_cost < self.path.bytes().min(granted_bytes)
+    }
+
+    fn send_queued_requests(&mut self, now: Instant) {
+        while !self.ready_volumes.is_empty() && self.has_window(0) {
+            let (finish_tag, volume_id) = self.ready_volumes.pop_first().expect("it is not empty");
+            self.virtual_time = finish_tag;
+            let volume = self.volumes.get_mut(&volume_id).expect("a ready volume has an entry");
+            volume.finish_tag = None;
+            let request = volume.queue.pop_request(now).expect("a ready volume has a request");
+            volume.in_flight_cost += request.demand.compute_cost();
+            self.record_removal(&request);
+            self.record_transmission(request.call_id, &request.demand, true, now);
+            let member_count = if request.demand.is_write() { REPLICA_COUNT } else { QUORUM_SIZE };
+            *self.totals.queue_times.entry(volume_id).or_default() +=
+                (request.quorum_time.unwrap_or(now) - request.submit_time) / member_count as u32;
+            self.actions.push_back(SchedulerAction::Send(request.message));
+            self.actions.extend(request.follower.map(SchedulerAction::Send));
+            self.update_volume(volume_id);
+        }
+    }
+
+    /// Releases the volume's writes, and restores the invariants of `volumes` and `ready_volumes`.
+    fn update_volume(&mut self, volume_id: VolumeId) {
+        let Some(volume) = self.volumes.get_mut(&volume_id) else { return };
+        while let Some(ticket) = volume.queue.pop_released_write() {
+            self.actions.push_back(SchedulerAction::ReleaseWrite(ticket));
+        }
+        match (volume.queue.get_first_cost(), volume.finish_tag) {
+            (Some(cost), None) if volume.in_flight_cost < self.granted_bytes => {
+                let finish_tag = *volume.finish_tag.insert(self.virtual_time + cost as u64);
+                self.ready_volumes.insert((finish_tag, volume_id));
+            }
+            (Some(_), _) => {}
+            (None, _) => {
+                if let Some(finish_tag) = volume.finish_tag.take() {
+                    self.ready_volumes.remove(&(finish_tag, volume_id));
+                }
+                if volume.in_flight_cost == 0 {
+                    self.volumes.remove(&volume_id);
+                }
+            }
+        }
+    }
+
+    fn record_removal(&mut self, request: &QueuedRequest<T>) {
+        let cost = request.demand.compute_cost();
+        self.queued_cost -= cost;
+        self.lag_cost -= request.quorum_time.map_or(0, |_| cost);
+    }
+
+    fn record_transmission(
+        &mut self,
+        call_id: u64,
+        demand: &Demand,
+        is_scheduled: bool,
+        send_time: Instant,
+    ) {
+        let (volume_id, cost, is_write) =
+            (demand.volume_id, demand.compute_cost(), demand.is_write());
+        *self.get_in_flight_cost(is_scheduled) += cost;
+        let progress = &mut self.progress[usize::from(is_write)];
+        if progress.in_flight_count == 0 {
+            progress.time = send_time;
+        }
+        progress.in_flight_count += 1;
+        let request = SentRequest { volume_id, cost, is_write, is_scheduled, send_time };
+        self.sent_requests.insert(call_id, request);
+    }
+
+    fn release_windows(&mut self, request: &SentRequest) {
+        *self.get_in_flight_cost(request.is_scheduled) -= request.cost;
+        self.progress[usize::from(request.is_write)].in_flight_count -= 1;
+        let volume = self.volumes.get_mut(&request.volume_id).expect("it has a request in flight");
+        volume.in_flight_cost -= request.cost;
+        self.update_volume(request.volume_id);
+    }
+
+    fn get_in_flight_cost(&mut self, is_scheduled: bool) -> &mut usize {
+        if is_scheduled { &mut self.scheduled_cost } else { &mut self.unscheduled_cost }
+    }
+}

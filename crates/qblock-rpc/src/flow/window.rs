@@ -1,0 +1,44 @@
+//! A limit on the cost in flight that follows the queueing delay which it causes.
+
+use std::time::Duration;
+
+/// The window of a new or lightly used path. It admits one stripe.
+pub(super) const INITIAL_WINDOW_BYTES: usize = 1 << 20;
+pub(super) const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// Queueing delay that keeps a disk or a link busy. See `journal/flow-control.md`.
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(8);
+
+pub(super) struct AdaptiveWindow {
+    bytes: usize,
+    min_bytes: usize,
+}
+
+impl AdaptiveWindow {
+    pub fn new(min_bytes: usize) -> Self {
+        Self { bytes: INITIAL_WINDOW_BYTES, min_bytes }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Ends an interval with a mean queueing delay of `delay`, in which the window's users needed
+    /// up to `used_bytes`. Near the target it grows by `step_bytes`, so that competing windows
+    /// converge to the ratio of their steps.
+    pub fn adjust(&mut self, delay: Duration, used_bytes: usize, step_bytes: usize) {
+        let bytes = self.bytes;
+        let new_bytes = if delay > TARGET_DELAY {
+            // Half of the correction, because the next interval still contains the old queue.
+            let factor = (1.0 + TARGET_DELAY.div_duration_f64(delay)) / 2.0;
+            (bytes as f64 * factor) as usize
+        } else if used_bytes < bytes && bytes >= INITIAL_WINDOW_BYTES {
+            // No measurement supports an unused window, and a burst would fill it at once.
+            (bytes - bytes / 16).max(INITIAL_WINDOW_BYTES)
+        } else if delay < TARGET_DELAY / 2 {
+            bytes + step_bytes.max(bytes / 4)
+        } else {
+            bytes + step_bytes
+        };
+        self.bytes = new_bytes.clamp(self.min_bytes, MAX_WINDOW_BYTES);
+    }
+}
