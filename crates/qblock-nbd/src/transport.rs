@@ -27,6 +27,10 @@ pub fn poll_input(
     frame_bytes: Option<usize>,
 ) -> Poll<io::Result<usize>> {
     let missing_bytes = frame_bytes.map_or(MIN_READ_BYTES, |bytes| bytes - input.len());
+    if input.is_empty() {
+        // Once no request uses the buffer, its start is more likely to be cached than its rest.
+        let _ = input.try_reclaim(INPUT_BUFFER_BYTES);
+    }
     if input.capacity() - input.len() < missing_bytes {
         // The surplus receives the next header, which saves one system call per large frame.
         input.reserve((missing_bytes + MIN_READ_BYTES).max(INPUT_BUFFER_BYTES));

@@ -2,6 +2,7 @@
 
 mod block_status;
 mod export;
+mod memory_limit;
 mod negotiation;
 mod probe;
 mod reply;

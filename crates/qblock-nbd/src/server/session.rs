@@ -16,18 +16,17 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::task::coop::unconstrained;
 
 use super::export::SessionParameters;
+use super::memory_limit::MemoryAccount;
 use super::probe::Probe;
 use super::reply::{ReplyQueue, Response};
-use super::request::{Request, RequestDecoder, has_payload, is_modification, validate_request};
+use super::request::{Request, RequestDecoder, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
 use super::write_tracker::{TrackedConnection, WriteTracker};
 use crate::socket::{reregister_socket, wait_until_ready};
 use crate::transport::poll_input;
-use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader, command};
+use crate::wire::{RequestHeader, command};
 use crate::{BlockDevice, RequestError, Socket};
 
-/// A connection starts no request while its requests and unsent replies hold this much memory.
-const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 const MAX_IN_FLIGHT_REQUESTS: usize = 1024;
 
 type Completion = (RequestHeader, Result<Response, RequestError>);
@@ -40,7 +39,7 @@ pub struct Session {
     input_state: InputState,
     decoder: RequestDecoder,
     replies: ReplyQueue,
-    in_flight_bytes: usize,
+    memory: MemoryAccount,
 }
 
 enum InputState {
@@ -67,7 +66,7 @@ impl Session {
             input: BytesMut::new(),
             input_state: InputState::Open,
             decoder: RequestDecoder::default(),
-            in_flight_bytes: 0,
+            memory: MemoryAccount::new(),
         }
     }
 
@@ -142,7 +141,7 @@ impl Session {
                 }
                 match self.poll_request(context)? {
                     Poll::Ready(Some(request)) => {
-                        self.in_flight_bytes += count_payload_bytes(&request.header);
+                        self.memory.add_request(&request.header);
                         if connection.may_have_successor() && self.may_miss_hangup(&request) {
                             *probed_write = Some((start_request(request), Probe::new()));
                         } else {
@@ -153,13 +152,14 @@ impl Session {
                 }
             }
             while let Poll::Ready(Some((header, result))) = in_flight.poll_next_unpin(context) {
-                self.in_flight_bytes -= count_payload_bytes(&header);
+                self.memory.remove_request(&header);
                 self.replies.push_reply(&header, result);
             }
             let flush = self.replies.output.poll_flush(&mut self.stream, context)?;
+            let has_capacity = self.has_capacity(in_flight.len());
             match input_end {
                 Some(Poll::Ready(())) if in_flight.is_empty() => return flush.map(Ok),
-                None if probed_write.is_none() && self.has_capacity(in_flight.len()) => continue,
+                None if probed_write.is_none() && has_capacity => continue,
                 _ => {}
             }
             let is_open = input_end == Some(Poll::Pending) && !has_hangup(&mut self.stream);
@@ -176,9 +176,9 @@ impl Session {
             && matches!(get_socket(&mut self.stream), Socket::Left(_))
     }
 
-    fn has_capacity(&self, in_flight_count: usize) -> bool {
-        in_flight_count < MAX_IN_FLIGHT_REQUESTS
-            && self.in_flight_bytes + self.replies.output.count_bytes() < MAX_IN_FLIGHT_BYTES
+    fn has_capacity(&mut self, in_flight_count: usize) -> bool {
+        self.memory.update_capacity(self.replies.output.count_bytes())
+            && in_flight_count < MAX_IN_FLIGHT_REQUESTS
     }
 
     /// Returns the next request to start, or `None` if there will be no more.
@@ -221,10 +221,6 @@ impl Session {
 fn has_hangup(stream: &mut Stream) -> bool {
     let readiness = unconstrained(wait_until_ready(get_socket(stream), Interest::READABLE));
     matches!(readiness.now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
-}
-
-fn count_payload_bytes(header: &RequestHeader) -> usize {
-    if has_payload(header.command) { header.length.min(MAX_PAYLOAD_BYTES) as usize } else { 0 }
 }
 
 async fn execute_request(
