@@ -15,9 +15,8 @@ use crate::repair_debt::RepairProgress;
 
 /// Time for which a node reports a refusal. Nodes added meanwhile can have changed its prospects.
 const REFUSAL_REPORT_DURATION: Duration = Duration::from_mins(1);
-/// The record table counts as nearly full once less than this fraction is free. Copies alone take at
-/// most half of it.
-const FULL_TABLE_DIVISOR: u32 = 8;
+/// Rows for each slot of the capacity at which the node reports its table. They take 2% of the quota.
+const REPORTED_ROWS_PER_SLOT: u32 = 8;
 
 /// The latest write that the node refused with no reclamation expected, or after a long wait.
 #[derive(Clone, Copy)]
@@ -117,17 +116,20 @@ impl NodeContext {
         })
     }
 
-    fn describe_full_table(&self) -> Option<String> {
-        let SpaceUsage { row_count, max_row_count, .. } = self.store.get_usage();
-        (row_count > max_row_count - max_row_count / FULL_TABLE_DIVISOR).then(|| {
-            "tombstones have nearly filled the record table; delete clones or snapshots whose blocks \
-             were discarded, raise the quota, or start the stopped processes so that a purge can run"
-                .into()
+    fn describe_large_table(&self) -> Option<String> {
+        let SpaceUsage { row_count, capacity_slots, table_bytes, .. } = self.store.get_usage();
+        (row_count / REPORTED_ROWS_PER_SLOT > capacity_slots).then(|| {
+            format!(
+                "the records of discarded blocks take {}KiB of the quota; delete the clones or \
+                 snapshots whose blocks they hide, or start the stopped processes so that a purge can run",
+                table_bytes >> 10
+            )
         })
     }
 
     /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
+        self.store.probe_filesystem();
         let mut counters = BTreeMap::new();
         flatten_counters(String::new(), json!(*self.counters.borrow()), &mut counters);
         flatten_counters(String::new(), json!(self.store.get_counters()), &mut counters);
@@ -143,7 +145,7 @@ impl NodeContext {
             wait_reasons: (self.describe_repair_wait().into_iter())
                 .chain(self.describe_retention_wait())
                 .chain(self.describe_depleted_grant())
-                .chain(self.describe_full_table())
+                .chain(self.describe_large_table())
                 .chain(self.describe_insufficient_quota())
                 .collect(),
             needs_map: self.cluster.state().group_count() == 0,

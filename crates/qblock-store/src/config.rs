@@ -26,8 +26,8 @@ pub struct StoreConfig {
     pub reserve_share_slots: u32,
     /// Number of slots by which the data file grows at once.
     pub growth_step_slots: u32,
-    /// Rows that an empty store allocates if its quota has them. Only allocated rows can be promised
-    /// to partners, because another program may fill the filesystem.
+    /// Rows that an empty store allocates if its quota has them; the rest follow its first key. Only
+    /// allocated rows can be granted to partners, because another program may fill the filesystem.
     pub preallocated_rows: u32,
     /// Length of a key's chain of pending versions at which only resolution is still accepted.
     pub max_pending_versions: usize,

@@ -56,8 +56,12 @@ pub struct EntryCounts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceUsage {
     pub quota_bytes: u64,
+    /// The quota, or the files' length and the filesystem's free space if their sum is less.
+    pub effective_quota_bytes: u64,
     /// Total length of the store's files.
     pub file_bytes: u64,
+    /// The part of `file_bytes` that the record table takes.
+    pub table_bytes: u64,
     /// What the quota and the filesystem permit. After the quota is lowered, use can exceed it.
     pub capacity_slots: u32,
     pub required_slots: u32,
@@ -72,11 +76,11 @@ pub struct SpaceUsage {
     pub row_count: u32,
     /// Free rows that only the keys of partners may take.
     pub promised_row_count: u32,
-    /// The table's present length, and its limit.
+    /// The table's present length, and the length that it can reach without taking further slots.
     pub allocated_row_count: u32,
     pub max_row_count: u32,
-    /// Whether the filesystem, rather than the quota, limits `capacity_slots`.
-    pub is_filesystem_full: bool,
+    /// The length to which the table returns once it has few keys without payload.
+    pub base_row_count: u32,
 }
 
 impl SpaceUsage {

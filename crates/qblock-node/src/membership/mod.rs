@@ -16,6 +16,7 @@ mod identity;
 mod join;
 mod metadata;
 mod outcome;
+mod parent_blocks;
 mod partners;
 mod planner;
 mod probe;

@@ -20,6 +20,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
 use super::health::{MemberHealth, get_member_health};
+use super::parent_blocks::ParentBlocks;
 use super::{Membership, retry_on_timeout, save_witnesses};
 use crate::context::NodeContext;
 use crate::entries::MUTATION_BATCH_SIZE;
@@ -46,6 +47,7 @@ fn find_candidate(
     volume: &VolumeEntry,
     key: BlockKey,
     layers: &[(LayerId, BlockState)],
+    is_parent_zero: bool,
 ) -> Option<PurgeCandidate> {
     let &(_, BlockState { prepared, ballot, record, is_committed, .. }) =
         layers.iter().find(|&&(layer_id, _)| layer_id == key.layer_id)?;
@@ -53,7 +55,7 @@ fn find_candidate(
         RecordKind::Payload => false,
         RecordKind::Absent => true,
         RecordKind::Tombstone => {
-            volume.parent.is_none()
+            (volume.parent.is_none() || is_parent_zero)
                 && (layers.iter().filter(|&&(layer_id, _)| layer_id < key.layer_id)).all(
                     |(_, lower)| lower.is_committed && lower.record.kind != RecordKind::Payload,
                 )
@@ -67,19 +69,23 @@ fn find_candidate(
             == (record.version.attach_epoch, record.version.sequence);
     let is_settled = is_committed && prepared <= ballot && volume.unclean_epoch.is_none();
     (hides_nothing && outranks_no_write && is_settled && key.layer_id <= volume.head_layer_id)
-        .then_some(PurgeCandidate { key, ballot, fence: volume.attach_epoch })
+        .then_some(PurgeCandidate { key, ballot, fence: volume.attach_epoch, is_parent_zero })
 }
 
-fn find_local_candidate(node: &NodeContext, key: BlockKey) -> Option<PurgeCandidate> {
+fn find_local_candidate(
+    node: &NodeContext,
+    key: BlockKey,
+    is_parent_zero: bool,
+) -> Option<PurgeCandidate> {
     let layers = node.store.get_layers(key.volume_id, key.block_index);
-    find_candidate(node.cluster.state().get_volume(key.volume_id)?, key, &layers)
+    find_candidate(node.cluster.state().get_volume(key.volume_id)?, key, &layers, is_parent_zero)
 }
 
 fn is_purgeable(node: &NodeContext, batch: &PurgeBatch, candidate: PurgeCandidate) -> bool {
     let group_id = node.compute_group_id(candidate.key);
     group_id == batch.group_id
         && node.is_voting_in(GroupHeader { group_id, group_epoch: batch.group_epoch })
-        && find_local_candidate(node, candidate.key) == Some(candidate)
+        && find_local_candidate(node, candidate.key, candidate.is_parent_zero) == Some(candidate)
 }
 
 pub(super) async fn handle_confirm_purge(
@@ -123,21 +129,20 @@ fn count_records_without_payload(counts: EntryCounts) -> u32 {
 }
 
 impl Membership {
-    /// Returns whether records without payload threaten to take the table rows that slots need.
+    /// Returns whether records without payload are about to make the table take the space of slots.
     pub(super) fn is_purge_urgent(&self) -> bool {
-        let usage = self.store.get_usage();
-        let spare_row_count =
-            usage.max_row_count.saturating_sub(usage.capacity_slots).min(usage.capacity_slots);
+        let capacity_slots = self.store.get_usage().capacity_slots;
         let record_count = count_records_without_payload(self.store.get_required_counts());
         self.unpurgeable_count.update(|count| count.min(record_count));
-        record_count > spare_row_count / 2
-            && record_count - self.unpurgeable_count.get() > spare_row_count / 8
+        record_count > capacity_slots / 2
+            && record_count - self.unpurgeable_count.get() > capacity_slots / 8
     }
 }
 
 /// Purges a third of this node's groups once per `purge_interval`, and all of them when urgent.
 pub(super) async fn run_purges(node: Rc<NodeContext>) {
     let membership = &node.membership;
+    let mut parent_blocks = ParentBlocks::default();
     let mut periodic_time = Instant::now() + node.add_jitter(membership.config.purge_interval);
     loop {
         membership.wakeups.purge.notified().await;
@@ -148,7 +153,7 @@ pub(super) async fn run_purges(node: Rc<NodeContext>) {
         let record_count = count_records_without_payload(node.store.get_required_counts());
         let purged_count = node.store.get_counters().drops.purged;
         let start_time = Instant::now();
-        let is_complete = purge_groups(&node, is_urgent).await;
+        let is_complete = purge_groups(&node, is_urgent, &mut parent_blocks).await;
         let purged_count = (node.store.get_counters().drops.purged - purged_count) as u32;
         // An attempt is also incomplete if another member has purged the same records first.
         if !is_complete && purged_count <= record_count / 4 {
@@ -163,7 +168,11 @@ pub(super) async fn run_purges(node: Rc<NodeContext>) {
 }
 
 /// Returns whether every candidate was confirmed and its purge requested.
-async fn purge_groups(node: &NodeContext, is_urgent: bool) -> bool {
+async fn purge_groups(
+    node: &NodeContext,
+    is_urgent: bool,
+    parent_blocks: &mut ParentBlocks,
+) -> bool {
     let group_ids: Vec<_> = (node.membership.groups.borrow().iter())
         .filter(|(group_id, group)| {
             let coordinator = group.members[group_id.get() as usize % REPLICA_COUNT];
@@ -174,7 +183,7 @@ async fn purge_groups(node: &NodeContext, is_urgent: bool) -> bool {
         .collect();
     let (mut confirmed_groups, mut candidate_count, mut is_complete) = (Vec::new(), 0, true);
     for group_id in group_ids {
-        let Some(confirmed) = confirm_group(node, group_id).await else {
+        let Some(confirmed) = confirm_group(node, group_id, parent_blocks).await else {
             is_complete = false;
             continue;
         };
@@ -197,16 +206,27 @@ fn get_purgeable_group(node: &NodeContext, group_id: GroupId) -> Option<GroupEnt
 }
 
 /// Returns the candidates that all three members durably hold, or `None` if one is unavailable.
-async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<ConfirmedGroup> {
+async fn confirm_group(
+    node: &NodeContext,
+    group_id: GroupId,
+    parent_blocks: &mut ParentBlocks,
+) -> Option<ConfirmedGroup> {
     let group = get_purgeable_group(node, group_id)?;
     let (mut local_candidates, mut has_unclean_record) = (Vec::new(), false);
+    let mut clone_candidates = Vec::new();
     let visit = |key: BlockKey, state: BlockState| {
         if state.record.kind != RecordKind::Payload {
-            local_candidates.extend(find_local_candidate(node, key));
+            match find_local_candidate(node, key, false) {
+                Some(candidate) => local_candidates.push(candidate),
+                None => clone_candidates.extend(find_local_candidate(node, key, true)),
+            }
             has_unclean_record |= node.get_unclean_epoch(key.volume_id).is_some();
         }
     };
     node.visit_entries(&Scope::Group(group_id), visit).await;
+    let are_parents_read =
+        parent_blocks.retain_zero_blocks(&node.cluster, &mut clone_candidates).await;
+    local_candidates.append(&mut clone_candidates);
     node.wait_until_marks_durable().await;
 
     let mut candidates = Vec::new();
@@ -222,7 +242,8 @@ async fn confirm_group(node: &NodeContext, group_id: GroupId) -> Option<Confirme
         }
         candidates.append(&mut request.0.candidates);
     }
-    let is_complete = candidates.len() == local_candidates.len() && !has_unclean_record;
+    let is_complete =
+        candidates.len() == local_candidates.len() && !has_unclean_record && are_parents_read;
     Some(ConfirmedGroup { group_id, group, candidates, is_complete })
 }
 
@@ -302,7 +323,7 @@ mod tests {
         let mut layers = vec![(HEAD_LAYER_ID, head)];
         layers.extend(lower.map(|lower| (LayerId::ZERO, lower)));
         let key = BlockKey { volume_id, block_index, layer_id: HEAD_LAYER_ID };
-        find_candidate(volume, key, &layers).is_some()
+        find_candidate(volume, key, &layers, false).is_some()
     }
 
     #[test]

@@ -47,12 +47,14 @@ struct Delivery {
 /// Returns the rows for all grants together, if `withheld_count` free rows are not available.
 ///
 /// Each key can be charged to both other members, so two thirds let them create as many as this
-/// node can. It keeps more, up to half, for its free slots.
+/// node can. It grants up to eight ninths if they need those to fill its free slots.
 fn count_grantable_rows(usage: &SpaceUsage, withheld_count: u32) -> u32 {
     let used_count = (usage.row_count + usage.retained_slots).saturating_add(withheld_count);
-    let free_count = usage.max_row_count.saturating_sub(used_count);
-    let own_count = usage.capacity_slots.saturating_sub(usage.required_slots).min(free_count / 2);
-    (usage.allocated_row_count.saturating_sub(used_count) / 3 * 2).min(free_count - own_count)
+    let free_count = usage.allocated_row_count.saturating_sub(used_count);
+    let free_slots = usage.capacity_slots.saturating_sub(usage.required_slots);
+    // Granted rows beyond the base length would keep the table from shrinking.
+    let base_count = free_count.min(usage.base_row_count.saturating_sub(usage.required_slots));
+    (2 * free_slots).clamp(base_count / 3 * 2, free_count - free_count.div_ceil(9))
 }
 
 impl NodeContext {
@@ -69,10 +71,11 @@ impl NodeContext {
         }
     }
 
-    /// Returns whether the table limits new blocks, and lower grants or a confirmation can help.
+    /// Returns whether the table limits new blocks, and growth, lower grants or a confirmation can help.
     pub fn is_row_release_expected(&self) -> bool {
         self.store.count_spare_rows() == 0
-            && self.count_recoverable_rows() > self.config.store.reserve_share_slots
+            && (self.store.is_table_growing()
+                || self.count_recoverable_rows() > self.config.store.reserve_share_slots)
     }
 
     /// Returns the free rows that depend on no absent partner.

@@ -33,7 +33,7 @@ pub const RESERVE_SLOTS: u32 = 12;
 
 pub struct TestCluster {
     network: MemoryNetwork,
-    nodes: Vec<Node>,
+    pub nodes: Vec<Node>,
     disks: Vec<MemoryDisk>,
     servers: Vec<JoinHandle<()>>,
     connections: Vec<Connection>,

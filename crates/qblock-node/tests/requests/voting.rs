@@ -185,8 +185,10 @@ fn rejects_write_back_below_fence() {
 fn refuses_new_tombstone_when_all_free_rows_are_promised() {
     run_test(32, async |cluster| {
         [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
-        let usage = cluster.get_usage(0);
-        let spare_count = usage.max_row_count - usage.promised_row_count;
+        // The table would otherwise take the space of free slots.
+        let store = cluster.nodes[0].store();
+        let _slots = store.reserve(qblock_store::SpaceClass::NewBlock, 20).await.unwrap();
+        let spare_count = store.count_spare_rows();
         let send_tombstone = async |block_index, stored_epoch| {
             let mut proposal = cluster.create_proposal(block_index, 1);
             proposal.record.kind = RecordKind::Tombstone;

@@ -196,6 +196,8 @@ pub struct PurgeCandidate {
     pub ballot: Ballot,
     /// The volume's attach epoch. Every member must have exactly this fence in both phases.
     pub fence: AttachEpoch,
+    /// Whether the sender has read zeros for the block from the volume's parent snapshot.
+    pub is_parent_zero: bool,
 }
 
 /// Asks a member which of the candidates it durably holds and could purge (R10). It confirms none

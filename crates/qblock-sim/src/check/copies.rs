@@ -5,7 +5,7 @@ use std::mem;
 use std::rc::Rc;
 
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, ClusterState, GroupEpoch, LayerId, Member, PayloadStatus,
+    Ballot, BlockKey, BlockState, ClusterState, GroupEpoch, LayerId, Member, Parent, PayloadStatus,
     QUORUM_SIZE, Record, RecordKind, Version,
 };
 use qblock_store::{DropCounts, LogSequence};
@@ -279,6 +279,25 @@ impl CopyMonitor {
         catalog
             .get_volume(key.volume_id)
             .is_some_and(|volume| volume.is_reachable(key.layer_id, &hiding_layer_ids))
+    }
+
+    /// Returns whether the parent snapshot of `key`'s volume has a payload for its block.
+    pub(super) fn has_parent_payload(&self, catalog: &ClusterState, key: BlockKey) -> bool {
+        let parent = catalog.get_volume(key.volume_id).and_then(|volume| volume.parent);
+        let Some(Parent { volume_id, layer_id }) = parent else { return false };
+        let (Some(volume), top_key) =
+            (catalog.get_volume(volume_id), BlockKey { volume_id, layer_id, ..key })
+        else {
+            return false;
+        };
+        (self.keys.range(BlockKey { layer_id: LayerId::ZERO, ..top_key }..=top_key).rev())
+            .filter(|(key, _)| volume.is_in_chain(key.layer_id, layer_id))
+            .filter_map(|(_, history)| Some(history.committed?.0.kind))
+            .find(|&kind| kind != RecordKind::Absent)
+            .map_or_else(
+                || self.has_parent_payload(catalog, top_key),
+                |kind| kind == RecordKind::Payload,
+            )
     }
 
     /// Iterates over the committed payload records that a read can reach.

@@ -192,7 +192,7 @@ impl Cluster {
                 volume.is_reachable(key.layer_id, &hiding_layer_ids),
                 "{name} keeps unreachable {key}: {state:?}"
             );
-            let has_lower_data = volume.parent.is_some()
+            let has_lower_data = self.copies.borrow().has_parent_payload(&catalog, key)
                 || layers.iter().any(|(layer_id, state)| {
                     state.record.kind == RecordKind::Payload
                         && volume.is_in_chain(*layer_id, key.layer_id)

@@ -68,31 +68,24 @@ fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge()
 }
 
 #[test]
-fn refuses_new_blocks_only_while_controller_outage_prevents_purge() {
+fn writes_and_discards_20_times_capacity_without_controllers() {
     let options = ClusterOptions { node_slot_counts: vec![48; 3], ..ClusterOptions::default() };
     Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
-        write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
+        let value = write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
         kill_controllers(&cluster);
 
-        let mut block_index = 0;
-        let error = loop {
-            match cluster.write(WRITER, VOLUME, get_first_page(block_index)).await {
-                Ok(_) => discard_block(&cluster, VOLUME, block_index).await,
-                Err(error) => break error,
-            }
-            block_index += 1;
-        };
+        for block_index in 0..20 * 48 {
+            write_block(&cluster, block_index).await;
+            discard_block(&cluster, VOLUME, block_index).await;
+        }
 
-        assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
         let usage = get_usage(&cluster, "node-0");
-        assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
-        assert!(cluster.list_running_nodes().iter().any(|node| node.get_report().is_out_of_space));
-        let value = write_block(&cluster, LIVE_BLOCK_INDEXES.start).await;
+        assert_eq!(usage.row_count, 20 * 48 + 1);
+        assert!(usage.file_bytes <= usage.quota_bytes, "usage={usage:?}");
         assert_live_values(&cluster, &[value]).await;
-        discard_block(&cluster, VOLUME, LIVE_BLOCK_INDEXES.start).await;
         cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
-        write_block(&cluster, block_index).await;
+        wait_until_true(|| get_usage(&cluster, "node-0").row_count == 1).await;
     });
 }
 

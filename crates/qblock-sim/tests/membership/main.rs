@@ -3,6 +3,7 @@
 mod admission;
 mod catch_up;
 mod change;
+mod clones;
 mod damaged_write;
 mod full_member;
 mod full_table;

@@ -196,22 +196,24 @@ fn writes_and_discards_many_tables_of_keys_while_absent_member_is_replaced() {
                 cluster.discard(WRITER, VOLUME, pages).await.unwrap();
             }
 
-            assert!(sum_counters(&cluster, "drops_purged") > 3000);
+            wait_until_true(|| sum_counters(&cluster, "drops_purged") > 3000).await;
         });
     }
 }
 
 #[test]
-fn renews_grants_until_hiding_discards_have_filled_table() {
-    let options = ClusterOptions { node_slot_counts: vec![48; 3], ..Default::default() };
+fn renews_grants_until_hiding_discards_have_filled_disks() {
+    let options = ClusterOptions { node_slot_counts: vec![45; 3], ..Default::default() };
     Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         cluster.write(WRITER, VOLUME, 0..30 * PAGES_PER_BLOCK as u64).await.unwrap();
         let command = VolumeCommand::CreateSnapshot { snapshot_name: "golden".into() };
         cluster.administer_volume(VOLUME, command).await.unwrap();
 
+        let mut clone_names = Vec::new();
         'clones: for clone_index in 0.. {
             let clone_name = format!("clone-{clone_index}");
+            clone_names.push(clone_name.clone());
             let command = VolumeCommand::Clone {
                 snapshot_name: "golden".into(),
                 clone_name: clone_name.clone(),
@@ -229,15 +231,16 @@ fn renews_grants_until_hiding_discards_have_filled_table() {
 
         let usage = get_usage(&cluster, "node-0");
         assert!(usage.row_count >= usage.max_row_count * 9 / 10, "usage={usage:?}");
-        wait_for_reason(&cluster, "tombstones have nearly filled the record table").await;
+        assert_eq!(usage.capacity_slots, 30 + 12, "only the recovery reserve is free");
+        wait_for_reason(&cluster, "records of discarded blocks take").await;
 
-        for clone_name in ["clone-0", "clone-1"] {
+        for clone_name in &clone_names {
             let command = VolumeCommand::Delete { is_forced: true };
             cluster.administer_volume(clone_name, command).await.unwrap();
         }
-        wait_until_true(|| get_usage(&cluster, "node-0").row_count + 60 <= usage.row_count).await;
+        wait_until_true(|| get_usage(&cluster, "node-0").capacity_slots == 45).await;
         let reasons = cluster.get_node("node-0").unwrap().get_report().wait_reasons;
-        assert!(!reasons.iter().any(|reason| reason.contains("tombstones")), "reasons={reasons:?}");
+        assert!(!reasons.iter().any(|reason| reason.contains("discarded")), "reasons={reasons:?}");
         write_block(&cluster, 30).await;
     });
 }

@@ -128,26 +128,25 @@ fn stops_repair_at_its_limit_and_exceeds_it_only_for_last_copies() {
             let quota_bytes = cluster.compute_quota_bytes(slot_count);
             cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
         };
-        // The record table does not shrink, and takes the space of one slot.
-        set_quota(41).await;
+        set_quota(40).await;
         wait_until_equal(
             || cluster.get_node("node-2").unwrap().store().get_usage().capacity_slots,
             40,
         )
         .await;
         cluster.kill_process("node-2");
-        write_blocks(&cluster, 0..60).await;
+        write_blocks(&cluster, 0..40).await;
 
         cluster.start_process("node-2");
         sleep(Duration::from_secs(30)).await;
         assert_eq!(count_required_slots(&cluster, "node-2"), Some(30));
-        assert_eq!(cluster.get_node("node-2").unwrap().get_report().repair_backlog_count, 30);
+        assert_eq!(cluster.get_node("node-2").unwrap().get_report().repair_backlog_count, 10);
 
         cluster.kill_process("node-1");
         sleep(Duration::from_secs(30)).await;
         assert_eq!(count_required_slots(&cluster, "node-2"), Some(32));
         assert_eq!(get_counters(&cluster, "node-2").repaired_last_copy_count, 2);
-        cluster.read(READER, VOLUME, convert_to_pages(0..60)).await.unwrap();
+        cluster.read(READER, VOLUME, convert_to_pages(0..40)).await.unwrap();
 
         cluster.start_process("node-1");
         set_quota(100).await;

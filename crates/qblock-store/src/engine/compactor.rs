@@ -23,6 +23,7 @@ impl Engine {
             while !self.state().is_compaction_due() {
                 self.signals.compactor.notified().await;
             }
+            let _guard = self.compaction_lock.lock().await;
             self.compact_log().await?;
         }
     }

@@ -14,6 +14,7 @@ mod row_restorer;
 mod store_file;
 #[cfg(feature = "synthetic")]
 pub(crate) mod synthetic;
+mod table_shrinker;
 mod unreadable_pages;
 
 use std::cell::{Ref, RefCell};
@@ -47,6 +48,7 @@ struct Signals {
     compactor: Notify,
     grower: Notify,
     shrinker: Notify,
+    table_shrinker: Notify,
     recounter: Notify,
     row_restorer: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
@@ -62,6 +64,8 @@ pub(crate) struct Engine {
     superblock: Mutex<Superblock>,
     /// Held during a change of a file's length.
     resize_lock: Mutex<()>,
+    /// Held during a compaction pass.
+    compaction_lock: Mutex<()>,
     /// Held, by page index modulo their count, from the read of a table page to its cache update.
     table_locks: Vec<Mutex<()>>,
     signals: Signals,
@@ -88,6 +92,7 @@ impl Engine {
         tasks.spawn_local(Rc::clone(self).run_compactor());
         tasks.spawn_local(Rc::clone(self).run_grower());
         tasks.spawn_local(Rc::clone(self).run_shrinker());
+        tasks.spawn_local(Rc::clone(self).run_table_shrinker());
         tasks.spawn_local(Rc::clone(self).run_recounter());
         tasks.spawn_local(Rc::clone(self).run_row_restorer());
         tasks
@@ -101,11 +106,13 @@ impl Engine {
     pub fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut state = self.state.borrow_mut();
         let result = update(&mut state);
+        state.raise_table_share();
         for (has_work, signal) in [
             (state.log.needs_proof(state.log.get_last_sequence()), &self.signals.log_writer),
             (state.is_compaction_due(), &self.signals.compactor),
             (state.plan_growth().is_some(), &self.signals.grower),
             (state.is_above_quota(), &self.signals.shrinker),
+            (state.plan_table_shrink().is_some(), &self.signals.table_shrinker),
         ] {
             if has_work {
                 signal.notify_one();

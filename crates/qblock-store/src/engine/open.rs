@@ -84,6 +84,7 @@ pub(crate) async fn open_engine(
         state: RefCell::new(loaded.state),
         superblock: Mutex::new(superblock),
         resize_lock: Mutex::default(),
+        compaction_lock: Mutex::default(),
         table_locks: (0..TABLE_LOCK_COUNT).map(|_| Mutex::default()).collect(),
         signals: Signals::default(),
     });

@@ -5,44 +5,63 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::{BLOCK_BYTES, PageMask};
+use qblock_protocol::PageMask;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::Engine;
 use crate::format::{Layout, SlotIndex};
 use crate::index::{CopyKey, Entry};
-use crate::state::{Growth, ReadMode};
+use crate::state::{Growth, ReadMode, State};
 use crate::{SpaceClass, StoreFailed};
 
 /// Interval between probes of a full filesystem, and between attempts to shrink further.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Pause between the steps of a truncation, each of which blocks all I/O on the file.
 const TRUNCATION_INTERVAL: Duration = Duration::from_millis(10);
+/// Limits the preallocation of a large table to 50 MiB/s.
+const PREALLOCATION_INTERVAL: Duration = Duration::from_millis(20);
 const MIN_TRUNCATION_STEP_SLOTS: u32 = 64;
 const MAX_CONCURRENT_MOVES: usize = 8;
 
 impl Engine {
     pub(super) async fn run_grower(self: Rc<Self>) -> Result<(), StoreFailed> {
-        let step_bytes = u64::from(self.config.growth_step_slots) * BLOCK_BYTES as u64;
         loop {
             while self.grow_file().await? {
                 self.signals.progress.notify_waiters();
+                self.pace_preallocation().await;
             }
-            let is_filesystem_full = self.update_state(|state| {
+            let is_growth_refused = self.update_state(|state| {
                 (state.space.awaited_slots, state.space.awaited_rows) = (0, 0);
-                state.space.is_filesystem_full
+                state.space.is_growth_refused
             });
             // A waiter's demand can also end without growth, when another reservation is dropped.
             self.signals.progress.notify_waiters();
-            if !is_filesystem_full {
+            if is_growth_refused {
+                sleep(RETRY_INTERVAL).await;
+                self.probe_filesystem();
+            } else {
                 self.signals.grower.notified().await;
-                continue;
             }
-            sleep(RETRY_INTERVAL).await;
-            if self.disk.get_available_bytes().is_ok_and(|bytes| bytes >= step_bytes) {
-                self.state.borrow_mut().space.is_filesystem_full = false;
-            }
+        }
+    }
+
+    /// Waits before a step that only adds rows to a table that has its initial ones.
+    async fn pace_preallocation(&self) {
+        let growth = self.state().plan_growth();
+        if matches!(growth, Some(Growth::TablePreallocation { row_count })
+            if row_count > self.config.preallocated_rows)
+        {
+            sleep(PREALLOCATION_INTERVAL).await;
+        }
+    }
+
+    /// Applies the filesystem's free space to the capacity, unless a file is changing its length.
+    pub fn probe_filesystem(&self) {
+        if let Ok(_guard) = self.resize_lock.try_lock()
+            && let Ok(available_bytes) = self.disk.get_available_bytes()
+        {
+            self.update_state(|state| state.set_filesystem_available_bytes(available_bytes));
         }
     }
 
@@ -59,16 +78,19 @@ impl Engine {
             while self.truncate_free_slots().await? {
                 sleep(TRUNCATION_INTERVAL).await;
             }
-            sleep(RETRY_INTERVAL).await;
+            if self.state().is_above_quota() {
+                sleep(RETRY_INTERVAL).await;
+            }
         }
     }
 
     /// Performs one step of growth. Returns `false` if none is needed or possible.
     pub(super) async fn grow_file(&self) -> Result<bool, StoreFailed> {
+        self.probe_filesystem();
         let _guard = self.resize_lock.lock().await;
         let Some(growth) = self.state().plan_growth() else { return Ok(false) };
         let (file, old_bytes, result) = match growth {
-            Growth::Table { row_count } => {
+            Growth::Table { row_count } | Growth::TablePreallocation { row_count } => {
                 let old_count = self.state().rows.capacity();
                 let result = self.files.append_free_rows(old_count..row_count).await;
                 (&self.files.table, Layout::compute_table_bytes(old_count), result)
@@ -83,14 +105,16 @@ impl Engine {
         };
         if result.as_ref().is_err_and(is_out_of_space) {
             tracing::warn!(?growth, "the filesystem is full and now limits the node's capacity");
-            self.state.borrow_mut().space.is_filesystem_full = true;
+            self.update_state(State::record_refused_growth);
             self.check_io("file truncation", file.set_length(old_bytes).await)?;
             return Ok(true);
         }
         self.check_io("file extension", result)?;
         self.check_io("sync of a file extension", file.sync().await)?;
         self.update_superblock(|superblock| match growth {
-            Growth::Table { row_count } => superblock.row_count = row_count,
+            Growth::Table { row_count } | Growth::TablePreallocation { row_count } => {
+                superblock.row_count = row_count;
+            }
             Growth::Data { slot_count } => superblock.slot_count = slot_count,
         })
         .await?;
@@ -169,6 +193,7 @@ impl Engine {
         self.update_superblock(|superblock| superblock.slot_count = slot_count).await?;
         let length_bytes = self.files.layout.compute_data_bytes(slot_count);
         self.check_io("file truncation", self.files.data.set_length(length_bytes).await)?;
+        self.signals.grower.notify_one();
         Ok(true)
     }
 }

@@ -15,7 +15,7 @@ const ROWS_PER_SLOT: u32 = 2;
 /// The first 1 GiB of slots has a third row, so that partners can fill them all during an outage.
 const MAX_THIRD_ROWS: u32 = 1 << 14;
 /// Part of the quota that is left for the data directory itself and the process's lock file.
-const DIRECTORY_BYTES: u64 = 2 * PAGE_BYTES as u64;
+pub(crate) const DIRECTORY_BYTES: u64 = 2 * PAGE_BYTES as u64;
 /// 64 TiB, which keeps sums of row and slot counts within `u32`.
 const MAX_SLOT_COUNT: u32 = 1 << 30;
 
@@ -90,8 +90,8 @@ impl Layout {
             .next_multiple_of(ROWS_PER_PAGE)
     }
 
-    /// Returns the quota for `slot_count` slots with their rows. The table never shrinks, so it takes
-    /// at least its present `row_count`.
+    /// Returns the quota for `slot_count` slots with their rows. The table takes at least
+    /// `row_count` rows.
     pub fn compute_quota_bytes(self, slot_count: u32, row_count: u32) -> u64 {
         self.compute_data_bytes(slot_count)
             + Self::compute_table_bytes(Self::compute_row_count(slot_count).max(row_count))

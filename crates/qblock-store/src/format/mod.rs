@@ -20,7 +20,7 @@ pub(crate) use checksums::Checksums;
 pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameHeader, PAGE_DATA_BYTES};
 pub(crate) use frame_scanner::{FrameScanner, LogEnd};
 pub use layout::SUPERBLOCK_AREA_BYTES;
-pub(crate) use layout::{Layout, RowIndex, SlotIndex};
+pub(crate) use layout::{DIRECTORY_BYTES, Layout, RowIndex, SlotIndex};
 pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLocation};
 pub(crate) use log_extents::LogExtents;
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};

@@ -43,7 +43,8 @@ impl Allocator {
     }
 
     pub fn is_used(&self, index: u32) -> bool {
-        self.words[(index / WORD_BITS) as usize] >> (index % WORD_BITS) & 1 != 0
+        let word = self.words.get((index / WORD_BITS) as usize);
+        word.is_some_and(|word| word >> (index % WORD_BITS) & 1 != 0)
     }
 
     pub fn count_free(&self) -> u32 {

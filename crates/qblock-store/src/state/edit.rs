@@ -94,6 +94,38 @@ impl State {
         }
     }
 
+    /// Moves a copy to the lowest free row, if it still equals `expected` and has no pending version.
+    ///
+    /// `block` is the content of its slot. It is stored again, because the log refers to the
+    /// checksums and the unwritten patches of a slot by its row.
+    pub fn move_row(
+        &mut self,
+        copy_key: CopyKey,
+        expected: &Entry,
+        block: Option<&Pages>,
+        reservation: &mut Reservation,
+    ) -> Result<(), WriteError> {
+        let mut edit = self.start_edit(copy_key)?;
+        let Entry { row_index: old_row, base, slot_index, .. } = edit.new;
+        let is_unchanged = edit.old.is_some()
+            && edit.new.pending.is_empty()
+            && (base, slot_index) == (expected.base, expected.slot_index);
+        let new_row = self.rows.find_lowest_free().map(RowIndex);
+        let Some(new_row) = new_row.filter(|&row| is_unchanged && row < old_row) else {
+            return Ok(());
+        };
+        if let Some(block) = block {
+            let payload = self.store_block(copy_key.key, block, reservation)?;
+            edit.replace_base_payload(payload);
+        }
+        edit.new.row_index = new_row;
+        self.apply_edit(edit);
+        self.allocate_row(new_row);
+        self.log.append(LogEntry::ClearRow { row_index: old_row });
+        self.free_row(old_row);
+        Ok(())
+    }
+
     /// Logs the header of `entry`'s row, and `checksums` as a change to its checksums.
     pub fn log_row(&mut self, copy_key: CopyKey, entry: &Entry, checksums: Checksums) {
         let CopyKey { key, is_cached } = copy_key;
@@ -104,7 +136,8 @@ impl State {
     fn log_row_change(&mut self, edit: &Edit) {
         let key = edit.copy_key.key;
         let Entry { row_index, base: state, slot_index, .. } = edit.new;
-        if edit.old.as_ref().is_some_and(|old| (old.base, old.slot_index) == (state, slot_index)) {
+        let old = edit.old.as_ref().map(|old| (old.row_index, old.base, old.slot_index));
+        if old == Some((row_index, state, slot_index)) {
             return;
         }
         let payload = edit.successor.as_ref().map(|successor| &successor.payload);

@@ -10,6 +10,7 @@ mod loader;
 mod log;
 mod mutation;
 mod overlay;
+mod quota;
 mod read;
 mod row_map;
 mod rows;

@@ -1,17 +1,27 @@
-//! Admission to the record table, and the length that the table requires.
+//! Admission to the record table, and the table's share of the quota.
 //!
 //! A key that another member holds may take any free row, because R16 has kept one for it. Every
-//! other key must leave the promised and reserved rows free.
+//! other key must leave the granted and reserved rows free. Rows and slots share the quota: a table
+//! that lacks free rows takes the space of free slots. See `journal/rows-and-slots.md`.
 
 use super::State;
 use super::space::HEADROOM_STEPS;
-use crate::format::{Layout, ROWS_PER_PAGE};
+use crate::SpaceClass;
+use crate::format::{Layout, ROWS_PER_PAGE, ROWS_PER_SEGMENT};
 
 /// Rows by which the table grows at most at once: 1 MiB.
 const MAX_GROWTH_ROWS: u32 = 256 * ROWS_PER_PAGE;
+/// Rows that fit in the space of one slot, beside a page of the row map.
+const ROWS_PER_FREED_SLOT: u32 = 15 * ROWS_PER_PAGE;
+/// The table takes this fraction of the slots beyond its need, because each step can move blocks.
+const SLOTS_PER_EXTRA_SLOT: u32 = 16384;
+/// The table shrinks once it exceeds its need by twice this fraction, and keeps one such margin.
+const SHRINK_MARGIN_DIVISOR: u32 = 32;
+/// Rows beyond those of the slots. Their keys take about 6 GiB of memory, and cover 16 TiB.
+const MAX_EXTRA_ROWS: u32 = 1 << 28;
 
 impl State {
-    /// Returns `false`, and has the table grow, if it lacks `row_count` rows and can still grow.
+    /// Returns `false`, and has the table grow, if it lacks `row_count` rows and can grow now.
     pub fn request_rows(&mut self, row_count: u32) -> bool {
         let is_ready = self.count_spare_rows() >= row_count
             || self.rows.capacity() == self.get_max_row_count();
@@ -21,12 +31,12 @@ impl State {
         is_ready
     }
 
-    /// Returns the allocated rows that are free, and neither promised nor reserved.
+    /// Returns the allocated rows that are free, and neither granted nor reserved.
     pub fn count_spare_rows(&self) -> u32 {
         self.rows.capacity().saturating_sub(self.count_admitted_rows())
     }
 
-    /// Returns the spare rows that the table has once it has grown to its limit.
+    /// Returns the spare rows that the table has once it has grown to its present limit.
     pub(super) fn count_available_rows(&self) -> u32 {
         self.get_max_row_count().saturating_sub(self.count_admitted_rows())
     }
@@ -36,7 +46,7 @@ impl State {
         // Overwrites have their rows already.
         let reserved_rows = totals.reserved_slots.get() - totals.overwrite_slots.get();
         (self.rows.used_count() + reserved_rows + self.space.retained_slots)
-            .saturating_add(self.space.promised_rows)
+            .saturating_add(self.space.promised_rows.unwrap_or(0))
     }
 
     /// Returns the rows that present demand and a data file of `slot_count` slots require.
@@ -49,11 +59,12 @@ impl State {
             .max(MAX_GROWTH_ROWS)
     }
 
-    /// Returns the rows with which the node can promise each partner about as many as it uses.
+    /// Only allocated rows can be granted, so a store that is in use allocates all of them.
     pub(super) fn count_preallocated_rows(&self) -> u32 {
-        let slot_count = (2 * self.slots.allocator.capacity()).min(self.space.quota_slots);
-        Layout::compute_row_count(slot_count)
-            .max(self.config.preallocated_rows.next_multiple_of(ROWS_PER_PAGE))
+        match self.rows.used_count() {
+            0 => self.config.preallocated_rows.next_multiple_of(ROWS_PER_PAGE),
+            _ => u32::MAX,
+        }
     }
 
     /// Returns the table's next length on its way to `row_count`, if it can grow.
@@ -62,10 +73,73 @@ impl State {
         Some(row_count.min(max_count)).filter(|&row_count| row_count > self.rows.capacity())
     }
 
+    /// Returns the rows with which the partners can fill the free slots while this node is down.
+    ///
+    /// Both other members spend a granted row on each key. The last quarter is for the node's own
+    /// keys until the grants have been lowered.
+    fn count_needed_rows(&self) -> u32 {
+        let required = self.index.totals().required;
+        let free_slots = self.space.quota_slots.saturating_sub(required.slot_count);
+        let unreserved_slots = free_slots.saturating_sub(self.space.totals.reserved_slots.get());
+        let spare_count = unreserved_slots / 16 + self.config.reserve_share_slots;
+        (required.entry_count + free_slots / 4 * 9)
+            .max(self.count_admitted_rows().saturating_add(spare_count))
+    }
+
+    /// Returns a larger share of the quota, in rows, if the table needs one and slots are free.
+    pub(super) fn plan_table_share(&self) -> Option<u32> {
+        let share_count = self.get_share_rows();
+        let lacking_count = self.count_needed_rows().saturating_sub(share_count);
+        if lacking_count == 0 || self.is_above_quota() {
+            return None;
+        }
+        let quota_slots = self.space.quota_slots;
+        let slot_count = (lacking_count.div_ceil(ROWS_PER_FREED_SLOT)
+            + quota_slots / SLOTS_PER_EXTRA_SLOT)
+            .min(self.count_slots_below_limit(SpaceClass::NewBlock));
+        let max_count = (Layout::compute_row_count(quota_slots) + MAX_EXTRA_ROWS)
+            .next_multiple_of(ROWS_PER_PAGE);
+        let row_count = share_count.saturating_add(slot_count.saturating_mul(ROWS_PER_FREED_SLOT));
+        Some(row_count.min(max_count)).filter(|&row_count| row_count > share_count)
+    }
+
+    /// Returns a smaller length for the table, if it holds space that it does not need.
+    pub fn plan_table_shrink(&self) -> Option<u32> {
+        let (capacity, base_count) = (self.rows.capacity(), self.space.base_rows);
+        if capacity <= base_count || self.space.promised_rows.is_none() {
+            return None;
+        }
+        let needed_count = self.count_needed_rows();
+        let margin_count = needed_count / SHRINK_MARGIN_DIVISOR;
+        if needed_count.saturating_add(4 * margin_count) <= base_count {
+            return Some(base_count);
+        }
+        let row_count = needed_count.saturating_add(margin_count).max(base_count);
+        (capacity.saturating_sub(row_count) >= margin_count.max(ROWS_PER_FREED_SLOT))
+            .then(|| row_count.next_multiple_of(ROWS_PER_PAGE))
+    }
+
+    /// Records that the table's file has been truncated to its present rows.
+    pub fn complete_table_shrink(&mut self) {
+        self.dirty_segments.split_off(&self.rows.capacity().div_ceil(ROWS_PER_SEGMENT));
+        self.space.table_share_rows = 0;
+        self.divide_quota();
+    }
+
+    /// Returns whether the table will gain rows without any key being removed.
+    pub fn is_table_growing(&self) -> bool {
+        self.rows.capacity() < self.space.table_share_rows || self.plan_table_share().is_some()
+    }
+
+    /// Returns the rows to which the table can grow before the data file shrinks.
     pub(super) fn get_max_row_count(&self) -> u32 {
-        if self.space.is_filesystem_full || self.is_above_quota() {
+        if self.space.is_growth_refused || self.is_above_quota() {
             return self.rows.capacity();
         }
-        Layout::compute_row_count(self.space.quota_slots).max(self.rows.capacity())
+        self.get_share_rows()
+    }
+
+    fn get_share_rows(&self) -> u32 {
+        Layout::compute_row_count(self.space.quota_slots).max(self.space.table_share_rows)
     }
 }

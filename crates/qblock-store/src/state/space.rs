@@ -20,13 +20,21 @@ pub(super) const HEADROOM_STEPS: u32 = 2;
 pub(crate) struct Space {
     pub settings: Settings,
     pub totals: Rc<ReservationTotals>,
-    pub is_filesystem_full: bool,
+    /// The total length that the filesystem provides for the files, once it is known.
+    pub(super) filesystem_limit_bytes: Option<u64>,
+    /// Whether the filesystem has refused to extend a file, and has had no free space since.
+    pub is_growth_refused: bool,
     /// Slots that stay free for write-back. Its share counts toward them.
     pub retained_slots: u32,
-    /// Rows that stay free for keys that partners hold or may create.
-    pub promised_rows: u32,
-    quota_bytes: u64,
+    /// Rows that stay free for keys that partners hold or may create. `None` until the node has
+    /// restored its grants.
+    pub promised_rows: Option<u32>,
+    pub(super) quota_bytes: u64,
+    /// The division of the effective quota. The table's share is at least its present length.
     pub(super) quota_slots: u32,
+    pub(super) table_share_rows: u32,
+    /// The table's share while it has no more keys without payload than slots.
+    pub(super) base_rows: u32,
     /// Largest numbers of slots and rows for which a caller waits until the files have grown.
     pub awaited_slots: u32,
     pub awaited_rows: u32,
@@ -35,27 +43,26 @@ pub(crate) struct Space {
 /// The next length for one of the files.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Growth {
-    Table { row_count: u32 },
-    Data { slot_count: u32 },
+    Table {
+        row_count: u32,
+    },
+    /// Like `Table`, but for rows that nothing waits for.
+    TablePreallocation {
+        row_count: u32,
+    },
+    Data {
+        slot_count: u32,
+    },
 }
 
 impl State {
-    pub fn set_quota(&mut self, quota_bytes: u64) {
-        let slot_count = self.layout.compute_slot_count(quota_bytes, self.rows.capacity());
-        self.space.quota_bytes = quota_bytes;
-        self.space.quota_slots = slot_count.max(2 * self.config.reserve_share_slots);
-    }
-
-    pub fn get_min_quota_bytes(&self) -> u64 {
-        self.layout.compute_quota_bytes(2 * self.config.reserve_share_slots, self.rows.capacity())
-    }
-
     pub fn get_usage(&self) -> SpaceUsage {
         let totals = self.index.totals();
         SpaceUsage {
             quota_bytes: self.space.quota_bytes,
-            file_bytes: self.layout.compute_data_bytes(self.slots.allocator.capacity())
-                + Layout::compute_table_bytes(self.rows.capacity()),
+            effective_quota_bytes: self.get_effective_quota_bytes(),
+            file_bytes: self.count_file_bytes(),
+            table_bytes: Layout::compute_table_bytes(self.rows.capacity()),
             capacity_slots: self.get_capacity_slots(),
             required_slots: totals.required.slot_count,
             surplus_slots: totals.surplus.slot_count,
@@ -64,21 +71,25 @@ impl State {
             retained_slots: self.space.retained_slots,
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
-            promised_row_count: self.space.promised_rows,
+            promised_row_count: self.space.promised_rows.unwrap_or(0),
             allocated_row_count: self.rows.capacity(),
+            base_row_count: self.space.base_rows,
             max_row_count: self.get_max_row_count(),
-            is_filesystem_full: self.space.is_filesystem_full,
         }
     }
 
     pub fn count_available_slots(&self, class: SpaceClass) -> u32 {
+        let slot_count = self.count_slots_below_limit(class);
+        if class.needs_rows() { slot_count.min(self.count_available_rows()) } else { slot_count }
+    }
+
+    pub(super) fn count_slots_below_limit(&self, class: SpaceClass) -> u32 {
         let mut admitted_slots = self.count_admitted_slots() + self.count_withheld_slots(class);
         // Overwrites use their own share. Continuous ones would otherwise starve the last new blocks.
         if class == SpaceClass::NewBlock {
             admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
         }
-        let slot_count = self.get_slot_limit(class).saturating_sub(admitted_slots);
-        if class.needs_rows() { slot_count.min(self.count_available_rows()) } else { slot_count }
+        self.get_slot_limit(class).saturating_sub(admitted_slots)
     }
 
     pub fn count_transient_slots(&self) -> u32 {
@@ -152,6 +163,15 @@ impl State {
             .ok_or(WriteError::Busy { resource: "staged bytes" })
     }
 
+    /// Gives the table the space of free slots if it needs that. A full-length data file then
+    /// exceeds its share, and shrinks before the table grows.
+    pub fn raise_table_share(&mut self) {
+        if let Some(row_count) = self.plan_table_share() {
+            self.space.table_share_rows = row_count;
+            self.divide_quota();
+        }
+    }
+
     pub fn plan_growth(&self) -> Option<Growth> {
         let (step_slots, file_slots) =
             (self.config.growth_step_slots, self.slots.allocator.capacity());
@@ -175,16 +195,18 @@ impl State {
             return Some(Growth::Data { slot_count });
         }
         let row_count = self.plan_table_growth(self.count_preallocated_rows())?;
-        Some(Growth::Table { row_count })
+        Some(Growth::TablePreallocation { row_count })
     }
 
     /// Records that a file has durably grown.
     pub fn complete_growth(&mut self, growth: Growth) {
         match growth {
-            Growth::Table { row_count } => self.rows.set_capacity(row_count),
+            Growth::Table { row_count } | Growth::TablePreallocation { row_count } => {
+                self.rows.set_capacity(row_count);
+            }
             Growth::Data { slot_count } => self.slots.allocator.set_capacity(slot_count),
         }
-        self.set_quota(self.space.quota_bytes);
+        self.divide_quota();
     }
 
     pub fn is_above_quota(&self) -> bool {
@@ -298,7 +320,7 @@ impl State {
     }
 
     fn get_capacity_slots(&self) -> u32 {
-        if self.space.is_filesystem_full {
+        if self.space.is_growth_refused {
             return self.space.quota_slots.min(self.slots.allocator.capacity());
         }
         self.space.quota_slots

@@ -79,7 +79,7 @@ impl Store {
 
     /// Keeps `row_count` rows from reservations and joins, for the keys of partners (R16).
     pub fn set_promised_rows(&self, row_count: u32) {
-        self.engine.update_state(|state| state.space.promised_rows = row_count);
+        self.engine.update_state(|state| state.space.promised_rows = Some(row_count));
     }
 
     /// Returns the allocated rows that are free, and neither promised nor reserved.
@@ -90,6 +90,16 @@ impl Store {
     /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.
     pub fn count_transient_slots(&self) -> u32 {
         self.engine.state().count_transient_slots()
+    }
+
+    /// Returns whether the table is about to gain rows, for which the data file may have to shrink.
+    pub fn is_table_growing(&self) -> bool {
+        self.engine.state().is_table_growing()
+    }
+
+    /// Applies the filesystem's present free space to the capacity.
+    pub fn probe_filesystem(&self) {
+        self.engine.probe_filesystem();
     }
 
     pub fn get_usage(&self) -> SpaceUsage {

@@ -1,15 +1,21 @@
 //! Limits, a full store, a full filesystem and quota changes (R13, R14).
 
+use std::ops::Range;
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::FutureExt;
+use qblock_disk::MemoryDisk;
 use qblock_protocol::{BLOCK_BYTES, BlockState, ClusterId, PageMask, Settings};
-use qblock_store::{DropEvidence, Reservation, SpaceClass, Store, StoreConfig, WriteError};
+use qblock_store::{
+    DropEvidence, RecoveryOutcome, Reservation, SpaceClass, Store, StoreConfig, WriteError,
+};
+use tokio::time::sleep;
 
 use crate::support::{
     accept_content, cache_block, create_block, create_config, create_key, create_patch,
-    create_store, create_version, fill_store, list_all_entries, read_block, restart_store,
-    run_test, wait_until, write_block, write_content,
+    create_store, create_version, fill_store, list_all_entries, open_store, read_block,
+    restart_store, run_test, wait_until, write_block, write_content,
 };
 
 async fn overwrite_blocks(store: &Store, block_count: u32, sequence: u32) {
@@ -137,13 +143,27 @@ fn treats_full_filesystem_as_smaller_quota_until_space_returns() {
         let (store, disk) = create_store(112).await;
         disk.set_capacity(disk.get_allocated_bytes() + 36 * BLOCK_BYTES as u64);
 
-        assert_eq!(fill_store(&store).await, 28);
+        assert_eq!(fill_store(&store).await, 32);
 
-        assert!(store.get_usage().is_filesystem_full);
-        overwrite_blocks(&store, 28, 2).await;
+        assert_eq!(store.get_usage().capacity_slots, 44);
+        overwrite_blocks(&store, 32, 2).await;
         disk.set_capacity(1 << 40);
-        wait_until(|| !store.get_usage().is_filesystem_full).await;
-        assert!(store.reserve(SpaceClass::NewBlock, 72).await.is_ok());
+        store.probe_filesystem();
+        assert!(store.reserve(SpaceClass::NewBlock, 68).await.is_ok());
+    });
+}
+
+#[test]
+fn reports_capacity_of_small_filesystem_before_first_write() {
+    run_test(async {
+        let disk = MemoryDisk::new(1);
+        disk.set_capacity(create_config(50).quota_bytes);
+
+        let (store, _) = open_store(&disk, create_config(1000)).await;
+
+        let available_slots = store.count_available_slots(SpaceClass::NewBlock);
+        assert_eq!((store.get_usage().capacity_slots, available_slots), (50, 38));
+        assert_eq!(fill_store(&store).await, available_slots);
     });
 }
 
@@ -168,26 +188,36 @@ fn shrinks_files_below_lowered_quota() {
     });
 }
 
-#[test]
-fn overwrites_and_deletes_when_tombstones_fill_table() {
-    run_test(async {
-        let (store, disk) = create_store(1200).await;
-        write_block(&store, create_key(0), 1).await.unwrap();
-        let mut key_count = 1;
-        while write_content(&store, create_key(key_count), 1, None).await.is_ok() {
-            key_count += 1;
+/// Stores tombstones from `first_index` on, until no row is spare. Returns the next block index.
+async fn fill_table(store: &Store, first_index: u32) -> u32 {
+    for block_index in first_index.. {
+        wait_until(|| store.count_spare_rows() > 0 || !store.is_table_growing()).await;
+        if store.count_spare_rows() == 0 {
+            return block_index;
         }
-        assert_eq!(key_count, 3600);
+        write_content(store, create_key(block_index), 1, None).await.unwrap();
+    }
+    unreachable!("the table has a limit");
+}
+
+#[test]
+fn gives_free_slots_to_tombstones_and_overwrites_and_deletes_when_none_remain() {
+    run_test(async {
+        let (store, disk) = create_store(32).await;
+        write_block(&store, create_key(0), 1).await.unwrap();
+
+        let key_count = fill_table(&store, 1).await;
+
+        let usage = store.get_usage();
+        assert!(key_count > 18 * 360, "key_count={key_count}");
+        assert_eq!(usage.capacity_slots, 13, "one required slot and the recovery reserve");
+        assert!(disk.get_allocated_bytes() <= usage.quota_bytes);
         let result = write_block(&store, create_key(key_count), 1).await;
         assert!(matches!(result, Err(WriteError::OutOfSpace { .. })), "result={result:?}");
-
         write_block(&store, create_key(0), 2).await.unwrap();
-        let volume_id = create_key(0).volume_id;
-        for candidate in store.select_volume_copies(volume_id, 2000) {
-            store.wait_for_log_space(1, 0).await.unwrap();
-            store.drop_copy(candidate, DropEvidence::DeletedVolume(volume_id)).unwrap();
-        }
-
+        drop_entries(&store, 0..2000).await;
+        store.set_promised_rows(0);
+        wait_until(|| store.count_available_slots(SpaceClass::NewBlock) > 1).await;
         write_block(&store, create_key(key_count), 1).await.unwrap();
         assert_eq!(
             list_all_entries(&restart_store(store, &disk).await.0).len(),
@@ -196,13 +226,100 @@ fn overwrites_and_deletes_when_tombstones_fill_table() {
     });
 }
 
+async fn drop_entries(store: &Store, block_indexes: Range<u32>) {
+    for key in block_indexes.map(create_key) {
+        store.wait_for_log_space(1, 0).await.unwrap();
+        let candidate = store.select_entry(key).unwrap();
+        store.drop_copy(candidate, DropEvidence::DeletedVolume(key.volume_id)).unwrap();
+    }
+}
+
+/// Returns a store whose only keys, a patched block and a tombstone, have rows beyond 2,000.
+async fn create_store_with_high_rows() -> (Store, MemoryDisk) {
+    let (store, disk) = create_store(32).await;
+    for block_index in 2..2002 {
+        write_content(&store, create_key(block_index), 1, None).await.unwrap();
+    }
+    write_block(&store, create_key(0), 1).await.unwrap();
+    let patch = create_patch(create_key(0), 1, PageMask::from_index(0), 2);
+    write_content(&store, create_key(0), 2, Some(patch)).await.unwrap();
+    write_content(&store, create_key(1), 1, None).await.unwrap();
+    drop_entries(&store, 2..2002).await;
+    store.flush().await.unwrap();
+    assert!(store.get_usage().capacity_slots < 28);
+    (store, disk)
+}
+
+#[test]
+fn keeps_entries_when_power_fails_at_any_time_while_table_shrinks() {
+    run_test(async {
+        for step_count in 0.. {
+            let (store, disk) = create_store_with_high_rows().await;
+            let expected = (list_all_entries(&store), read_block(&store, create_key(0), 2).await);
+            store.set_promised_rows(0);
+
+            sleep(Duration::from_millis(2000 + step_count)).await;
+            let is_shrunk = store.get_usage().capacity_slots == 32;
+            let (store, recovery) = restart_store(store, &disk).await;
+
+            assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+            let actual = (list_all_entries(&store), read_block(&store, create_key(0), 2).await);
+            assert_eq!(actual, expected, "step_count={step_count}");
+            assert!(step_count < 200, "usage={:?}", store.get_usage());
+            if is_shrunk {
+                assert!(step_count > 3, "no power loss interrupted the shrinking");
+                return;
+            }
+        }
+    });
+}
+
+#[test]
+fn keeps_granted_rows_when_table_shrinks() {
+    run_test(async {
+        let (store, _disk) = create_store_with_high_rows().await;
+        let row_count = store.get_usage().allocated_row_count;
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(store.get_usage().allocated_row_count, row_count, "the grants are unknown");
+
+        store.set_promised_rows(1000);
+        sleep(Duration::from_secs(10)).await;
+
+        let free_count = store.get_usage().count_free_rows();
+        assert!((1000..1400).contains(&free_count), "free_count={free_count}");
+    });
+}
+
+#[test]
+fn shrinks_data_file_for_tombstones_when_it_has_filled_quota_or_filesystem() {
+    for quota_slots in [32, 1000] {
+        run_test(async {
+            let disk = MemoryDisk::new(1);
+            disk.set_capacity(create_config(32).quota_bytes);
+            let (store, _) = open_store(&disk, create_config(quota_slots)).await;
+            let block_count = fill_store(&store).await;
+            for block_index in 0..block_count - 4 {
+                write_content(&store, create_key(block_index), 2, None).await.unwrap();
+            }
+
+            let key_count = fill_table(&store, block_count).await;
+
+            assert!(key_count > 14 * 360, "key_count={key_count} usage={:?}", store.get_usage());
+            let (store, _) = restart_store(store, &disk).await;
+            for key in (block_count - 4..block_count).map(create_key) {
+                assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+            }
+        });
+    }
+}
+
 #[test]
 fn keeps_promised_rows_from_reservations_and_joins_but_not_from_partner_keys() {
     run_test(async {
         let (store, _disk) = create_store(32).await;
         let (state, reservation) = (BlockState::UNWRITTEN, &mut Reservation::default());
 
-        store.set_promised_rows(store.get_usage().max_row_count);
+        store.set_promised_rows(u32::MAX);
 
         store.reserve(SpaceClass::NewBlock, 1).await.unwrap_err();
         store.replace_state(create_key(0), state, None, reservation).unwrap_err();
