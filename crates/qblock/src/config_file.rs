@@ -68,7 +68,7 @@ fn read_options(path: &Path, command: &Command, matches: &ArgMatches) -> Result<
         let (text, value) = (&source[value.span()], value.get_ref());
         let is_name = option.get_value_parser().type_id() == TypeId::of::<String>();
         ensure!(
-            !is_name || value.is_str() || value.is_array() || value.to_string() == text,
+            !is_name || !(value.is_integer() || value.is_float()) || value.to_string() == text,
             "{key} = {text} is the number {value} in TOML; write {key} = \"{text}\" or {key} = \"{value}\""
         );
         for value in value.as_array().map_or(slice::from_ref(value), Vec::as_slice) {
