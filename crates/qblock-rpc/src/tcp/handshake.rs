@@ -207,8 +207,30 @@ pub(super) fn describe_error(error: &io::Error) -> String {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::{PREAMBLE, check_preamble};
+pub(super) mod tests {
+    use std::time::{Duration, SystemTime};
+
+    use futures::future::try_join;
+    use qblock_protocol::{ClusterId, Role};
+
+    use super::super::tls::TlsConfigurations;
+    use super::{AsyncRead, AsyncWrite, PREAMBLE, TlsSession, check_preamble, perform_handshake};
+    use crate::CertificateAuthority;
+
+    pub(in super::super) async fn connect_sessions<S: AsyncRead + AsyncWrite + Unpin>(
+        client: &mut S,
+        server: &mut S,
+    ) -> [TlsSession; 2] {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = CertificateAuthority::generate(ClusterId::new(1)).unwrap();
+        let expiry_time = SystemTime::now() + Duration::from_hours(1);
+        let credentials = authority.issue_credentials(Role::Node, "node", expiry_time).unwrap();
+        credentials.save(directory.path()).unwrap();
+        let mut tls = TlsConfigurations::load(directory.path()).unwrap();
+        let client = perform_handshake(tls.create_client(Role::Node).unwrap(), client);
+        let server = perform_handshake(tls.create_server().unwrap(), server);
+        try_join(client, server).await.unwrap().into()
+    }
 
     #[test]
     fn sends_version_3_preamble() {

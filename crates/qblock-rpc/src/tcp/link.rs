@@ -9,19 +9,20 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
-use std::{io, mem};
+use std::{io, mem, net};
 
 use bytes::Buf;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, spawn_local};
 
-use super::handshake::{TlsSession, describe_error};
+use super::handshake::describe_error;
 use super::poller::Poller;
 use super::receive_queue::ReceiveQueue;
+use super::record::{RecordDecrypter, RecordEncrypter};
 use super::send_queue::SendQueue;
 use super::stream::{TlsReader, TlsWriter};
-use crate::{Frame, Link, PeerIdentity, RpcError, Segments};
+use crate::{Frame, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -42,10 +43,19 @@ struct SendScheduler {
     offload_permits: Semaphore,
 }
 
-pub(super) struct TcpLink {
-    peer: PeerIdentity,
+/// A link that belongs to the calling thread. Its owner must close or detach it.
+pub(super) struct LocalLink {
     resources: Rc<LinkResources>,
     state: Rc<RefCell<LinkState>>,
+}
+
+/// A link that has nothing to send and belongs to no thread.
+pub(super) struct DetachedLink {
+    socket: net::TcpStream,
+    encrypter: RecordEncrypter,
+    decrypter: RecordDecrypter,
+    partial_record: Box<[u8]>,
+    pub receive_queue: ReceiveQueue,
 }
 
 struct LinkState {
@@ -162,20 +172,28 @@ async fn send_backlog(
     }
 }
 
-impl TcpLink {
-    pub(super) fn start(
-        socket: TcpStream,
-        TlsSession { peer, encrypter, decrypter }: TlsSession,
-        resources: Rc<LinkResources>,
+impl DetachedLink {
+    pub fn new(
+        socket: net::TcpStream,
+        encrypter: RecordEncrypter,
+        decrypter: RecordDecrypter,
     ) -> Self {
+        let (partial_record, receive_queue) = Default::default();
+        Self { socket, encrypter, decrypter, partial_record, receive_queue }
+    }
+}
+
+impl LocalLink {
+    pub fn attach(link: DetachedLink, resources: Rc<LinkResources>) -> io::Result<Self> {
+        let DetachedLink { socket, encrypter, decrypter, partial_record, receive_queue } = link;
         if !resources.is_task_started.replace(true) {
             let scheduler = Rc::clone(&resources.scheduler);
             spawn_local(poll_fn(move |context| scheduler.poll_links(context)));
         }
-        let (read_half, write_half) = socket.into_split();
+        let (read_half, write_half) = TcpStream::from_std(socket)?.into_split();
         let state = LinkState {
-            reader: TlsReader::new(read_half, decrypter),
-            receive_queue: ReceiveQueue::default(),
+            reader: TlsReader { socket: read_half, decrypter, partial_record },
+            receive_queue,
             must_yield: false,
             writer: Some(TlsWriter::new(write_half, encrypter)),
             send_queue: SendQueue::default(),
@@ -186,34 +204,33 @@ impl TcpLink {
             is_closed: false,
             error: None,
         };
-        Self { peer, resources, state: Rc::new(RefCell::new(state)) }
-    }
-}
-
-impl Link for TcpLink {
-    fn peer(&self) -> &PeerIdentity {
-        &self.peer
+        Ok(Self { resources, state: Rc::new(RefCell::new(state)) })
     }
 
-    fn send(&self, frame: Frame) {
-        self.send_segments(frame.into_segments());
+    /// Returns whether the link is open and has sent everything.
+    pub fn is_detachable(&self) -> bool {
+        let state = self.state.borrow();
+        !state.is_scheduled && state.error.is_none()
     }
 
-    fn send_segments(&self, frame: Frame<Segments>) {
+    /// The link must be detachable.
+    pub fn detach(self) -> io::Result<DetachedLink> {
+        let state = Rc::into_inner(self.state).expect("only a scheduled link is shared");
+        let LinkState { reader, writer, receive_queue, .. } = state.into_inner();
+        let TlsReader { socket, decrypter, partial_record } = reader;
+        let TlsWriter { socket: write_half, encrypter, .. } = writer.expect("the link is idle");
+        let socket = socket.reunite(write_half).map_err(io::Error::other)?.into_std()?;
+        Ok(DetachedLink { socket, encrypter, decrypter, partial_record, receive_queue })
+    }
+
+    pub fn send_frame(&self, frame: Frame<Segments>) {
         if !self.state.borrow().is_closed {
             self.state.borrow_mut().send_queue.push_frame(frame);
             self.resources.scheduler.schedule_link(&self.state);
         }
     }
 
-    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
-        self.poll_receive_segments(context).map_ok(Frame::into_contiguous)
-    }
-
-    fn poll_receive_segments(
-        &self,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<Frame<Segments>, RpcError>> {
+    pub fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Result<Frame<Segments>, RpcError>> {
         let state = &mut *self.state.borrow_mut();
         loop {
             if let Some(frame) = state.receive_queue.pop_frame() {
@@ -235,29 +252,20 @@ impl Link for TcpLink {
         }
     }
 
-    fn close(&self) {
+    pub fn close(&self) {
         self.state.borrow_mut().is_closed = true;
         wake_task(&mut self.state.borrow_mut().backlog_waker);
         self.resources.scheduler.schedule_link(&self.state);
     }
 
-    fn queued_bytes(&self) -> usize {
+    pub fn count_queued_bytes(&self) -> usize {
         let state = self.state.borrow();
         state.backlog_bytes + state.send_queue.remaining()
     }
 
-    fn poll_queue_drained(&self, context: &mut Context<'_>, limit_bytes: usize) -> Poll<()> {
-        if self.queued_bytes() <= limit_bytes {
-            return Poll::Ready(());
-        }
+    /// Wakes the task when the link has next sent something or has failed.
+    pub fn register_drain_waker(&self, context: &Context<'_>) {
         self.state.borrow_mut().drain_waker = Some(context.waker().clone());
-        Poll::Pending
-    }
-}
-
-impl Drop for TcpLink {
-    fn drop(&mut self) {
-        self.close();
     }
 }
 
@@ -291,8 +299,12 @@ impl LinkState {
     }
 
     fn record_error(&mut self, error: &io::Error) {
-        self.error.get_or_insert_with(|| RpcError::from_close_reason(describe_error(error)));
+        self.error.get_or_insert_with(|| convert_error(error));
     }
+}
+
+pub(super) fn convert_error(error: &io::Error) -> RpcError {
+    RpcError::from_close_reason(describe_error(error))
 }
 
 fn wake_task(waker: &mut Option<Waker>) {

@@ -2,6 +2,9 @@
 
 mod handshake;
 mod link;
+mod link_channel;
+mod movable_link;
+mod network_thread;
 mod poller;
 mod receive_queue;
 mod record;
@@ -29,7 +32,9 @@ use tokio::task::{AbortHandle, JoinSet, spawn_local};
 use tokio::time::{sleep, timeout};
 
 use self::handshake::{Handshake, describe_error, perform_handshake};
-use self::link::{LinkResources, TcpLink};
+use self::link::LinkResources;
+use self::movable_link::MovableLink;
+use self::network_thread::NetworkThread;
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::TlsConfigurations;
@@ -48,6 +53,7 @@ const KEEPALIVE: TcpKeepalive =
 pub struct TcpNetwork {
     tls: Rc<RefCell<TlsConfigurations>>,
     resources: Rc<LinkResources>,
+    network_thread: Rc<NetworkThread>,
 }
 
 impl TcpNetwork {
@@ -64,7 +70,10 @@ impl TcpNetwork {
         poll_duration: Duration,
     ) -> Result<Rc<dyn Network>, CredentialsError> {
         let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
-        Ok(Rc::new(Self { tls, resources: Rc::new(LinkResources::new(poll_duration)) }))
+        let resources = Rc::new(LinkResources::new(poll_duration));
+        // A thread that polls always appears overloaded.
+        let network_thread = Rc::new(NetworkThread::new(poll_duration.is_zero()));
+        Ok(Rc::new(Self { tls, resources, network_thread }))
     }
 
     async fn connect_link(&self, address: &str, expected_role: Role) -> io::Result<Rc<dyn Link>> {
@@ -85,7 +94,8 @@ impl TcpNetwork {
     ) -> io::Result<Rc<dyn Link>> {
         let mut stream = configure_socket(stream)?;
         let session = perform_handshake(handshake, &mut stream).await?;
-        Ok(Rc::new(TcpLink::start(stream, session, self.resources.clone())))
+        let Self { resources, network_thread, .. } = self.clone();
+        Ok(Rc::new(MovableLink::start(stream, session, resources, network_thread)?))
     }
 
     async fn accept_links(self, listener: TcpListener, links: UnboundedSender<Rc<dyn Link>>) {

@@ -20,6 +20,11 @@ impl ReceiveQueue {
         self.frames.pop_front()
     }
 
+    pub(super) fn prepend_frames(&mut self, mut frames: VecDeque<Frame<Segments>>) {
+        frames.append(&mut self.frames);
+        self.frames = frames;
+    }
+
     pub(super) fn decode_plaintext(&mut self, mut plaintext: &[u8]) -> io::Result<()> {
         while let Some(segment) = self.decoder.decode_frame(&mut plaintext).transpose() {
             segment.and_then(|segment| self.push_segment(segment)).map_err(io::Error::other)?;

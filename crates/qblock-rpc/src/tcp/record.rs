@@ -183,32 +183,15 @@ impl RecordDecrypter {
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, SystemTime};
-
-    use futures::future::try_join;
-    use qblock_protocol::{ClusterId, Role};
     use tokio::io::duplex;
 
-    use super::super::handshake::perform_handshake;
-    use super::super::tls::TlsConfigurations;
+    use super::super::handshake::tests::connect_sessions;
     use super::{Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes};
-    use crate::CertificateAuthority;
 
     async fn create_client_and_server() -> [(RecordEncrypter, RecordDecrypter); 2] {
-        let directory = tempfile::tempdir().unwrap();
-        let authority = CertificateAuthority::generate(ClusterId::new(1)).unwrap();
-        let expiry_time = SystemTime::now() + Duration::from_hours(1);
-        let credentials = authority.issue_credentials(Role::Node, "node", expiry_time).unwrap();
-        credentials.save(directory.path()).unwrap();
-        let mut tls = TlsConfigurations::load(directory.path()).unwrap();
-        let (mut client_stream, mut server_stream) = duplex(1 << 16);
-        let (client, server) = try_join(
-            perform_handshake(tls.create_client(Role::Node).unwrap(), &mut client_stream),
-            perform_handshake(tls.create_server().unwrap(), &mut server_stream),
-        )
-        .await
-        .unwrap();
-        [client, server].map(|session| (session.encrypter, session.decrypter))
+        let (mut client, mut server) = duplex(1 << 16);
+        let sessions = connect_sessions(&mut client, &mut server).await;
+        sessions.map(|session| (session.encrypter, session.decrypter))
     }
 
     fn encrypt_message(encrypter: &mut RecordEncrypter, mut message: &[u8]) -> Vec<u8> {

@@ -22,25 +22,21 @@ thread_local! {
 }
 
 pub(super) struct TlsReader {
-    socket: OwnedReadHalf,
+    pub socket: OwnedReadHalf,
     pub decrypter: RecordDecrypter,
     /// The start of a record whose end has not arrived.
-    partial_record: Box<[u8]>,
+    pub partial_record: Box<[u8]>,
 }
 
 /// It can move to another thread.
 pub(super) struct TlsWriter {
-    socket: OwnedWriteHalf,
+    pub socket: OwnedWriteHalf,
     pub encrypter: RecordEncrypter,
     /// Records that the socket did not take.
     unsent_records: Bytes,
 }
 
 impl TlsReader {
-    pub fn new(socket: OwnedReadHalf, decrypter: RecordDecrypter) -> Self {
-        Self { socket, decrypter, partial_record: Box::default() }
-    }
-
     /// Reads once, and passes the data of each complete record to `handle_plaintext`. Returns
     /// whether the read was limited by the buffer.
     pub fn poll_plaintext(

@@ -1,0 +1,252 @@
+//! A link that runs on the thread that uses it, or on that thread's network thread.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::{io, mem};
+
+use tokio::net::TcpStream;
+
+use super::handshake::TlsSession;
+use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
+use super::link_channel::{Channel, SharedChannel};
+use super::network_thread::NetworkThread;
+use crate::{Frame, Link, PeerIdentity, RpcError, Segments};
+
+pub(super) struct MovableLink {
+    peer: PeerIdentity,
+    location: RefCell<Location<LocalLink, SharedChannel>>,
+    resources: Rc<LinkResources>,
+    network_thread: Rc<NetworkThread>,
+}
+
+enum Location<L, R> {
+    Local(L),
+    Remote(R),
+}
+
+impl MovableLink {
+    pub(super) fn start(
+        socket: TcpStream,
+        TlsSession { peer, encrypter, decrypter }: TlsSession,
+        resources: Rc<LinkResources>,
+        network_thread: Rc<NetworkThread>,
+    ) -> io::Result<Self> {
+        let link = DetachedLink::new(socket.into_std()?, encrypter, decrypter);
+        let location = Location::Local(LocalLink::attach(link, Rc::clone(&resources))?).into();
+        Ok(Self { peer, location, resources, network_thread })
+    }
+
+    /// Calls `access` with the link or, if it is on the network thread, with its channel.
+    fn access_link<T>(&self, access: impl FnOnce(Location<&LocalLink, &mut Channel>) -> T) -> T {
+        let location = &mut *self.location.borrow_mut();
+        let channel = match location {
+            Location::Local(link) => return access(Location::Local(link)),
+            Location::Remote(channel) => channel,
+        };
+        let (result, returned_link) = channel.update(|channel| {
+            let link = channel.take_returned_link(&self.resources);
+            (access(link.as_ref().map_or(Location::Remote(channel), Location::Local)), link)
+        });
+        if let Some(link) = returned_link {
+            *location = Location::Local(link);
+        }
+        result
+    }
+
+    fn move_link_if_overloaded(&self) {
+        let location = &mut *self.location.borrow_mut();
+        if let Some(link_sender) = self.network_thread.get_link_sender()
+            && matches!(location, Location::Local(link) if link.is_detachable())
+            && let channel = SharedChannel::default()
+            && let Location::Local(link) = mem::replace(location, Location::Remote(channel.clone()))
+        {
+            match link.detach() {
+                Ok(link) => {
+                    let result = link_sender.send((link, channel));
+                    assert!(result.is_ok(), "the network thread runs while its sender exists");
+                }
+                Err(error) => channel.update(|channel| channel.fail(convert_error(&error))),
+            }
+        }
+    }
+}
+
+impl Link for MovableLink {
+    fn peer(&self) -> &PeerIdentity {
+        &self.peer
+    }
+
+    fn send(&self, frame: Frame) {
+        self.send_segments(frame.into_segments());
+    }
+
+    fn send_segments(&self, frame: Frame<Segments>) {
+        self.access_link(|location| match location {
+            Location::Local(link) => link.send_frame(frame),
+            Location::Remote(channel) => channel.send_frame(frame),
+        });
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
+        self.poll_receive_segments(context).map_ok(Frame::into_contiguous)
+    }
+
+    fn poll_receive_segments(
+        &self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Frame<Segments>, RpcError>> {
+        self.move_link_if_overloaded();
+        let poll = self.access_link(|location| match location {
+            Location::Local(link) => link.poll_frame(context),
+            Location::Remote(channel) => {
+                channel.set_recalled(!self.network_thread.is_overloaded.get());
+                channel.poll_frame(context)
+            }
+        });
+        if poll.is_ready() {
+            self.network_thread.record_frame();
+        }
+        poll
+    }
+
+    fn close(&self) {
+        self.access_link(|location| match location {
+            Location::Local(link) => link.close(),
+            Location::Remote(channel) => channel.close(),
+        });
+    }
+
+    fn queued_bytes(&self) -> usize {
+        self.access_link(|location| match location {
+            Location::Local(link) => link.count_queued_bytes(),
+            Location::Remote(channel) => channel.count_queued_bytes(),
+        })
+    }
+
+    fn poll_queue_drained(&self, context: &mut Context<'_>, limit_bytes: usize) -> Poll<()> {
+        self.access_link(|location| {
+            match location {
+                Location::Local(link) if link.count_queued_bytes() > limit_bytes => {
+                    link.register_drain_waker(context);
+                }
+                Location::Remote(channel) if channel.count_queued_bytes() > limit_bytes => {
+                    channel.register_drain_waker(context);
+                }
+                _ => return Poll::Ready(()),
+            }
+            Poll::Pending
+        })
+    }
+}
+
+impl Drop for MovableLink {
+    fn drop(&mut self) {
+        match self.location.get_mut() {
+            Location::Local(link) => link.close(),
+            // A returned link has nothing to send, and its socket closes with the channel.
+            Location::Remote(channel) => channel.update(Channel::close),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::time::Duration;
+
+    use futures::future::join;
+    use tokio::net::TcpListener;
+    use tokio::task::{LocalSet, yield_now};
+    use tokio::time::timeout;
+
+    use super::super::handshake::tests::connect_sessions;
+    use super::{Frame, Link, LinkResources, Location, MovableLink, NetworkThread, Rc, TcpStream};
+    use crate::FrameKind;
+
+    fn create_frame(call_id: u64) -> Frame {
+        let length = [0, 100, 5000, 70_000, 900_000][(call_id * call_id % 11 % 5) as usize];
+        let body = vec![call_id as u8; length].into();
+        Frame { kind: FrameKind::Request, method_id: 1, call_id, body }
+    }
+
+    /// Runs `test` with two connected links, which move only when it sets `is_overloaded`.
+    async fn run_with_links(test: impl AsyncFnOnce([MovableLink; 2])) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut server = listener.accept().await.unwrap().0;
+        let [client_session, server_session] = connect_sessions(&mut client, &mut server).await;
+        let run_test = async {
+            let links =
+                [(client, client_session), (server, server_session)].map(|(socket, session)| {
+                    let resources = Rc::new(LinkResources::new(Duration::ZERO));
+                    MovableLink::start(socket, session, resources, NetworkThread::new(false).into())
+                });
+            timeout(Duration::from_secs(60), test(links.map(Result::unwrap))).await.unwrap();
+        };
+        LocalSet::new().run_until(run_test).await;
+    }
+
+    fn is_remote(link: &MovableLink) -> bool {
+        matches!(*link.location.borrow(), Location::Remote(_))
+    }
+
+    /// Echoes frames, at most `depth` at once, while both links keep moving. Returns the moves.
+    async fn exchange_frames([client, server]: &[MovableLink; 2], depth: u64) -> usize {
+        let receive_frames = async |link: &MovableLink, period: u64, handle: &dyn Fn(Frame)| {
+            let (mut move_count, mut was_remote) = (0, is_remote(link));
+            for call_id in 0..400 {
+                link.network_thread.is_overloaded.set((call_id / period).is_multiple_of(2));
+                let frame = poll_fn(|context| link.poll_receive(context)).await.unwrap();
+                assert!(frame == create_frame(call_id), "call_id={call_id} depth={depth}");
+                move_count += usize::from(was_remote != is_remote(link));
+                was_remote = is_remote(link);
+                handle(frame);
+                poll_fn(|context| link.poll_queue_drained(context, 8 << 20)).await;
+                yield_now().await;
+            }
+            move_count
+        };
+        (0..depth).for_each(|call_id| client.send(create_frame(call_id)));
+        let send_next = |frame: Frame| {
+            if frame.call_id + depth < 400 {
+                client.send(create_frame(frame.call_id + depth));
+            }
+        };
+        let (client_count, server_count) = join(
+            receive_frames(client, 7, &send_next),
+            receive_frames(server, 11, &|frame| server.send(frame)),
+        )
+        .await;
+        client_count.min(server_count)
+    }
+
+    #[tokio::test]
+    async fn delivers_every_frame_in_order_while_links_move_between_threads() {
+        run_with_links(async |links| {
+            assert!(exchange_frames(&links, 1).await >= 10);
+            exchange_frames(&links, 8).await;
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn delivers_last_frame_and_end_of_link_that_is_dropped_on_network_thread() {
+        run_with_links(async |links| {
+            for link in &links {
+                link.network_thread.is_overloaded.set(true);
+                link.move_link_if_overloaded();
+                assert!(is_remote(link));
+            }
+            let [client, server] = links;
+
+            client.send(create_frame(1));
+            drop(client);
+
+            let receive_frame = || poll_fn(|context| server.poll_receive(context));
+            assert!(receive_frame().await == Ok(create_frame(1)));
+            assert!(receive_frame().await.is_err());
+        })
+        .await;
+    }
+}
