@@ -477,9 +477,18 @@ fn exchanges_frames_and_key_updates_with_record_layer_of_rustls() {
 #[test]
 fn keeps_serving_after_plaintext_input() {
     run_test(async |fixture| {
-        let mut socket = TcpStream::connect(&fixture.address).await.unwrap();
-        socket.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
-        let _ = socket.read_to_end(&mut Vec::new()).await;
+        let inputs: [&[u8]; 4] = [
+            b"GET / HTTP/1.1\r\n\r\n",
+            b"\x16\x03\x01\xff\xff",
+            b"\x16\x03\x01\0\x04\x01\0\0\0",
+            b"\x17\x03\x03\0\x01\0",
+        ];
+        for input in inputs {
+            let mut socket = TcpStream::connect(&fixture.address).await.unwrap();
+            socket.write_all(input).await.unwrap();
+            // The reply is an alert. A panic in the handshake's task would send none.
+            assert_eq!(socket.read_u8().await.unwrap(), 21, "input={input:?}");
+        }
         fixture.assert_serving().await;
     });
 }

@@ -97,7 +97,8 @@ async fn exchange_handshake_messages(
     let (mut input, mut output, mut error) = (Vec::new(), Vec::new(), None);
     // The unread part of the current record, once rustls has checked its header.
     let mut missing_bytes = None;
-    loop {
+    // After an error, rustls may only be asked for the alert that tells the peer the cause.
+    while error.is_none() || handshake.get_state().wants_write() {
         let UnbufferedStatus { discard, state } = handshake.process_records(&mut input);
         let mut is_waiting = false;
         match state {
@@ -106,8 +107,6 @@ async fn exchange_handshake_messages(
                 let record_bytes = data.encode(&mut record).map_err(io::Error::other)?;
                 output.extend_from_slice(&record[..record_bytes]);
             }
-            // After an error, rustls still provides the alert that tells the peer the cause.
-            _ if error.is_some() => break,
             Err(first_error) => error = Some(first_error),
             Ok(ConnectionState::TransmitTlsData(data)) => data.done(),
             Ok(ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_)) => {
