@@ -16,6 +16,7 @@ mod operation;
 mod prefault;
 mod ring;
 mod thread_pool;
+mod watched;
 mod write_arena;
 
 #[cfg(feature = "mimalloc")]
@@ -27,3 +28,4 @@ pub use interface::{Disk, Durability, File, IoFuture, MAX_DURABLE_WRITES, is_med
 pub use memory::{DiskSnapshot, MemoryDisk};
 #[cfg(feature = "mimalloc")]
 pub use prefault::start_heap_prefaulting;
+pub use watched::{OperationCounts, WatchedDisk};

@@ -1,7 +1,8 @@
 //! The events by which one part of the node starts the background work of another, without
 //! depending on it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use qblock_protocol::BlockKey;
 use tokio::sync::Notify;
@@ -17,6 +18,8 @@ pub(crate) struct Events {
     pub relay_offered: Notify,
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
+    /// Set while the disk is hung, to the time for which it has completed nothing.
+    pub disk_stall: Cell<Option<Duration>>,
     incomplete_keys: RefCell<Vec<BlockKey>>,
 }
 

@@ -6,6 +6,7 @@
 mod activity;
 mod config;
 mod context;
+mod disk_watchdog;
 mod entries;
 mod error;
 mod events;

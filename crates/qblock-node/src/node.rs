@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qblock_disk::Disk;
+use qblock_disk::{Disk, WatchedDisk};
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::rows::RowGrant;
 use qblock_protocol::{AttachEpoch, GroupId, Member, NodeId, VolumeId};
@@ -12,6 +12,7 @@ use qblock_store::Store;
 use tokio::task::JoinSet;
 
 use crate::context::NodeContext;
+use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
 use crate::{
     NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, rows, service,
@@ -22,7 +23,7 @@ const IDLE_INTERVAL_COUNT: u32 = 2;
 
 /// A storage node. Clones share it. Its futures need a tokio `LocalSet`.
 #[derive(Clone)]
-pub struct Node(Rc<NodeContext>, RelayNetwork);
+pub struct Node(Rc<NodeContext>, RelayNetwork, WatchedDisk);
 
 impl Node {
     /// Recovers the node from `disk`. `seed` must differ at every start.
@@ -32,7 +33,8 @@ impl Node {
         disk: Rc<dyn Disk>,
         seed: u64,
     ) -> Result<Self, NodeError> {
-        let (store, recovery) = Store::open(disk, config.store.clone()).await?;
+        let disk = WatchedDisk::new(disk);
+        let (store, recovery) = Store::open(Rc::new(disk.clone()), config.store.clone()).await?;
         let network = RelayNetwork::new(network, !seed);
         let cluster_config = ClusterConfig { is_relay: false, ..config.cluster.clone() };
         let cluster = Cluster::new(Rc::new(network.clone()), cluster_config, seed);
@@ -43,7 +45,7 @@ impl Node {
         node.restore_row_ledger();
         membership::start(&node, &recovery).await?;
         node.restore_retained_slots();
-        Ok(Self(node, network))
+        Ok(Self(node, network, disk))
     }
 
     /// Serves `listener` and runs the background tasks until the node must stop, and returns the
@@ -51,14 +53,7 @@ impl Node {
     pub async fn run(&self, listener: Box<dyn Listener>) -> NodeError {
         let node = &self.0;
         let mut tasks = JoinSet::new();
-        let (polled, receiving) = (self.1.clone(), self.1.clone());
-        let router = service::create_router(node)
-            .route(async move |session, request| {
-                session.node.events.relay_offered.notify_one();
-                polled.handle_poll(request).await
-            })
-            .route(async move |_, request| receiving.handle_delivery(request));
-        tasks.spawn_local(router.serve(self.1.extend_listener(listener)));
+        tasks.spawn_local(self.clone().serve_requests(listener));
         tasks.spawn_local(service::run_session_expiry(node.clone()));
         tasks.spawn_local(service::run_retention(node.clone()));
         tasks.spawn_local(service::run_floor_merging(node.clone()));
@@ -79,6 +74,21 @@ impl Node {
             error = node.log.run_journal_writer() => error.into(),
             error = membership::run(node.clone()) => error,
         }
+    }
+
+    async fn serve_requests(self, listener: Box<dyn Listener>) {
+        let Self(node, network, disk) = self;
+        let serve = |listener| {
+            let (polled, receiving) = (network.clone(), network.clone());
+            service::create_router(&node)
+                .route(async move |session, request| {
+                    session.node.events.relay_offered.notify_one();
+                    polled.handle_poll(request).await
+                })
+                .route(async move |_, request| receiving.handle_delivery(request))
+                .serve(listener)
+        };
+        serve_while_disk_works(&node.replica, disk, network.extend_listener(listener), serve).await;
     }
 
     /// Makes commit marks and the partners' latest log positions durable, before a shutdown.

@@ -148,6 +148,7 @@ impl NodeContext {
                 .chain(self.describe_large_table())
                 .chain(self.describe_insufficient_quota())
                 .collect(),
+            disk_stall_seconds: self.events.disk_stall.get().map(|duration| duration.as_secs()),
             needs_map: self.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(self.store.get_max_snapshot_bytes() / 16 * 15),

@@ -27,7 +27,9 @@ impl NodeMonitor {
     }
 
     pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
-        self.record_contact(node_id);
+        if report.disk_stall_seconds.is_none() {
+            self.record_contact(node_id);
+        }
         if let Some(earlier) = self.reports.get(&node_id) {
             self.rates.record_difference(earlier, &report);
         }
@@ -139,14 +141,20 @@ impl Leader {
         }
     }
 
-    /// Only a heartbeat makes a node up again. A new or stalled leader has no evidence either way,
+    /// Only a heartbeat with a working disk makes a node up again. A new or stalled leader has no evidence either way,
     /// and keeps the committed value.
     fn is_node_silent(&self, node: &NodeEntry) -> bool {
         let node_timeout = self.replica.config.node_timeout;
+        let monitor = self.nodes.borrow();
+        if monitor
+            .get_report(node.node_id)
+            .is_some_and(|report| report.disk_stall_seconds.is_some())
+        {
+            return true;
+        }
         if node.liveness == Liveness::Up {
             return self.measure_node_silence(node.node_id) >= node_timeout;
         }
-        let monitor = self.nodes.borrow();
         monitor
             .contact_times
             .get(&node.node_id)

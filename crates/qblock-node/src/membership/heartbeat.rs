@@ -116,6 +116,8 @@ async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallibl
             report: node.create_report(),
         };
         let failure = match node.cluster.call_controller(&request).await {
+            // State that cannot be stored would accumulate in memory.
+            Ok(Ok(_)) if request.report.disk_stall_seconds.is_some() => None,
             Ok(Ok(reply)) => {
                 apply_reply(node, reply);
                 if std::mem::take(&mut is_first_reply) {

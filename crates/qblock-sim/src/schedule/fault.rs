@@ -190,6 +190,12 @@ impl Driver {
                 self.hold_fault().await;
                 cluster.reset_disk_latency(name);
             }
+            FaultKind::HungDisk => {
+                disk.set_latency(LONG_OUTAGE..=LONG_OUTAGE);
+                self.hold_fault().await;
+                cluster.reset_disk_latency(name);
+                join(sleep(LONG_OUTAGE), self.hold_fault()).await;
+            }
             FaultKind::FullFilesystem => {
                 cluster.fill_filesystem(name, self.pick_item(&[0, 0, 4096, 100 << 10]));
                 self.hold_fault().await;

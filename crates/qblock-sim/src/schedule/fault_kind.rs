@@ -18,6 +18,8 @@ pub enum FaultKind {
     NodeOutage,
     ClusterPowerLoss,
     SlowDisk,
+    /// Operations take so long that the node takes itself out of service.
+    HungDisk,
     FailedSync,
     FullFilesystem,
     BitFlip,
@@ -58,6 +60,7 @@ impl FaultKind {
                 | Self::NodePowerLoss
                 | Self::NodeOutage
                 | Self::SlowDisk
+                | Self::HungDisk
                 | Self::FailedSync
                 | Self::BitFlip
                 | Self::DamagedLastWrite

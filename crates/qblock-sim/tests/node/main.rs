@@ -1,6 +1,7 @@
 //! Directed tests of a node's background work: repair, resolution and reclamation.
 
 mod floors;
+mod hung_disk;
 mod partition;
 mod reclamation;
 mod repair;

@@ -84,6 +84,9 @@ pub struct NodeReport {
     pub abstaining_group_count: u64,
     /// Whether the node has refused a write with no reclamation expected, and freed no space since.
     pub is_out_of_space: bool,
+    /// Set while the node's disk is hung, to the time for which it has completed no I/O. The node
+    /// then serves nothing and counts as silent.
+    pub disk_stall_seconds: Option<u64>,
     /// Whether the node lacks the cluster map, and so cannot vote in any group.
     pub needs_map: bool,
     /// Size of the largest encoded cluster state that the node can store.
