@@ -78,6 +78,8 @@ pub struct NodeCounters {
     pub scrubbed_block_count: u64,
     /// Third copies that clients were permitted to skip while this node was slow.
     pub permitted_skip_count: u64,
+    /// Searches among the layers of a block, by reads and for reachability.
+    pub examined_layer_count: u64,
 }
 
 pub(crate) fn convert_slots_to_bytes(slot_count: u32) -> u64 {
@@ -180,10 +182,11 @@ impl NodeContext {
 fn sum_pool_bytes(store: &Store, state: &ClusterState) -> BTreeMap<String, u64> {
     let mut totals = BTreeMap::<&String, u64>::new();
     if !state.pools().is_empty() {
-        for (volume_id, _, counts) in store.list_layer_counts() {
-            if let Some(name) = state.get_volume(volume_id).and_then(|volume| volume.pool.as_ref())
-            {
-                *totals.entry(name).or_default() += convert_slots_to_bytes(counts.slot_count);
+        for volume in state.iter_volumes() {
+            if let Some(name) = &volume.pool {
+                let layers = store.list_volume_layer_counts(volume.volume_id).into_iter();
+                let slot_count = layers.map(|(_, _, counts)| counts.slot_count).sum();
+                *totals.entry(name).or_default() += convert_slots_to_bytes(slot_count);
             }
         }
     }

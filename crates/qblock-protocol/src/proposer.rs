@@ -86,8 +86,10 @@ pub fn decide_read_step(
     top_layer_id: LayerId,
     reports: &[(AttachEpoch, &BlockReport)],
 ) -> ReadStep {
+    let is_chain_clean = !volume.is_chain_unclean(top_layer_id);
+    let is_ballot_stable = |ballot| is_chain_clean || volume.is_stable(ballot);
     let is_unwritten_stable = reports.len() == REPLICA_COUNT
-        || reports.iter().all(|&(floor, _)| volume.is_stable(Ballot::from_fence(floor)));
+        || reports.iter().all(|&(floor, _)| is_ballot_stable(Ballot::from_fence(floor)));
     let mut next_layer_id = Some(top_layer_id);
     while let Some(upper_layer_id) = next_layer_id {
         let entry_layer_id = (reports.iter().flat_map(|(_, report)| &report.layers))
@@ -104,7 +106,7 @@ pub fn decide_read_step(
             .collect();
         let tally = Tally::new(&states, volume.attach_epoch);
         let is_stable =
-            tally.ballot_count == REPLICA_COUNT || volume.is_stable(tally.highest.ballot);
+            tally.ballot_count == REPLICA_COUNT || is_ballot_stable(tally.highest.ballot);
         if !is_stable || (!tally.is_committed && tally.highest.ballot < tally.promise) {
             return ReadStep::Resolve(layer_id, tally);
         }

@@ -37,11 +37,7 @@ impl ReadTarget {
     pub fn find_top_layer(self, volume: &VolumeEntry) -> Result<LayerId, QuorumError> {
         match self {
             Self::Head => Ok(volume.head_layer_id),
-            Self::Snapshot(layer_id)
-                if volume.snapshots.iter().any(|snapshot| snapshot.layer_id == layer_id) =>
-            {
-                Ok(layer_id)
-            }
+            Self::Snapshot(layer_id) if volume.is_snapshot_layer(layer_id) => Ok(layer_id),
             Self::Snapshot(_) => Err(QuorumError::NotFound(volume.volume_id)),
         }
     }
@@ -94,13 +90,8 @@ impl Cluster {
         let stripe_index = queries[0].block_index.to_stripe_index();
         let mut backoff = None;
         loop {
-            let mut context = self.create_vote_context(volume_id, stripe_index)?;
+            let context = self.create_vote_context(volume_id, stripe_index)?;
             let top_layer_id = target.find_top_layer(&context.volume)?;
-            if context.volume.unclean_epoch.is_some()
-                && !context.volume.is_chain_unclean(top_layer_id)
-            {
-                Arc::make_mut(&mut context.volume).unclean_epoch = None;
-            }
             match self.read_in_context(&context, top_layer_id, queries).await {
                 Ok(blocks) => return Ok(StripeValue { volume: context.volume, blocks }),
                 Err(QuorumError::StateChanged) => {}
@@ -188,7 +179,7 @@ impl ReadRound<'_> {
         self.add_request(&mut votes, voters[1], false);
         let mut third_voter = voters.get(QUORUM_SIZE).copied();
         let is_responsive = |voter: &mut Member| !cluster.is_node_suspected(voter.node_id);
-        if self.context.volume.unclean_epoch.is_some()
+        if self.context.volume.is_chain_unclean(self.top_layer_id)
             && let Some(voter) = third_voter.take_if(is_responsive)
         {
             self.add_request(&mut votes, voter, false);

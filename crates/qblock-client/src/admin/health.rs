@@ -175,6 +175,14 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         "nodes that are down, not replaced during a maintenance hold or an outage of several racks",
         format_node_names(held),
     );
+    add_reason(
+        "nodes whose disk is hung, and which serve nothing until it completes I/O again",
+        format_node_names(
+            status.nodes.iter().filter(|node| {
+                node.disk_stall_seconds.is_some() && node.state != NodeState::Removed
+            }),
+        ),
+    );
     for (node_state, description) in [
         (NodeState::Dead, "dead nodes that are being replaced"),
         (NodeState::Removed, "removed nodes that are being replaced"),

@@ -107,6 +107,8 @@ pub struct NodeSummary {
     pub group_count: u32,
     pub repair_backlog_count: u64,
     pub change_backlog_count: u64,
+    /// Set while the node's disk is hung, to the time for which it has completed no I/O.
+    pub disk_stall_seconds: Option<u64>,
     /// Whether the node has recently refused a write for good, and freed no space since.
     pub is_out_of_space: bool,
     /// Size below which the node's files cannot shrink. Zero without a report.
@@ -284,6 +286,7 @@ fn summarize_node(
         group_count: memberships.group_count,
         repair_backlog_count: report.repair_backlog_count,
         change_backlog_count: report.change_backlog_count,
+        disk_stall_seconds: report.disk_stall_seconds,
         is_out_of_space: report.is_out_of_space,
         min_quota_bytes: report.min_quota_bytes,
         wait_reasons: report.wait_reasons,

@@ -1,8 +1,10 @@
 //! Decides from the catalog and local commits whether anything can still see a key (R11).
 
-use qblock_protocol::{BlockIndex, BlockKey, LayerId, RecordKind, VolumeEntry};
+use std::iter;
+use std::ops::RangeInclusive;
+
+use qblock_protocol::{BlockKey, BlockState, LayerId, VolumeEntry};
 use qblock_store::{DropError, DropEvidence};
-use smallvec::SmallVec;
 
 use super::Entries;
 use crate::journal::Change;
@@ -11,10 +13,7 @@ use crate::journal::Change;
 ///
 /// Each snapshot deletion and each revert adds one, and nothing lowers the number.
 pub(crate) fn count_merged_layers(volume: &VolumeEntry) -> u32 {
-    let mut layer_ids: SmallVec<[LayerId; 8]> = volume.iter_top_layers().collect();
-    layer_ids.sort_unstable();
-    layer_ids.dedup();
-    volume.head_layer_id.get().saturating_sub(layer_ids.len() as u32 - 1)
+    volume.head_layer_id.get().saturating_sub(volume.snapshots.len() as u32)
 }
 
 impl Entries {
@@ -24,9 +23,30 @@ impl Entries {
         state.get_volume(key.volume_id).is_some_and(|volume| self.is_reachable_in(volume, key))
     }
 
+    /// A layer keeps hiding while a pending record lies above its committed one, because the
+    /// layers below it may already have been dropped.
     pub fn is_reachable_in(&self, volume: &VolumeEntry, key: BlockKey) -> bool {
-        volume.iter_top_layers().any(|layer_id| layer_id == key.layer_id)
-            || volume.is_reachable(key.layer_id, &self.list_hiding_layers(volume, key.block_index))
+        volume.is_reachable_with(key.layer_id, |layer_ids| {
+            self.counters.borrow_mut().examined_layer_count += 1;
+            self.store.find_hiding_layer(key, layer_ids)
+        })
+    }
+
+    /// Iterates over the entries of `key`'s block in the descending ranges of `chain`.
+    pub fn iter_layers(
+        &self,
+        key: BlockKey,
+        chain: impl Iterator<Item = RangeInclusive<LayerId>>,
+    ) -> impl Iterator<Item = (LayerId, BlockState)> {
+        chain.flat_map(move |layer_ids| {
+            let (first, mut last) = (*layer_ids.start(), Some(*layer_ids.end()));
+            iter::from_fn(move || {
+                let (layer_id, state) = self.store.find_highest_layer(key, first..=last?)?;
+                self.counters.borrow_mut().examined_layer_count += 1;
+                last = layer_id.get().checked_sub(1).map(LayerId::new);
+                Some((layer_id, state))
+            })
+        })
     }
 
     pub fn needs_layer_sweep(&self, volume: &VolumeEntry) -> bool {
@@ -38,14 +58,13 @@ impl Entries {
         if key.layer_id == LayerId::ZERO {
             return;
         }
-        let BlockKey { volume_id, block_index, .. } = key;
-        for (layer_id, _) in self.store.get_layers(volume_id, block_index) {
-            if layer_id < key.layer_id
-                && self.drop_if_unreachable(BlockKey { layer_id, ..key }).is_err()
-            {
-                self.journal.append(Change::SweptLayers { volume_id, merged_layer_count: 0 });
-                self.events.collection_needed.notify_one();
-            }
+        let (state, volume_id) = (self.cluster.state(), key.volume_id);
+        let Some(volume) = state.get_volume(volume_id) else { return };
+        let result = (self.iter_layers(key, volume.iter_merged_chain(key.layer_id)))
+            .try_for_each(|(layer_id, _)| self.drop_if_unreachable(BlockKey { layer_id, ..key }));
+        if result.is_err() {
+            self.journal.append(Change::SweptLayers { volume_id, merged_layer_count: 0 });
+            self.events.collection_needed.notify_one();
         }
     }
 
@@ -59,22 +78,5 @@ impl Entries {
             self.store.drop_copy(candidate, evidence)?;
         }
         Ok(())
-    }
-
-    /// A layer keeps hiding while a pending record lies above its committed one, because the
-    /// layers below it may already have been dropped.
-    fn list_hiding_layers(
-        &self,
-        volume: &VolumeEntry,
-        block_index: BlockIndex,
-    ) -> SmallVec<[LayerId; 4]> {
-        let volume_id = volume.volume_id;
-        (self.store.get_layers(volume_id, block_index).into_iter())
-            .map(|(layer_id, _)| layer_id)
-            .filter(|&layer_id| {
-                (self.store.get_committed_record(BlockKey { volume_id, block_index, layer_id }))
-                    .is_some_and(|(_, record)| record.kind != RecordKind::Absent)
-            })
-            .collect()
     }
 }

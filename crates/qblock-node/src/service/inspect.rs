@@ -11,9 +11,10 @@ use qblock_protocol::message::inspect::{
     ListCopies, LocateBlock, VolumeUsage,
 };
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, LayerId, PayloadStatus, Record, RecordKind, VolumeId,
+    Ballot, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, RecordKind, VolumeId,
 };
 use qblock_store::{ReadError, Scope};
+use tokio::task::yield_now;
 
 use super::Session;
 use crate::context::NodeContext;
@@ -29,10 +30,8 @@ pub(super) async fn handle_list_copies(session: Rc<Session>, request: ListCopies
     let ListCopies { start, end_group_id, is_verified } = request;
     let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
     let mut page = CopyPage::default();
-    for group_id in node.store.list_group_ids() {
-        if !(start.group_id..end_group_id).contains(&group_id) {
-            continue;
-        }
+    let end_index = end_group_id.get().min(node.config.store.group_count);
+    for group_id in (start.group_id.get()..end_index).map(GroupId::new) {
         let after = start.after.filter(|_| group_id == start.group_id);
         let limit = page_size - page.copies.len();
         let entries = node.store.list_entries(&Scope::Group(group_id), after, limit);
@@ -109,18 +108,26 @@ pub(super) async fn handle_get_volume_usage(
 ) -> Vec<VolumeUsage> {
     let node = &session.node;
     let mut usages = BTreeMap::<VolumeId, VolumeUsage>::new();
-    for (volume_id, layer_id, counts) in node.store.list_layer_counts() {
-        usages.entry(volume_id).or_default().layers.push(LayerUsage {
-            layer_id,
-            entry_count: counts.entry_count.into(),
-            required_bytes: convert_slots_to_bytes(counts.slot_count),
-        });
+    let is_selected = |volume_id| request.volume_id.is_none_or(|selected| selected == volume_id);
+    let mut layer_count = 0;
+    for volume_id in node.store.list_volume_ids().into_iter().filter(|&id| is_selected(id)) {
+        for (_, layer_id, counts) in node.store.list_volume_layer_counts(volume_id) {
+            usages.entry(volume_id).or_default().layers.push(LayerUsage {
+                layer_id,
+                entry_count: counts.entry_count.into(),
+                required_bytes: convert_slots_to_bytes(counts.slot_count),
+            });
+            layer_count += 1;
+        }
+        if layer_count >= LISTING_PAGE_SIZE {
+            layer_count = 0;
+            yield_now().await;
+        }
     }
     for (volume_id, activity) in node.activity.list_volumes() {
-        usages.entry(volume_id).or_default().activity = activity;
+        if is_selected(volume_id) {
+            usages.entry(volume_id).or_default().activity = activity;
+        }
     }
-    (usages.into_iter())
-        .filter(|&(volume_id, _)| request.volume_id.is_none_or(|selected| selected == volume_id))
-        .map(|(volume_id, usage)| VolumeUsage { volume_id, ..usage })
-        .collect()
+    usages.into_iter().map(|(volume_id, usage)| VolumeUsage { volume_id, ..usage }).collect()
 }

@@ -12,6 +12,7 @@ use qblock_protocol::{
 };
 use qblock_store::{ReadError, Scope};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -73,7 +74,7 @@ fn check_top_layer(
     volume: &VolumeEntry,
     top_layer_id: LayerId,
 ) -> Result<(), VoteError> {
-    if !volume.iter_top_layers().any(|layer_id| layer_id == top_layer_id) {
+    if !volume.is_top_layer(top_layer_id) {
         return Err(node.create_sender_behind(None, Some(volume.volume_id)));
     }
     Ok(())
@@ -85,12 +86,15 @@ fn report_layers(
     top_layer_id: LayerId,
     query: &BlockQuery,
 ) -> BlockReport {
-    let mut layers = node.store.get_layers(volume.volume_id, query.block_index);
-    layers.retain(|&mut (layer_id, _)| volume.is_in_chain(layer_id, top_layer_id));
-    let hiding_index = layers
-        .iter()
-        .position(|(_, state)| state.is_committed && state.record.kind != RecordKind::Absent);
-    layers.truncate(hiding_index.map_or(usize::MAX, |index| index + 1));
+    let (volume_id, block_index) = (volume.volume_id, query.block_index);
+    let key = BlockKey { volume_id, block_index, layer_id: top_layer_id };
+    let mut layers = SmallVec::new();
+    for (layer_id, state) in node.entries.iter_layers(key, volume.iter_chain(top_layer_id)) {
+        layers.push((layer_id, state));
+        if state.is_committed && state.record.kind != RecordKind::Absent {
+            break;
+        }
+    }
     BlockReport { layers, pages: None }
 }
 

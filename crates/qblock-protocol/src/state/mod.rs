@@ -6,6 +6,7 @@
 mod deleted;
 mod failure_domain;
 mod group;
+mod layers;
 mod node;
 mod pool;
 mod revocations;

@@ -1,4 +1,4 @@
-//! A volume's catalog entry, and reachability across its layers.
+//! A volume's catalog entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,6 +67,7 @@ pub struct VolumeEntry {
     /// Maps each layer that a revert started to the layer below it. Any other layer lies on the
     /// layer with the preceding identifier.
     pub branches: BTreeMap<LayerId, LayerId>,
+    /// In ascending order of their layers, which are below the head.
     pub snapshots: Vec<Snapshot>,
     pub parent: Option<Parent>,
     /// Whether the volume had a parent, whose blocks were copied into layer 0 after its seal.
@@ -81,44 +82,6 @@ pub struct VolumeEntry {
 impl VolumeEntry {
     pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
-    }
-
-    /// Iterates over the layers at which a read can start: the head and each snapshot.
-    pub fn iter_top_layers(&self) -> impl Iterator<Item = LayerId> {
-        [self.head_layer_id]
-            .into_iter()
-            .chain(self.snapshots.iter().map(|snapshot| snapshot.layer_id))
-    }
-
-    /// Returns the layer to which a read of `layer_id` falls through.
-    pub fn get_lower_layer(&self, layer_id: LayerId) -> Option<LayerId> {
-        self.branches.get(&layer_id).copied().or(layer_id.get().checked_sub(1).map(LayerId::new))
-    }
-
-    /// Returns whether a read that starts at `top_layer_id` can fall through to `layer_id`.
-    pub fn is_in_chain(&self, layer_id: LayerId, mut top_layer_id: LayerId) -> bool {
-        while layer_id <= top_layer_id {
-            match self.branches.range(..=top_layer_id).next_back() {
-                Some((&start, &base)) if layer_id < start && base < start => top_layer_id = base,
-                _ => return true,
-            }
-        }
-        false
-    }
-
-    /// Returns whether the head or a snapshot can see a block's record in `layer_id` (R11).
-    ///
-    /// `hiding_layer_ids` lists the layers in which this replica holds a payload or tombstone
-    /// record of the block that it knows is committed. A layer above the head is reachable, since
-    /// this entry predates it.
-    pub fn is_reachable(&self, layer_id: LayerId, hiding_layer_ids: &[LayerId]) -> bool {
-        layer_id > self.head_layer_id
-            || self.iter_top_layers().any(|top_layer_id| {
-                self.is_in_chain(layer_id, top_layer_id)
-                    && !hiding_layer_ids
-                        .iter()
-                        .any(|&hiding| hiding > layer_id && self.is_in_chain(hiding, top_layer_id))
-            })
     }
 
     /// Returns whether a read that starts at `top_layer_id` can reach an unresolved write (R5).

@@ -103,3 +103,38 @@ fn restores_nothing_from_node_that_missed_deletion_and_recreation() {
         assert_eq!((values[0], values[1..].iter().max()), (value, Some(&0)));
     });
 }
+
+#[test]
+fn examines_as_many_layers_per_request_with_40_rotated_snapshots_as_with_2() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let mut examined_counts = Vec::new();
+        for index in 0..40 {
+            write_blocks(&cluster, [0]).await;
+            for command in [
+                VolumeCommand::CreateSnapshot { snapshot_name: format!("hourly-{index}") },
+                VolumeCommand::CreateSnapshot { snapshot_name: format!("daily-{index}") },
+                VolumeCommand::DeleteSnapshot { snapshot_name: format!("hourly-{index}") },
+            ] {
+                cluster.administer_volume(VOLUME, command).await.unwrap();
+            }
+            if [1, 39].contains(&index) {
+                write_blocks(&cluster, [0]).await;
+                tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+                let count_layers =
+                    || crate::sum_counter(&cluster, |counters| counters.examined_layer_count);
+                let initial_count = count_layers();
+                for _ in 0..10 {
+                    write_blocks(&cluster, [0]).await;
+                    cluster.read(crate::WRITER, VOLUME, 0..1).await.unwrap();
+                }
+                examined_counts.push(count_layers() - initial_count);
+            }
+        }
+
+        assert!(
+            examined_counts[0] > 0 && examined_counts[1] <= examined_counts[0] * 3 / 2,
+            "{examined_counts:?}"
+        );
+    });
+}

@@ -161,7 +161,13 @@ async fn run_node(network: Rc<dyn Network>, name: &str, seed: u64) {
     let node = Node::open(config, network, Rc::new(MemoryDisk::new(seed)), seed).await.unwrap();
     let error = node.run(listener).await;
     // A mutated request can remove the node, or give its name to another one.
-    assert!(matches!(error, NodeError::Removed | NodeError::WrongDirectory { .. }), "{error:?}");
+    assert!(
+        matches!(
+            error,
+            NodeError::Removed | NodeError::WrongDirectory { .. } | NodeError::Duplicate { .. }
+        ),
+        "{error:?}"
+    );
 }
 
 /// Mutated requests can make any request of the workload fail.

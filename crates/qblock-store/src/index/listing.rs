@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::RangeInclusive;
 
 use qblock_protocol::{
     BlockIndex, BlockKey, BlockState, GroupId, LayerId, StripeIndex, VolumeId, compute_group_id,
 };
 use smallvec::SmallVec;
 
-use super::Index;
 use super::stripe_map::{StripeKey, to_stripe_key};
+use super::{Entry, Index};
 use crate::Scope;
 use crate::scope::compute_bucket_index;
 
@@ -26,6 +27,17 @@ impl Index {
         (self.get_group_map(key).into_iter().flat_map(|map| map.iter_layers(key)))
             .map(|(layer_id, packed)| (layer_id, self.packer.unpack_entry(packed).get_state()))
             .collect()
+    }
+
+    /// Iterates over the entries of `key`'s block in `layer_ids`, in ascending order.
+    pub fn iter_layer_range(
+        &self,
+        key: BlockKey,
+        layer_ids: RangeInclusive<LayerId>,
+    ) -> impl DoubleEndedIterator<Item = (LayerId, Entry)> {
+        let map = self.get_group_map(key).filter(|_| !layer_ids.is_empty());
+        (map.map(|map| map.iter_layer_range(key, layer_ids)).into_iter().flatten())
+            .map(|(layer_id, packed)| (layer_id, self.packer.unpack_entry(packed)))
     }
 
     pub fn list_entries(
@@ -111,18 +123,14 @@ impl Index {
         let mut entries = Vec::new();
         for stripe_key in stripes {
             let map = &self.groups[&compute_group_id(stripe_key.0, stripe_key.1, self.group_count)];
-            let stripe_start = entries.len();
             entries.extend(
-                map.iter_entries((stripe_key, LayerId::ZERO)..=(stripe_key, LayerId::MAX))
-                    .filter(|&(key, _)| Some(key) > after)
+                (map.iter_stripe(stripe_key, after).take(limit - entries.len()))
                     .map(|(key, packed)| (key, self.packer.unpack_entry(packed).get_state())),
             );
-            entries[stripe_start..].sort_unstable_by_key(|&(key, _)| key);
             if entries.len() >= limit {
                 break;
             }
         }
-        entries.truncate(limit);
         entries
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 
-use qblock_protocol::{BlockKey, LayerId, StripeIndex, VolumeId};
+use qblock_protocol::{BLOCKS_PER_STRIPE, BlockKey, LayerId, StripeIndex, VolumeId};
 
 use super::packed::PackedEntry;
 
@@ -91,12 +91,42 @@ impl StripeMap {
             .filter(move |&stripe_key| previous.replace(stripe_key) != Some(stripe_key))
     }
 
+    /// Iterates over the entries of `key`'s block in `layer_ids`, in ascending order.
+    pub fn iter_layer_range(
+        &self,
+        key: BlockKey,
+        layer_ids: RangeInclusive<LayerId>,
+    ) -> impl DoubleEndedIterator<Item = (LayerId, &PackedEntry)> {
+        let (stripe_key, (first, last)) = (to_stripe_key(key), layer_ids.into_inner());
+        self.0.range((stripe_key, first)..=(stripe_key, last)).filter_map(
+            move |(&(_, layer_id), entries)| {
+                Some((layer_id, &entries[search_block(entries, key).ok()?]))
+            },
+        )
+    }
+
+    /// Iterates over the entries of a stripe that are above `after`, in key order.
+    pub fn iter_stripe(
+        &self,
+        stripe_key @ (volume_id, stripe_index): StripeKey,
+        after: Option<BlockKey>,
+    ) -> impl Iterator<Item = (BlockKey, &PackedEntry)> {
+        let first_offset = (after.filter(|&key| to_stripe_key(key) == stripe_key))
+            .map_or(0, |key| key.block_index.to_stripe_offset());
+        let layers = self.0.range((stripe_key, LayerId::ZERO)..=(stripe_key, LayerId::MAX));
+        let entries = (first_offset..BLOCKS_PER_STRIPE).flat_map(move |stripe_offset| {
+            let block_index = stripe_index.to_block_index(stripe_offset);
+            layers.clone().filter_map(move |(&(_, layer_id), entries)| {
+                let key = BlockKey { volume_id, block_index, layer_id };
+                Some((key, &entries[search_block(entries, key).ok()?]))
+            })
+        });
+        entries.filter(move |&(key, _)| Some(key) > after)
+    }
+
     /// Iterates over the entries of `key`'s block, from `key.layer_id` down.
     pub fn iter_layers(&self, key: BlockKey) -> impl Iterator<Item = (LayerId, &PackedEntry)> {
-        let range = (to_stripe_key(key), LayerId::ZERO)..=to_stripe_layer_key(key);
-        self.0.range(range).rev().filter_map(move |(&(_, layer_id), entries)| {
-            Some((layer_id, &entries[search_block(entries, key).ok()?]))
-        })
+        self.iter_layer_range(key, LayerId::ZERO..=key.layer_id).rev()
     }
 }
 

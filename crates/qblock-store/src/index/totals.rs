@@ -1,6 +1,7 @@
 //! Counters and digests that each change of an entry updates, so that no query scans.
 
-use std::ops::{Add, Sub};
+use std::collections::BTreeMap;
+use std::ops::{Add, RangeInclusive, Sub};
 
 use qblock_protocol::{BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId};
 use rustc_hash::FxHashMap;
@@ -69,7 +70,7 @@ pub(crate) struct Totals {
     pub discarded_slots: u32,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
     /// Counts required groups only, apart from a recount in progress.
-    layers: FxHashMap<(VolumeId, LayerId), EntryCounts>,
+    layers: BTreeMap<(VolumeId, LayerId), EntryCounts>,
 }
 
 impl Totals {
@@ -81,12 +82,14 @@ impl Totals {
         self.get_group(group_id).bucket_digests
     }
 
-    pub fn list_layer_counts(&self) -> Vec<(VolumeId, LayerId, EntryCounts)> {
-        let mut layers: Vec<_> = (self.layers.iter())
+    pub fn list_layer_counts(
+        &self,
+        volume_ids: RangeInclusive<VolumeId>,
+    ) -> Vec<(VolumeId, LayerId, EntryCounts)> {
+        let (first, last) = volume_ids.into_inner();
+        (self.layers.range((first, LayerId::ZERO)..=(last, LayerId::MAX)))
             .map(|(&(volume_id, layer_id), &counts)| (volume_id, layer_id, counts))
-            .collect();
-        layers.sort_unstable_by_key(|&(volume_id, layer_id, _)| (volume_id, layer_id));
-        layers
+            .collect()
     }
 
     pub(super) fn update_group(

@@ -2,9 +2,11 @@
 
 use std::rc::Rc;
 
+use std::ops::RangeInclusive;
+
 use qblock_protocol::{
-    Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, Version,
-    VolumeId,
+    Ballot, BlockIndex, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, RecordKind,
+    Version, VolumeId,
 };
 use smallvec::SmallVec;
 
@@ -52,6 +54,32 @@ impl Store {
         block_index: BlockIndex,
     ) -> SmallVec<[(LayerId, BlockState); 1]> {
         self.engine.state().index.get_layers(volume_id, block_index)
+    }
+
+    /// Returns the highest of `layer_ids` in which `key`'s block has an entry, with its state.
+    pub fn find_highest_layer(
+        &self,
+        key: BlockKey,
+        layer_ids: RangeInclusive<LayerId>,
+    ) -> Option<(LayerId, BlockState)> {
+        let (layer_id, entry) =
+            self.engine.state().index.iter_layer_range(key, layer_ids).next_back()?;
+        Some((layer_id, entry.get_state()))
+    }
+
+    /// Returns the lowest of `layer_ids` in which `key`'s block has a committed payload or
+    /// tombstone, also below pending records.
+    pub fn find_hiding_layer(
+        &self,
+        key: BlockKey,
+        layer_ids: RangeInclusive<LayerId>,
+    ) -> Option<LayerId> {
+        let state = self.engine.state();
+        let mut layers = state.index.iter_layer_range(key, layer_ids);
+        let (layer_id, _) = layers.find(|(_, entry)| {
+            entry.base.is_committed && entry.base.record.kind != RecordKind::Absent
+        })?;
+        Some(layer_id)
     }
 
     /// Returns whether the key's entry has the payload of `version`, not known to be damaged. Then
@@ -120,7 +148,15 @@ impl Store {
     /// Returns the totals of each layer that has entries in required groups, in ascending order.
     /// They follow [`Self::set_group_surplus`] of a large group in the background.
     pub fn list_layer_counts(&self) -> Vec<(VolumeId, LayerId, EntryCounts)> {
-        self.engine.state().index.totals().list_layer_counts()
+        self.engine.state().index.totals().list_layer_counts(VolumeId::ZERO..=VolumeId::MAX)
+    }
+
+    /// Like [`Self::list_layer_counts`], for one volume.
+    pub fn list_volume_layer_counts(
+        &self,
+        volume_id: VolumeId,
+    ) -> Vec<(VolumeId, LayerId, EntryCounts)> {
+        self.engine.state().index.totals().list_layer_counts(volume_id..=volume_id)
     }
 
     pub fn get_counters(&self) -> StoreCounters {
