@@ -23,7 +23,7 @@ use crate::report::{Figures, format_named_phases};
 use crate::resources::ProcessSizes;
 use crate::testbed::{TemporaryClusterArguments, list_gateways, list_targets};
 
-const NODE_COUNT: u32 = 6;
+const CLUSTER_SIZE: u32 = 6;
 const THREAD_COUNT: usize = 4;
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const LIGHT_VOLUME_COUNT: u32 = 16;
@@ -95,9 +95,9 @@ impl Arguments {
     pub(super) async fn run(self, output: OutputFormat) -> Result<()> {
         let spinner = start_spinner("Measuring");
         let layout = ClusterLayout {
-            node_count: NODE_COUNT,
+            node_count: CLUSTER_SIZE,
             quota_bytes: self.quota,
-            gateway_count: NODE_COUNT,
+            gateway_count: CLUSTER_SIZE,
             nbd_port: 0,
             ..ClusterLayout::default()
         };
@@ -293,7 +293,7 @@ impl Scenario<'_> {
         fill: f64,
         gateways: &[Address],
     ) -> Result<LoadGenerator> {
-        let total_bytes = self.arguments.quota as f64 * f64::from(NODE_COUNT) * fill;
+        let total_bytes = self.arguments.quota as f64 * f64::from(CLUSTER_SIZE) * fill;
         let size_bytes = total_bytes as u64 / REPLICA_COUNT as u64 / u64::from(volume_count);
         let targets = list_targets(name_prefix, volume_count, gateways);
         self.commands.create_volumes(&targets, size_bytes.next_multiple_of(STRIPE_BYTES as u64))?;

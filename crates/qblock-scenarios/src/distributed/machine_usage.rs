@@ -1,15 +1,20 @@
-//! CPU time and TCP segments of the whole machine.
+//! CPU time and sent packets of the whole machine.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::net::IpAddr;
 
 use anyhow::{Context, Result};
 use procfs::{CurrentSI, KernelStats};
 
+const LOOPBACK_INTERFACE: &str = "lo";
+
 /// Totals by name. Times are in microseconds.
 pub type MachineUsage = BTreeMap<String, f64>;
 
-fn measure_machine_usage() -> Result<MachineUsage> {
+fn measure_machine_usage(interface_name: &str) -> Result<MachineUsage> {
+    let interface = procfs::net::dev_status()?
+        .remove(interface_name)
+        .with_context(|| format!("no statistics for the interface {interface_name}"))?;
     let to_microseconds = |ticks: u64| ticks as f64 * 1e6 / procfs::ticks_per_second() as f64;
     let KernelStats { total, ctxt, .. } = KernelStats::current()?;
     let interrupt_ticks = total.irq.unwrap_or(0) + total.softirq.unwrap_or(0);
@@ -19,9 +24,8 @@ fn measure_machine_usage() -> Result<MachineUsage> {
             ("idle_us", to_microseconds(total.idle + total.iowait.unwrap_or(0))),
             ("steal_us", to_microseconds(total.steal.unwrap_or(0))),
             ("context_switches", ctxt as f64),
-            ("tcp_segments", read_network_counter("/proc/net/snmp", "OutSegs")?),
-            ("tcp_data_segments", read_network_counter("/proc/net/netstat", "TCPOrigDataSent")?),
-            ("tcp_retransmissions", read_network_counter("/proc/net/snmp", "RetransSegs")?),
+            ("packets", interface.sent_packets as f64),
+            ("network_bytes", interface.sent_bytes as f64),
         ]
         .map(|(name, value)| (name.into(), value)),
     );
@@ -38,20 +42,24 @@ fn measure_machine_usage() -> Result<MachineUsage> {
     Ok(usage)
 }
 
-/// The file at `path` alternates lines of names and values. `procfs::net::snmp` fails on kernels
-/// that lack a counter which it expects.
-fn read_network_counter(path: &str, name: &str) -> Result<f64> {
-    let text = fs::read_to_string(path)?;
-    let mut pairs = (text.lines().zip(text.lines().skip(1)))
-        .flat_map(|(names, values)| names.split(' ').zip(values.split(' ')));
-    let (_, value) =
-        pairs.find(|pair| pair.0 == name).with_context(|| format!("{path} has no {name}"))?;
-    Ok(value.parse()?)
+/// Returns the interface of the most specific route to `ip`.
+fn find_interface(ip: IpAddr) -> Result<String> {
+    let IpAddr::V4(ip) = ip else { return Ok(LOOPBACK_INTERFACE.into()) };
+    let routes = procfs::net::route()?.into_iter();
+    let route = (routes.filter(|route| !ip.is_loopback() && ip & route.mask == route.destination))
+        .max_by_key(|route| route.mask);
+    Ok(route.map_or_else(|| LOOPBACK_INTERFACE.into(), |route| route.iface))
 }
 
-/// Runs `task`, and returns by how much the totals have grown meanwhile.
-pub fn measure_usage_during<T>(task: impl FnOnce() -> Result<T>) -> Result<(T, MachineUsage)> {
-    let (before, result, mut usage) = (measure_machine_usage()?, task()?, measure_machine_usage()?);
+/// Runs `task`, and returns by how much the totals have grown meanwhile. Packets are those of the
+/// interface with the IPv4 address `local_ip`.
+pub fn measure_usage_during<T>(
+    local_ip: IpAddr,
+    task: impl FnOnce() -> Result<T>,
+) -> Result<(T, MachineUsage)> {
+    let interface = find_interface(local_ip)?;
+    let (before, result, mut usage) =
+        (measure_machine_usage(&interface)?, task()?, measure_machine_usage(&interface)?);
     for (name, value) in &mut usage {
         *value -= before.get(name).unwrap_or(&0.0);
     }

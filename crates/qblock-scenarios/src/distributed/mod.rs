@@ -161,7 +161,7 @@ impl Arguments {
             instances.run_on_leader(|| Ok(()))?;
             tracing::info!(name = option.text, "starting a phase");
             let phase = option.to_phase(self, share_bytes);
-            let result = measure_usage_during(|| match &echo_client {
+            let result = measure_usage_during(instances.local_ip, || match &echo_client {
                 Some(client) if option.is_echo => Ok(client.run_phase(phase)?),
                 _ => Ok(generator.run_phase(phase)?),
             })?;

@@ -107,7 +107,7 @@ pub fn format_summaries(phases: &[PhaseSummary]) -> String {
         "ERRORS",
         "REPAIRS",
         "CPU US/REQUEST",
-        "SEGMENTS/REQUEST",
+        "PACKETS/REQUEST",
     ];
     let rows = phases.iter().map(|phase| {
         [
@@ -120,7 +120,7 @@ pub fn format_summaries(phases: &[PhaseSummary]) -> String {
             phase.error_count.to_string(),
             phase.repaired_block_count.to_string(),
             format!("{:.0}", phase.usage_per_request["busy_us"]),
-            phase.usage_per_request["tcp_segments"].to_string(),
+            phase.usage_per_request["packets"].to_string(),
         ]
     });
     format_table(header, rows)
