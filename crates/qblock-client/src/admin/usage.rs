@@ -4,14 +4,20 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeUsage};
+use qblock_protocol::message::control::VolumeTraffic;
+use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeActivity, VolumeUsage};
 use qblock_protocol::{ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId};
 use qblock_quorum::CallError;
 use serde::Serialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Admin, AdminError};
+
+const COUNTER_COUNT: usize = 5;
+/// Without a leader, the usage is reported without latencies.
+const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct UsageReport {
@@ -35,19 +41,26 @@ pub struct UsageSummary {
     /// Requests that reach the nodes. Reads from a gateway's memory are not included.
     pub reads_per_second: f64,
     pub writes_per_second: f64,
+    pub read_bytes_per_second: f64,
+    pub written_bytes_per_second: f64,
+    /// Mean over the requests that the gateways have reported meanwhile, if any.
+    pub latency_seconds: Option<f64>,
+    /// The part of the latency that the requests waited for the volume's limits and share.
+    pub queued_seconds: Option<f64>,
 }
 
 /// One volume's figures, summed over the nodes.
 #[derive(Default)]
 struct Totals {
     layer_bytes: BTreeMap<LayerId, u64>,
-    growth_bytes_per_second: f64,
-    reads_per_second: f64,
-    writes_per_second: f64,
+    rates: [f64; COUNTER_COUNT],
 }
 
+/// Keyed by volume and gateway name.
+type GatewayTraffic = BTreeMap<(String, String), VolumeTraffic>;
+
 struct NodeSamples {
-    earlier: Vec<(VolumeId, [u64; 3])>,
+    earlier: Vec<(VolumeId, [u64; COUNTER_COUNT])>,
     later: Vec<VolumeUsage>,
     interval: Duration,
 }
@@ -73,18 +86,52 @@ impl Admin {
             .map(async |node_id| (node_id, self.sample_node(node_id, request, interval).await))
             .collect();
         let (mut totals, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());
-        while let Some((node_id, samples)) = samplers.next().await {
-            match samples {
-                Ok(samples) => add_samples(&mut totals, &samples),
-                Err(_) => unreachable_nodes.push(self.get_node_name(node_id)),
+        let sample_nodes = async {
+            while let Some((node_id, samples)) = samplers.next().await {
+                match samples {
+                    Ok(samples) => add_samples(&mut totals, &samples),
+                    Err(_) => unreachable_nodes.push(self.get_node_name(node_id)),
+                }
             }
-        }
+        };
+        let ((), traffic) = join(sample_nodes, self.measure_traffic(interval)).await;
         unreachable_nodes.sort();
         let state = self.cluster.state();
         let volumes = (state.iter_volumes())
             .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
-            .map(|volume| summarize_usage(&state, volume, &totals));
+            .map(|volume| summarize_usage(&state, volume, &totals, traffic.get(&volume.name)));
         Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes })
+    }
+
+    /// Returns the request count and the time sums that the gateways report within `interval`.
+    async fn measure_traffic(&self, interval: Duration) -> BTreeMap<String, VolumeTraffic> {
+        let mut sums = BTreeMap::<_, VolumeTraffic>::new();
+        let (Some(earlier), ()) = join(self.fetch_traffic(), sleep(interval)).await else {
+            return sums;
+        };
+        for (key, later) in self.fetch_traffic().await.unwrap_or_default() {
+            // The totals restart when a gateway reopens the volume.
+            let earlier =
+                earlier.get(&key).filter(|earlier| earlier.request_count <= later.request_count);
+            let earlier = earlier.copied().unwrap_or_default();
+            let sum = sums.entry(key.0).or_default();
+            sum.request_count += later.request_count - earlier.request_count;
+            sum.latency_microseconds +=
+                later.latency_microseconds.saturating_sub(earlier.latency_microseconds);
+            sum.queued_microseconds +=
+                later.queued_microseconds.saturating_sub(earlier.queued_microseconds);
+        }
+        sums.retain(|_, sum| sum.request_count > 0);
+        sums
+    }
+
+    async fn fetch_traffic(&self) -> Option<GatewayTraffic> {
+        let mut traffic = GatewayTraffic::new();
+        for process in timeout(TRAFFIC_TIMEOUT, self.fetch_processes()).await.ok()?.ok()? {
+            let volumes = process.report.gateway.into_iter().flat_map(|report| report.volumes);
+            traffic.extend(volumes.map(|(name, totals)| ((name, process.name.clone()), totals)));
+        }
+        Some(traffic)
     }
 
     async fn sample_node(
@@ -102,14 +149,14 @@ impl Admin {
     }
 }
 
-/// Returns the required bytes, reads and writes.
-fn extract_counters(usage: &VolumeUsage) -> (VolumeId, [u64; 3]) {
+fn extract_counters(usage: &VolumeUsage) -> (VolumeId, [u64; COUNTER_COUNT]) {
+    let VolumeActivity { read_count, read_bytes, write_count, written_bytes } = usage.activity;
     let required_bytes = usage.layers.iter().map(|layer| layer.required_bytes).sum();
-    (usage.volume_id, [required_bytes, usage.activity.read_count, usage.activity.write_count])
+    (usage.volume_id, [required_bytes, read_count, read_bytes, write_count, written_bytes])
 }
 
 fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
-    let mut differences = BTreeMap::<_, [i128; 3]>::new();
+    let mut differences = BTreeMap::<_, [i128; COUNTER_COUNT]>::new();
     let earlier = samples.earlier.iter().map(|&counters| (counters, -1));
     let later = samples.later.iter().map(|usage| (extract_counters(usage), 1));
     for ((volume_id, values), sign) in earlier.chain(later) {
@@ -118,13 +165,12 @@ fn add_samples(totals: &mut BTreeMap<VolumeId, Totals>, samples: &NodeSamples) {
         }
     }
     for (volume_id, differences) in differences {
-        let [growth, reads, writes] =
-            differences.map(|difference| difference as f64 / samples.interval.as_secs_f64());
-        let total = totals.entry(volume_id).or_default();
-        total.growth_bytes_per_second += growth;
-        // A node's request counters return to zero when it restarts.
-        total.reads_per_second += reads.max(0.0);
-        total.writes_per_second += writes.max(0.0);
+        let rates = &mut totals.entry(volume_id).or_default().rates;
+        for (index, difference) in differences.into_iter().enumerate() {
+            // A node's request counters return to zero when it restarts.
+            let difference = if index == 0 { difference } else { difference.max(0) };
+            rates[index] += difference as f64 / samples.interval.as_secs_f64();
+        }
     }
     for usage in &samples.later {
         let layer_bytes = &mut totals.entry(usage.volume_id).or_default().layer_bytes;
@@ -138,6 +184,7 @@ fn summarize_usage(
     state: &ClusterState,
     volume: &VolumeEntry,
     totals: &BTreeMap<VolumeId, Totals>,
+    traffic: Option<&VolumeTraffic>,
 ) -> UsageSummary {
     let no_totals = Totals::default();
     let get_totals = |volume: &VolumeEntry| totals.get(&volume.volume_id).unwrap_or(&no_totals);
@@ -154,15 +201,24 @@ fn summarize_usage(
             sum_layers(source, &|layer_id| source.is_in_chain(layer_id, parent.layer_id));
         next_parent = source.parent;
     }
-    let total = get_totals(volume);
+    let [growth_bytes, reads, read_bytes, writes, written_bytes] = get_totals(volume).rates;
+    let compute_mean_seconds = |get_microseconds: fn(&VolumeTraffic) -> u64| {
+        traffic.map(|sum| get_microseconds(sum) as f64 / 1e6 / sum.request_count as f64)
+    };
     UsageSummary {
         name: volume.name.clone(),
         size_bytes: volume.size_bytes,
         exclusive_bytes: sum_layers(volume, &|layer_id| layer_id >= volume.head_layer_id),
         snapshot_bytes: sum_layers(volume, &|layer_id| layer_id < volume.head_layer_id),
         shared_bytes,
-        growth_bytes_per_second: total.growth_bytes_per_second / REPLICA_COUNT as f64,
-        reads_per_second: total.reads_per_second,
-        writes_per_second: total.writes_per_second / REPLICA_COUNT as f64,
+        growth_bytes_per_second: growth_bytes / REPLICA_COUNT as f64,
+        reads_per_second: reads,
+        writes_per_second: writes / REPLICA_COUNT as f64,
+        read_bytes_per_second: read_bytes,
+        written_bytes_per_second: written_bytes / REPLICA_COUNT as f64,
+        latency_seconds: compute_mean_seconds(|sum| sum.latency_microseconds),
+        queued_seconds: compute_mean_seconds(|sum| {
+            sum.queued_microseconds.min(sum.latency_microseconds)
+        }),
     }
 }

@@ -34,8 +34,23 @@ pub(super) async fn print_usage(
 }
 
 fn format_report(report: &UsageReport) -> String {
-    let header =
-        ["NAME", "SIZE", "EXCLUSIVE", "SNAPSHOTS", "SHARED", "GROWTH", "READS/S", "WRITES/S"];
+    let header = [
+        "NAME",
+        "SIZE",
+        "EXCLUSIVE",
+        "SNAPSHOTS",
+        "SHARED",
+        "GROWTH",
+        "READS/S",
+        "WRITES/S",
+        "READ",
+        "WRITTEN",
+        "LATENCY",
+        "QUEUED",
+    ];
+    let format_time = |seconds: Option<f64>| {
+        seconds.map_or("-".into(), |seconds| format!("{:.1} ms", seconds * 1e3))
+    };
     let rows = report.volumes.iter().map(|volume| {
         let growth = volume.growth_bytes_per_second;
         [
@@ -51,6 +66,10 @@ fn format_report(report: &UsageReport) -> String {
             ),
             format!("{:.0}", volume.reads_per_second),
             format!("{:.0}", volume.writes_per_second),
+            format!("{}/s", format_size(volume.read_bytes_per_second as u64)),
+            format!("{}/s", format_size(volume.written_bytes_per_second as u64)),
+            format_time(volume.latency_seconds),
+            format_time(volume.queued_seconds),
         ]
     });
     let table = format_table(header, rows);

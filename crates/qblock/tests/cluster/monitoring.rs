@@ -10,7 +10,8 @@ use qblock_nbd::ErrorCode;
 use serde_json::json;
 
 use crate::support::{
-    KillOnDrop, MIB, TestCluster, generate_data, generate_loopback_address, wait_until,
+    KillOnDrop, MIB, TestCluster, VerifiedVolume, generate_data, generate_loopback_address,
+    wait_until,
 };
 
 const RULES_PATH: &str =
@@ -95,6 +96,23 @@ fn reports_growth_affected_volumes_and_missing_copies() {
     assert_eq!(status["degraded_volumes"], json!(["quickstart", MARKUP_NAME]));
     assert_eq!(status["repair_remaining_bytes"], 4 * MIB);
     assert!(cluster.run("status").contains("about 4.0 MiB of copies missing"));
+}
+
+#[test]
+fn reports_throughput_latency_and_queueing_of_limited_volume() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 8);
+    cluster.run("volume set disk --max-bandwidth 4MiB");
+
+    volume.run_load(|_| {
+        let measure_usage =
+            || cluster.run_json("volume usage disk --interval 3s")["volumes"][0].take();
+        wait_until(measure_usage, |usage| {
+            let get_value = |name: &str| usage[name].as_f64().unwrap_or(0.0);
+            (1e6..5e6).contains(&get_value("written_bytes_per_second"))
+                && get_value("queued_seconds") > get_value("latency_seconds") / 2.0
+        });
+    });
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub use self::node::{
 };
 pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
-    GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess,
+    GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess, VolumeTraffic,
 };
 pub use self::recovery::{PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{

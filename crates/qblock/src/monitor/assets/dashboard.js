@@ -273,9 +273,12 @@ function renderVolumes(data) {
     formatBytes(volume.size_bytes),
     formatNumber(volume.reads_per_second),
     formatNumber(volume.writes_per_second),
+    formatByteRate(volume.read_bytes_per_second),
+    formatByteRate(volume.written_bytes_per_second),
+    ...[volume.latency_seconds, volume.queued_seconds].map((time) => (time === null ? "" : formatDuration(time))),
   ]);
-  const header = ["Volume", "Growth", "Exclusive", "Snapshots", "Size", "Reads/s", "Writes/s"];
-  renderTable("volumes", header, rows);
+  const loadLabels = ["Reads/s", "Writes/s", "Read", "Written", "Latency", "Queued"];
+  renderTable("volumes", ["Volume", "Growth", "Exclusive", "Snapshots", "Size", ...loadLabels], rows);
   setChildren("volume-note", describeVolumeTable(data));
 }
 

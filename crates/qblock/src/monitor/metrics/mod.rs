@@ -195,6 +195,24 @@ impl Metrics {
         add_gauge("volume_growth_bytes_per_second", "Net growth", volume.growth_bytes_per_second);
         add_gauge("volume_reads_per_second", "Reads that reach nodes", volume.reads_per_second);
         add_gauge("volume_writes_per_second", "Writes that reach nodes", volume.writes_per_second);
+        add_gauge(
+            "volume_read_bytes_per_second",
+            "Bytes read from nodes",
+            volume.read_bytes_per_second,
+        );
+        add_gauge(
+            "volume_written_bytes_per_second",
+            "Bytes written",
+            volume.written_bytes_per_second,
+        );
+        if let Some((latency, queued)) = volume.latency_seconds.zip(volume.queued_seconds) {
+            add_gauge("volume_latency_seconds", "Mean latency of requests", latency);
+            add_gauge(
+                "volume_queued_seconds",
+                "Mean wait for the volume's limits and share",
+                queued,
+            );
+        }
     }
 
     fn add_counters(&mut self, subsystem: &str, labels: &Labels, counters: &BTreeMap<String, u64>) {
