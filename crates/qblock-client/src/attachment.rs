@@ -2,14 +2,20 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
+use qblock_protocol::message::control::{
+    Attach, AttachReply, ControlError, Detach, RenewAttachment,
+};
 use qblock_protocol::{AttachEpoch, LayerId, Version, VolumeEntry};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::VolumeError;
+use crate::context::ClientContext;
+use crate::session::fetch_latest_state;
+use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
@@ -43,6 +49,9 @@ pub(crate) struct AttachmentState {
     unreleased_epoch: Cell<Option<AttachEpoch>>,
     /// The result of `find_revoked_epoch` when the latest attachment was taken.
     earlier_revoked_epoch: Cell<Option<AttachEpoch>>,
+    /// Latest attach epoch in which a lock refused a write. The unlock then applies to all handles.
+    refused_epoch: Cell<AttachEpoch>,
+    lock_lookup: SharedCall<bool>,
 }
 
 impl AttachmentState {
@@ -92,17 +101,45 @@ impl VolumeState {
         (entry.holder.as_ref() == Some(&self.context.holder)).then_some(entry.attach_epoch)
     }
 
+    /// Returns the attach epoch if the catalog names another session as the holder.
+    pub fn find_foreign_epoch(&self) -> Option<AttachEpoch> {
+        let state = self.context.cluster.state();
+        let entry = state.get_volume(self.volume_id)?;
+        (*entry.holder.as_ref()? != self.context.holder).then_some(entry.attach_epoch)
+    }
+
+    /// Returns whether a handle that was opened during `open_epoch` predates a revert or a forced
+    /// detach of this client. This covers what a lock cannot: a handle of which the controllers did
+    /// not know, and the queued writes of a client that was paused until after the unlock.
+    pub fn is_handle_stale(&self, open_epoch: AttachEpoch) -> bool {
+        let open_epoch = open_epoch.max(self.attachment.refused_epoch.get());
+        self.context.cluster.state().get_volume(self.volume_id).is_some_and(|entry| {
+            open_epoch < entry.revert_epoch
+                || Some(open_epoch) <= self.attachment.find_revoked_epoch(entry)
+        })
+    }
+
     /// Checks that a handle that was opened during `open_epoch` may still write. Otherwise a guest
     /// would undo a forced detach with its next write, or write its cache over reverted content.
-    pub fn check_open_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
-        match self.context.cluster.state().get_volume(self.volume_id) {
-            Some(entry)
-                if open_epoch < entry.revert_epoch
-                    || Some(open_epoch) <= self.attachment.find_revoked_epoch(entry) =>
-            {
-                Err(VolumeError::StaleHandle)
-            }
-            _ => Ok(()),
+    fn check_open_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        let gateway_name = &self.context.holder.name;
+        if let Some(entry) = self.context.cluster.state().get_volume(self.volume_id)
+            && entry.locked_gateways.contains(gateway_name)
+        {
+            self.attachment.refused_epoch.set(entry.attach_epoch);
+            let (name, gateway_name) = (entry.name.clone(), gateway_name.clone());
+            return Err(ControlError::VolumeLocked { name, gateway_name }.into());
+        }
+        if self.is_handle_stale(open_epoch) { Err(VolumeError::StaleHandle) } else { Ok(()) }
+    }
+
+    /// Fetches the latest entry if the cached one locks this client, so that an unlock applies to the
+    /// next write.
+    async fn refresh_lock(&self) {
+        let ClientContext { cluster, holder, .. } = &*self.context;
+        let is_locked = |entry: &Arc<VolumeEntry>| entry.locked_gateways.contains(&holder.name);
+        if cluster.state().get_volume(self.volume_id).is_some_and(is_locked) {
+            Box::pin(self.attachment.lock_lookup.run_call(fetch_latest_state(cluster))).await;
         }
     }
 
@@ -113,6 +150,7 @@ impl VolumeState {
         open_epoch: AttachEpoch,
         deadline: Instant,
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
+        self.refresh_lock().await;
         let guard = self.attachment.drain_lock.read().await;
         self.check_open_epoch(open_epoch)?;
         if let Some(attachment) = self.get_attachment() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
-use qblock_protocol::{Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::Instant;
@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::session::Session;
+use crate::volume_state::VolumeState;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
 
 /// One session with a cluster. Clones share it, and it ends with the last clone and [`Volume`].
@@ -36,7 +37,7 @@ impl Client {
     /// Credits are counted per connection, so no other client may ever use `cluster`.
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Self {
         let session = Session::new(ClientContext::new(cluster, config));
-        let poll_task = spawn_local(Rc::clone(&session).poll_controllers());
+        let poll_task = spawn_local(Rc::clone(&session).run());
         Self { session, _poll_task: Rc::new(AbortOnDrop(poll_task.abort_handle())) }
     }
 
@@ -49,15 +50,21 @@ impl Client {
     ///
     /// If another client holds the volume and does not answer, this waits a few seconds and fences it.
     pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
-        let (entry, snapshot) = self.fetch_export(export_name).await?;
+        let has_leader = self.session.fetch_leader_state().await;
+        let (entry, snapshot) = self.fetch_export(export_name, has_leader).await?;
         if entry.is_incomplete {
             return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
         }
-        if snapshot.is_none() {
+        let state = self.session.get_volume_state(&entry);
+        let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot);
+        if !volume.is_read_only() {
+            if has_leader {
+                self.report_open_volumes().await;
+            }
             self.take_back_attachment(&entry).await;
-            self.fence_silent_holder(&entry).await;
+            self.fence_silent_holder(&state).await;
         }
-        Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
+        Ok(volume)
     }
 
     /// Fences this client's crashed predecessor before the first read. Otherwise one of its
@@ -75,39 +82,62 @@ impl Client {
         }
     }
 
-    /// Gives the same protection to a guest that is restarted on another gateway. An `Attach`
-    /// would exclude other writers, and end a live migration's source too early.
-    async fn fence_silent_holder(&self, entry: &VolumeEntry) {
-        let own = &self.session.context.holder;
-        if entry.holder.as_ref().is_none_or(|holder| holder.name == own.name) {
+    /// Fences another session that holds the volume and is silent, so that none of its unfinished
+    /// writes appears after a later read (R5). An `Attach` would exclude other writers, and end a
+    /// live migration's source too early.
+    pub(crate) async fn fence_silent_holder(&self, volume: &VolumeState) {
+        if volume.find_foreign_epoch().is_none() {
             return;
         }
-        let VolumeEntry { volume_id, attach_epoch, .. } = *entry;
-        let request = FenceSilentHolder { volume_id, attach_epoch };
-        tokio::select! {
-            biased;
-            () = self.session.wait_until_leader_silent() => {}
-            result = self.cluster().call_controller(&request) => match result {
-                Ok(Ok(update)) => drop(self.cluster().merge_state(update)),
-                Ok(Err(ControlError::VolumeInUse { .. })) => {}
-                result => tracing::warn!(volume = entry.name, ?result, "cannot check the holder"),
-            },
+        let send_request = async {
+            let Some(attach_epoch) = volume.find_foreign_epoch() else { return };
+            let request = FenceSilentHolder { volume_id: volume.volume_id, attach_epoch };
+            tokio::select! {
+                biased;
+                () = self.session.wait_until_leader_silent() => {}
+                result = self.cluster().call_controller(&request) => match result {
+                    Ok(Ok(update)) => drop(self.cluster().merge_state(update)),
+                    Ok(Err(ControlError::VolumeInUse { .. })) => {}
+                    result => tracing::warn!(volume = volume.name, ?result, "cannot check the holder"),
+                },
+            }
+        };
+        // Boxed to keep the future of a holder's read small.
+        Box::pin(volume.holder_check.run_call(send_request)).await;
+    }
+
+    /// Makes the controllers regard the volume as open beyond the end of this client, until a client
+    /// of the same name opens and closes it. A gateway calls this when it disconnects a guest.
+    pub fn retain_open_volume(&self, volume: &Volume) {
+        if !volume.is_read_only() {
+            self.session.retained_volume_ids.borrow_mut().insert(volume.volume_id());
         }
+    }
+
+    pub(crate) async fn report_open_volumes(&self) {
+        self.session.report_open_volumes().await;
+    }
+
+    /// The name and session under which this client is known to the controllers.
+    pub fn holder(&self) -> &Holder {
+        &self.session.context.holder
     }
 
     /// Like [`Self::open_volume`], but also opens a volume whose import is unfinished.
     pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
-        let (entry, snapshot) = self.fetch_export(name).await?;
+        let has_leader = self.session.fetch_leader_state().await;
+        let (entry, snapshot) = self.fetch_export(name, has_leader).await?;
         Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
     }
 
     /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster
     /// is unreachable.
     pub async fn list_exports(&self) -> Vec<String> {
-        if !self.session.fetch_leader_state().await
-            && let Err(error) = self.cluster().refresh_state().await
-        {
-            tracing::warn!(%error, "listing the cached catalog");
+        if !self.session.fetch_leader_state().await {
+            let from_followers = self.cluster().refresh_state().await;
+            if let Err(error) = from_followers.or(self.cluster().refresh_state_from_nodes().await) {
+                tracing::warn!(%error, "listing the cached catalog");
+            }
         }
         let mut names = Vec::new();
         for entry in self.cluster().state().iter_volumes().filter(|entry| !entry.is_incomplete) {
@@ -128,6 +158,7 @@ impl Client {
     pub async fn detach_volumes(&self) {
         let volumes: Vec<_> = self.session.volumes.borrow().values().cloned().collect();
         join_all(volumes.iter().map(|volume| volume.flush_and_detach(DetachMode::Release))).await;
+        self.report_open_volumes().await;
     }
 
     pub fn get_counters(&self) -> ClientCounters {
@@ -144,16 +175,20 @@ impl Client {
         ClientCounters { volumes, ..self.session.context.counters.borrow().clone() }
     }
 
-    /// Looks up a name at the leader, else at the other controllers, else at the nodes.
+    /// Looks up a name in the state from the leader, else at the other controllers, else at the nodes.
     async fn fetch_export(
         &self,
         export_name: &str,
+        has_leader: bool,
     ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), VolumeError> {
-        if !self.session.fetch_leader_state().await {
+        if !has_leader {
             let refresh_result = self.cluster().refresh_state().await;
             if !self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete) {
                 let node_result = self.cluster().refresh_state_from_nodes().await;
-                node_result.or(refresh_result).map_err(VolumeError::ClusterUnreachable)?;
+                // Controllers that have lost their disks supply an empty state.
+                let has_map = self.cluster().state().group_count() > 0;
+                (node_result.or_else(|error| if has_map { refresh_result } else { Err(error) }))
+                    .map_err(VolumeError::ClusterUnreachable)?;
             }
         }
         Ok(self.find_export(export_name)?)

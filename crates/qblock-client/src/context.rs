@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use qblock_protocol::{Holder, VolumeEntry, VolumeId};
 use qblock_quorum::{Backoff, Cluster, QuorumError};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
@@ -16,6 +17,8 @@ pub(crate) struct ClientContext {
     pub cluster: Rc<Cluster>,
     pub config: ClientConfig,
     pub holder: Holder,
+    /// Notified when the controllers' record of the open volumes may be outdated.
+    pub open_volumes_changed: Notify,
     pub credits: Rc<CreditLedger>,
     pub shares: ReserveShares,
     pub missed_discards: MissedDiscards,
@@ -28,6 +31,7 @@ impl ClientContext {
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Rc<Self> {
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
+            open_volumes_changed: Notify::new(),
             credits: CreditLedger::new(Rc::clone(&cluster), &config),
             shares: ReserveShares::new(&config),
             missed_discards: MissedDiscards::default(),

@@ -84,7 +84,9 @@ impl VolumeError {
             Self::ReadOnly
             | Self::StaleHandle
             | Self::Refused(
-                ControlError::VolumeInUse { .. } | ControlError::PermissionDenied { .. },
+                ControlError::VolumeInUse { .. }
+                | ControlError::VolumeLocked { .. }
+                | ControlError::PermissionDenied { .. },
             ) => ErrorKind::NotPermitted,
             Self::Quorum(QuorumError::NotFound(_))
             | Self::Refused(

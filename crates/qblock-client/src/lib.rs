@@ -31,6 +31,7 @@ mod join;
 mod pending_set;
 mod read;
 mod session;
+mod shared_call;
 mod volume;
 mod volume_state;
 mod write;

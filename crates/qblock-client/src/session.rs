@@ -5,11 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
 use qblock_protocol::message::control::{
     DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
-    PollSession,
+    PollSession, ReportOpenVolumes,
 };
 use qblock_protocol::{VolumeEntry, VolumeId};
+use qblock_quorum::Cluster;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -17,6 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::VolumeError;
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
 /// Time after which a catalog lookup does without the controllers' leader.
@@ -31,9 +34,17 @@ pub(crate) struct Session {
     pub volumes: RefCell<BTreeMap<VolumeId, Rc<VolumeState>>>,
     last_reply_time: Cell<Instant>,
     running_request_ids: RefCell<BTreeSet<u64>>,
-    started_lookup_count: Cell<u64>,
-    /// Number and result of the latest finished lookup. A running lookup holds the lock.
-    finished_lookup: Mutex<(u64, bool)>,
+    lookup: SharedCall<bool>,
+    open_volume_report: Mutex<OpenVolumeReport>,
+    /// Volumes that stay recorded as open, because their users will reconnect after a restart.
+    pub retained_volume_ids: RefCell<BTreeSet<VolumeId>>,
+}
+
+/// The latest `ReportOpenVolumes`. A running call holds its lock.
+struct OpenVolumeReport {
+    sequence: u64,
+    /// What the controllers have recorded, if that is known.
+    recorded_ids: Option<BTreeSet<VolumeId>>,
 }
 
 impl Session {
@@ -43,8 +54,12 @@ impl Session {
             volumes: RefCell::default(),
             last_reply_time: Cell::new(Instant::now()),
             running_request_ids: RefCell::default(),
-            started_lookup_count: Cell::new(0),
-            finished_lookup: Mutex::default(),
+            lookup: SharedCall::default(),
+            open_volume_report: Mutex::new(OpenVolumeReport {
+                sequence: 0,
+                recorded_ids: Some(BTreeSet::new()),
+            }),
+            retained_volume_ids: RefCell::default(),
         })
     }
 
@@ -59,23 +74,11 @@ impl Session {
     /// Callers that wait together share one lookup. Each guest that reconnects to a restarted
     /// gateway would otherwise fetch the whole cluster map.
     pub async fn fetch_leader_state(&self) -> bool {
-        let earlier_count = self.started_lookup_count.get();
-        let (lookup_number, is_current) = &mut *self.finished_lookup.lock().await;
-        if *lookup_number <= earlier_count {
-            self.started_lookup_count.update(|count| count + 1);
-            *is_current = !self.is_leader_silent() && self.send_lookup().await;
-            *lookup_number = self.started_lookup_count.get();
-        }
-        *is_current
-    }
-
-    async fn send_lookup(&self) -> bool {
-        let cluster = &self.context.cluster;
-        let request = FetchLatestState { known_revision: cluster.state().revision() };
-        let reply = timeout(LEADER_LOOKUP_TIMEOUT, cluster.call_controller(&request)).await;
-        let Ok(Ok(Ok(update))) = reply else { return false };
-        cluster.merge_state(update);
-        true
+        self.lookup
+            .run_call(async {
+                !self.is_leader_silent() && fetch_latest_state(&self.context.cluster).await
+            })
+            .await
     }
 
     /// Returns whether the reply to a poll is overdue.
@@ -90,13 +93,68 @@ impl Session {
     }
 
     /// Runs until the task is aborted.
-    pub async fn poll_controllers(self: Rc<Self>) {
+    pub async fn run(self: Rc<Self>) {
+        let report_changes = async {
+            loop {
+                self.context.open_volumes_changed.notified().await;
+                self.report_open_volumes().await;
+            }
+        };
+        join(self.poll_controllers(), report_changes).await;
+    }
+
+    /// Has the controllers record the volumes that are open now. After a failure, or while the
+    /// leader is silent, the reply to the next poll causes another attempt.
+    pub async fn report_open_volumes(&self) {
+        tokio::select! {
+            biased;
+            () = self.wait_until_leader_silent() => {}
+            () = self.send_open_volumes() => {}
+        }
+    }
+
+    async fn send_open_volumes(&self) {
+        let mut report = self.open_volume_report.lock().await;
+        let volume_ids = self.list_open_volumes();
+        if report.recorded_ids.as_ref() == Some(&volume_ids) {
+            return;
+        }
+        *report = OpenVolumeReport { sequence: report.sequence + 1, recorded_ids: None };
+        let holder = self.context.holder.clone();
+        let request = ReportOpenVolumes { holder, sequence: report.sequence, volume_ids };
+        match self.context.cluster.call_controller(&request).await {
+            Ok(Ok(())) => report.recorded_ids = Some(request.volume_ids),
+            result => tracing::debug!(?result, "cannot report the open volumes"),
+        }
+    }
+
+    /// Requests a report if `recorded_ids` is wrong, as after a rebuild of the controllers.
+    fn check_recorded_volumes(&self, recorded_ids: &BTreeSet<VolumeId>) {
+        if *recorded_ids != self.list_open_volumes() {
+            if let Ok(mut report) = self.open_volume_report.try_lock() {
+                report.recorded_ids = None;
+            }
+            self.context.open_volumes_changed.notify_one();
+        }
+    }
+
+    fn list_open_volumes(&self) -> BTreeSet<VolumeId> {
+        let (volumes, state) = (self.volumes.borrow(), self.context.cluster.state());
+        let open_ids = volumes.values().filter(|volume| volume.is_open());
+        (open_ids.map(|volume| volume.volume_id))
+            .chain(self.retained_volume_ids.borrow().iter().copied())
+            .filter(|&volume_id| !state.is_volume_deleted(volume_id))
+            .collect()
+    }
+
+    async fn poll_controllers(self: &Rc<Self>) {
         let mut requests = Vec::new();
         loop {
             match self.send_poll(&requests).await {
                 Ok(reply) => {
                     self.last_reply_time.set(Instant::now());
                     self.context.cluster.merge_state(reply.update);
+                    self.check_recorded_volumes(&reply.open_volume_ids);
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
                     self.expire_closed_volumes();
@@ -136,15 +194,18 @@ impl Session {
     async fn handle_request(&self, request: HolderRequest) -> Result<(), VolumeError> {
         let HolderRequest { request_id, volume_id, attach_epoch, action } = request;
         let volume = self.get_volume_state(&*self.context.get_volume(volume_id)?);
+        let is_retained = self.retained_volume_ids.borrow().contains(&volume_id);
         let mode = match action {
-            HolderAction::ReleaseIfClosed if volume.is_open() => {
+            HolderAction::ReleaseIfClosed if volume.is_open() || is_retained => {
                 let decline = DeclineRelease { holder: self.context.holder.clone(), request_id };
                 return Ok(self.context.cluster.call_controller(&decline).await??);
             }
             HolderAction::ReleaseIfClosed | HolderAction::Release => DetachMode::Release,
             HolderAction::Seal => DetachMode::RenewIfOpen,
         };
-        volume.end_attachment(attach_epoch, mode).await
+        volume.end_attachment(attach_epoch, mode).await?;
+        self.report_open_volumes().await;
+        Ok(())
     }
 
     /// Detaches the volumes that have been closed for `detach_delay`, and later forgets them. This
@@ -166,4 +227,15 @@ impl Session {
             is_held
         });
     }
+}
+
+/// Returns whether the leader has supplied its state.
+pub(crate) async fn fetch_latest_state(cluster: &Cluster) -> bool {
+    let request = FetchLatestState { known_revision: cluster.state().revision() };
+    let reply = timeout(LEADER_LOOKUP_TIMEOUT, cluster.call_controller(&request)).await;
+    let Ok(Ok(Ok(update))) = reply else { return false };
+    // Controllers that have lost their disks reply with an empty state.
+    let is_known_state = update.revision >= request.known_revision;
+    cluster.merge_state(update);
+    is_known_state && cluster.state().group_count() > 0
 }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId, compute_device_bytes};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
@@ -74,9 +74,9 @@ impl Volume {
         self.state.volume_id
     }
 
-    /// Returns the latest known size. It grows when the volume is resized.
+    /// Returns the latest known size, in whole sectors of 512 bytes. It grows when the volume is resized.
     pub fn size_bytes(&self) -> u64 {
-        self.get_current_size().unwrap_or(self.initial_size_bytes)
+        self.get_current_size().unwrap_or(compute_device_bytes(self.initial_size_bytes))
     }
 
     /// Returns whether this is a snapshot.
@@ -87,7 +87,7 @@ impl Volume {
     /// Returns whether the client knows that, since this handle was opened, the volume was reverted
     /// or this client was detached by force. Only a new handle can then write.
     pub fn is_stale(&self) -> bool {
-        !self.is_read_only() && self.state.check_open_epoch(self.open_epoch).is_err()
+        !self.is_read_only() && self.state.is_handle_stale(self.open_epoch)
     }
 
     /// Returns consecutive segments whose lengths add up to `length`, without copying payload.
@@ -194,15 +194,17 @@ impl Volume {
     pub async fn close(self) {
         let state = (!self.is_read_only()).then(|| Rc::clone(&self.state));
         // The session must stay alive, or the controllers could end the attachment uncleanly.
-        let _client = self.client.clone();
+        let client = self.client.clone();
         drop(self);
         if let Some(state) = state {
             state.flush_and_detach(DetachMode::ReleaseIfClosed).await;
+            client.report_open_volumes().await;
         }
     }
 
     async fn prepare_read(&self, range: &Range<u64>) -> Result<Reader<'_>, QuorumError> {
         if !self.is_read_only() {
+            self.client.fence_silent_holder(&self.state).await;
             self.state.resolve_indeterminate_writes(range).await?;
         }
         Ok(Reader {
@@ -215,10 +217,10 @@ impl Volume {
         let state = self.state.context.cluster.state();
         let entry = state.get_volume(self.volume_id())?;
         match self.target {
-            ReadTarget::Head => Some(entry.size_bytes),
+            ReadTarget::Head => Some(compute_device_bytes(entry.size_bytes)),
             ReadTarget::Snapshot(layer_id) => (entry.snapshots.iter())
                 .find(|snapshot| snapshot.layer_id == layer_id)
-                .map(|snapshot| snapshot.size_bytes),
+                .map(|snapshot| compute_device_bytes(snapshot.size_bytes)),
         }
     }
 
@@ -278,7 +280,7 @@ fn check_length(length_bytes: usize) -> Result<(), VolumeError> {
 impl Drop for Volume {
     fn drop(&mut self) {
         if !self.is_read_only() {
-            self.state.open_count.update(|count| count - 1);
+            self.state.remove_head_handle();
         }
         self.state.last_close_time.set(Instant::now());
     }

@@ -12,6 +12,7 @@ use crate::admission::VolumeAdmission;
 use crate::attachment::AttachmentState;
 use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
+use crate::shared_call::SharedCall;
 use crate::write::{WriteQueue, WriteRequest};
 
 pub(crate) struct VolumeState {
@@ -21,6 +22,8 @@ pub(crate) struct VolumeState {
     /// Number of handles of the head. Handles of snapshots do not keep the volume open.
     pub open_count: Cell<usize>,
     pub last_close_time: Cell<Instant>,
+    /// Shared by the reads that check another client's attachment.
+    pub holder_check: SharedCall<()>,
     pub attachment: AttachmentState,
     pub admission: VolumeAdmission,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
@@ -41,6 +44,7 @@ impl VolumeState {
             name: entry.name.clone(),
             open_count: Cell::new(0),
             last_close_time: Cell::new(Instant::now()),
+            holder_check: SharedCall::default(),
             attachment: AttachmentState::default(),
             admission: VolumeAdmission::default(),
             queue: RefCell::new(WriteQueue::new()),
@@ -49,6 +53,13 @@ impl VolumeState {
             unresolved_writes: RefCell::default(),
             counters: RefCell::default(),
         })
+    }
+
+    pub fn remove_head_handle(&self) {
+        self.open_count.update(|count| count - 1);
+        if self.open_count.get() == 0 {
+            self.context.open_volumes_changed.notify_one();
+        }
     }
 
     /// Returns whether the head has a handle or an unfinished request.

@@ -39,6 +39,7 @@ pub(crate) fn encode_as_hex(value: &impl Serialize) -> String {
 }
 
 /// Decodes a type whose encoding in version 1 is valid in the current version.
+#[cfg(any(test, feature = "raft"))]
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     decode_and_migrate(bytes, |value: T| value)
 }

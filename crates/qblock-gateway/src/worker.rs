@@ -192,6 +192,9 @@ impl Worker {
         if let Err(error) = session.serve(&device, &export.write_tracker, shutdown).await {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
         }
+        if self.shutdown.is_cancelled() {
+            self.client.retain_open_volume(volume);
+        }
         self.counters.borrow_mut().open_connection_count -= 1;
     }
 }

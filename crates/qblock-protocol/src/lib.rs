@@ -34,5 +34,5 @@ pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, FailureDomains, GroupEntry, Holder, Liveness,
     Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
     Revised, Revocations, Settings, Snapshot, StateUpdate, StateUpdateV1, VolumeEntry,
-    VolumeLimits,
+    VolumeLimits, compute_device_bytes,
 };

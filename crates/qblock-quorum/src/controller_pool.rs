@@ -2,15 +2,20 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::control::{ControllerInfo, ListControllers};
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Connection, Refusal, RpcError};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::{CallError, Cluster, ControllersUnavailable};
 
 /// Time after which a call tries another controller if the connection is not yet established.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Interval at which an overdue poll asks the other controllers whether they lead.
+const LEADER_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct ControllerPool {
     controllers: Vec<(String, Option<Connection>)>,
@@ -68,7 +73,18 @@ impl Cluster {
             let index = self.controllers.borrow().leader_index;
             let call_timeout = self.config.call_timeout + hold_time;
             let mut leader_address = None;
-            match call_once(&self.connect_controller(index), request, call_timeout).await {
+            let connection = self.connect_controller(index);
+            let address = self.controllers.borrow().controllers[index].0.clone();
+            let result = tokio::select! {
+                biased;
+                result = call_once(&connection, request, call_timeout) => result,
+                address = self.find_other_leader(&address, hold_time), if !hold_time.is_zero() => {
+                    // This also moves the other calls to the new leader.
+                    connection.close();
+                    Ok(Err(NotLeader { leader_address: Some(address) }))
+                }
+            };
+            match result {
                 Ok(Ok(reply)) => return Ok(reply),
                 Ok(Err(NotLeader { leader_address: address })) => {
                     reason = "the reachable controllers have no leader".to_owned();
@@ -89,6 +105,40 @@ impl Cluster {
             }
         }
         Err(ControllersUnavailable { timeout: total_timeout, reason, refusal: None })
+    }
+
+    /// Once a poll is overdue, asks the other controllers until one of them leads. A leader that is
+    /// cut off fails no call, and its successor would take the polling session for silent.
+    async fn find_other_leader(&self, polled_address: &str, hold_time: Duration) -> String {
+        sleep(hold_time + LEADER_PROBE_INTERVAL).await;
+        loop {
+            let next_probe_time = Instant::now() + LEADER_PROBE_INTERVAL;
+            let addresses: Vec<_> = (self.controllers.borrow().controllers.iter())
+                .map(|(address, _)| address.clone())
+                .collect();
+            let mut probes: FuturesUnordered<_> = (addresses.into_iter().enumerate())
+                .filter(|(_, address)| address != polled_address)
+                .map(|(index, address)| {
+                    let connection = self.connect_controller(index);
+                    async move {
+                        let list = connection.call(&ListControllers).await.ok()?;
+                        // Only a leader knows which controllers are reachable.
+                        let is_leader = |info: &ControllerInfo| {
+                            info.is_leader
+                                && info.is_reachable.is_some()
+                                && info.address != polled_address
+                        };
+                        list.controllers.iter().any(is_leader).then_some(address)
+                    }
+                })
+                .collect();
+            while let Ok(Some(result)) = timeout_at(next_probe_time, probes.next()).await {
+                if let Some(address) = result {
+                    return address;
+                }
+            }
+            sleep_until(next_probe_time).await;
+        }
     }
 
     /// Returns a connection to each known controller, leader or not.

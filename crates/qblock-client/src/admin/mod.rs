@@ -20,8 +20,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, ControlError, ControlReply, FetchLatestState, ListPools,
-    ListProcesses, NodeCommand, PoolStatus, ProcessStatus, VolumeCommand,
+    AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState,
+    ListOpenVolumes, ListPools, ListProcesses, NodeCommand, OpenVolumes, PoolStatus, ProcessStatus,
+    VolumeCommand,
 };
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
@@ -54,6 +55,13 @@ pub enum AdminError {
          (`qblock cluster up` starts a local cluster)"
     )]
     ControllersUnavailable { reason: String },
+    #[error(
+        "{}, because some groups have no reachable majority and a gateway that is cut off with them \
+         could still use the volume's previous state; start or reconnect {node_names:?}, and run the \
+         command again",
+        if *.is_committed { "the change is recorded but not yet safe" } else { "the command has not run" }
+    )]
+    FenceFailed { node_names: Vec<String>, is_committed: bool },
     #[error(
         "block_index={block_index} is out of range: the volume has {block_count} blocks of 64 KiB"
     )]
@@ -98,11 +106,25 @@ impl Admin {
         command: AdminCommand,
         pool: Option<String>,
     ) -> Result<Option<VolumeId>, AdminError> {
-        let request = Administer { request_id: self.cluster.generate_random(), command, pool };
-        let reply = self.call_leader(&request).await?;
-        self.cluster.merge_state(reply.update.clone());
-        self.push_change(&request.command, reply.update).await;
-        Ok(reply.volume_id)
+        let mut request = Administer { pool, ..Administer::new(0, command) };
+        loop {
+            request.request_id = self.cluster.generate_random();
+            let AdminReply { volume_id, update, needs_fence } = self.call_leader(&request).await?;
+            self.cluster.merge_state(update.clone());
+            if !needs_fence && !changes_fence(&request.command) {
+                self.push_change(update).await;
+                return Ok(volume_id);
+            }
+            let volume = update.volumes.first();
+            request.stored_fence = volume.map(|volume| (volume.volume_id, volume.attach_epoch));
+            let node_names = self.store_fence(update).await?;
+            if !node_names.is_empty() {
+                return Err(AdminError::FenceFailed { node_names, is_committed: !needs_fence });
+            }
+            if !needs_fence {
+                return Ok(volume_id);
+            }
+        }
     }
 
     pub async fn create_volume(
@@ -133,14 +155,29 @@ impl Admin {
     ///
     /// The borrow must end before the next `await`.
     pub async fn fetch_state(&self) -> Result<Ref<'_, ClusterState>, AdminError> {
-        let request = FetchLatestState { known_revision: self.cluster.state().revision() };
-        match self.query_leader(&request).await {
-            Ok(update) => drop(self.cluster.merge_state(update)),
+        match self.fetch_leader_state().await {
+            Ok(()) => {}
             Err(error @ AdminError::PermissionDenied(_)) => return Err(error),
             Err(error) if !self.fetch_state_without_leader().await => return Err(error),
             Err(error) => tracing::warn!("using the nodes' copy of the catalog, because {error}"),
         }
         Ok(self.cluster.state())
+    }
+
+    async fn fetch_leader_state(&self) -> Result<(), AdminError> {
+        let request = FetchLatestState { known_revision: self.cluster.state().revision() };
+        self.cluster.merge_state(self.query_leader(&request).await?);
+        // Controllers that have lost their disks cannot be told from those of a new cluster.
+        if self.cluster.state().group_count() == 0 {
+            let reason = "the controllers have no cluster map; `qblock status` shows why".into();
+            return Err(ControlError::NotReady { reason }.into());
+        }
+        Ok(())
+    }
+
+    /// Lists the clients that have each volume open.
+    pub async fn fetch_open_volumes(&self) -> Result<OpenVolumes, AdminError> {
+        self.query_leader(&ListOpenVolumes).await
     }
 
     pub async fn fetch_volume(&self, name: &str) -> Result<Arc<VolumeEntry>, AdminError> {
@@ -206,6 +243,17 @@ impl Admin {
         };
         Err(AdminError::ControllersUnavailable { reason })
     }
+}
+
+/// Returns whether clients that have not learned of `command` must be stopped by the nodes.
+fn changes_fence(command: &AdminCommand) -> bool {
+    matches!(
+        command,
+        AdminCommand::Volume {
+            command: VolumeCommand::Revert { .. } | VolumeCommand::ForceDetach,
+            ..
+        }
+    )
 }
 
 /// Returns one of the errors once none of `connections` could be established.

@@ -2,80 +2,91 @@
 
 use std::collections::BTreeSet;
 use std::future::ready;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::message::session::PushState;
-use qblock_protocol::{GroupEntry, Liveness, NodeId, QUORUM_SIZE, StateUpdate};
+use qblock_protocol::timeouts::MAX_RETRY_DELAY;
+use qblock_protocol::{
+    ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate,
+};
 use tokio::time::sleep;
 
-use super::Admin;
+use super::{Admin, AdminError};
 
-/// Time for which a committed command waits for the nodes to store its change.
+/// Time for which a committed command waits for one group to store its change.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time for which a command waits for a majority of every group to store its fence.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Has at least a majority of the group in `update` store it. A rebuild of the controllers reads
     /// a majority of every group, so it finds the change even if no heartbeat has delivered it.
-    pub(super) async fn push_change(&self, command: &AdminCommand, update: StateUpdate) {
+    pub(super) async fn push_change(&self, update: StateUpdate) {
         let Some(&(_, group)) = update.groups.first() else { return };
         let request = PushState { update };
-        let node_ids = group.members.map(|member| member.node_id);
-        if !has_majority(&group, &self.push_to_nodes(&request, &node_ids, QUORUM_SIZE).await) {
+        let calls =
+            group.members.iter().map(|member| self.cluster.call_node(member.node_id, &request));
+        let confirmations =
+            FuturesUnordered::from_iter(calls).filter(|result| ready(result.is_ok()));
+        if confirmations.take(QUORUM_SIZE).take_until(sleep(PUSH_TIMEOUT)).count().await
+            < QUORUM_SIZE
+        {
             tracing::warn!(
                 "the controllers have committed the change, but fewer than two nodes confirmed their copy"
             );
         }
-        if needs_fence(command, &request.update) && !self.fence_all_groups(&request).await {
-            tracing::warn!(
-                "the change has not reached a majority of every group; a gateway that is cut off \
-                 together with those nodes can still use the volume's previous state"
-            );
+    }
+
+    /// Has a majority of every group store `update`. Returns the nodes that are missing for
+    /// that after `FENCE_TIMEOUT`, and so nothing on success.
+    pub(super) async fn store_fence(&self, update: StateUpdate) -> Result<Vec<String>, AdminError> {
+        let request = PushState { update };
+        let (mut contacted_ids, mut confirmed_ids) = (BTreeSet::new(), BTreeSet::new());
+        let mut calls = FuturesUnordered::new();
+        let mut deadline = pin!(sleep(FENCE_TIMEOUT));
+        loop {
+            // The map must be later than the confirmations. A node that joins after it takes the
+            // fence from both remaining members, of which one has confirmed (R8).
+            self.fetch_leader_state().await?;
+            let mut replica_sets = list_replica_sets(&self.cluster.state());
+            replica_sets.retain(|node_ids| !has_majority(node_ids, &confirmed_ids));
+            if replica_sets.is_empty() {
+                return Ok(Vec::new());
+            }
+            let new_ids = replica_sets.iter().flatten().filter(|&&id| contacted_ids.insert(id));
+            calls.extend(new_ids.map(|&node_id| self.push_until_stored(node_id, &request)));
+            let mut confirmations = calls.by_ref().take_until(deadline.as_mut());
+            while !replica_sets.is_empty() {
+                let Some(node_id) = confirmations.next().await else {
+                    let node_ids: BTreeSet<_> = replica_sets.into_iter().flatten().collect();
+                    let missing_ids = node_ids.difference(&confirmed_ids);
+                    return Ok(missing_ids.map(|&node_id| self.get_node_name(node_id)).collect());
+                };
+                confirmed_ids.insert(node_id);
+                replica_sets.retain(|node_ids| !has_majority(node_ids, &confirmed_ids));
+            }
         }
     }
 
-    /// Sends `request` to all nodes that are up. Returns whether each group's majority stored it.
-    async fn fence_all_groups(&self, request: &PushState) -> bool {
-        let node_ids: Vec<_> = match self.fetch_state().await {
-            Ok(state) => (state.iter_nodes().filter(|node| node.liveness == Liveness::Up))
-                .map(|node| node.node_id)
-                .collect(),
-            Err(_) => return false,
-        };
-        let confirmed_ids = self.push_to_nodes(request, &node_ids, node_ids.len()).await;
-        self.cluster.state().iter_groups().all(|(_, group)| has_majority(group, &confirmed_ids))
-    }
-
-    /// Waits for `required_count` confirmations or `PUSH_TIMEOUT`, and returns the confirming nodes.
-    async fn push_to_nodes(
-        &self,
-        request: &PushState,
-        node_ids: &[NodeId],
-        required_count: usize,
-    ) -> BTreeSet<NodeId> {
-        let calls = node_ids.iter().map(async |&node_id| {
-            self.cluster.call_node(node_id, request).await.ok().map(|()| node_id)
-        });
-        let confirmations = FuturesUnordered::from_iter(calls).filter_map(ready);
-        confirmations.take(required_count).take_until(sleep(PUSH_TIMEOUT)).collect().await
-    }
-}
-
-/// Returns whether a gateway that has not learned of `command` must be stopped by the nodes. It
-/// could otherwise write to a sealed or abandoned layer until their next heartbeat, or read from it.
-fn needs_fence(command: &AdminCommand, update: &StateUpdate) -> bool {
-    let AdminCommand::Volume { command, .. } = command else { return false };
-    match command {
-        VolumeCommand::Revert { .. } => true,
-        VolumeCommand::CreateSnapshot { .. } | VolumeCommand::ForceDetach => {
-            update.volumes.iter().any(|volume| volume.unclean_epoch.is_some())
+    async fn push_until_stored(&self, node_id: NodeId, request: &PushState) -> NodeId {
+        while self.cluster.call_node(node_id, request).await.is_err() {
+            sleep(MAX_RETRY_DELAY).await;
         }
-        _ => false,
+        node_id
     }
 }
 
-fn has_majority(group: &GroupEntry, node_ids: &BTreeSet<NodeId>) -> bool {
-    group.members.iter().filter(|member| node_ids.contains(&member.node_id)).count() >= QUORUM_SIZE
+/// Lists the distinct replica sets. A change in progress can end with either of its two.
+fn list_replica_sets(state: &ClusterState) -> BTreeSet<[NodeId; REPLICA_COUNT]> {
+    let groups = state.iter_groups().map(|(_, &group)| group);
+    (groups.flat_map(|group| [Some(group), group.apply_outcome(ChangeOutcome::Activate)]).flatten())
+        .map(|group| group.members.map(|member| member.node_id))
+        .collect()
+}
+
+fn has_majority(node_ids: &[NodeId], confirmed_ids: &BTreeSet<NodeId>) -> bool {
+    node_ids.iter().filter(|node_id| confirmed_ids.contains(node_id)).count() >= QUORUM_SIZE
 }

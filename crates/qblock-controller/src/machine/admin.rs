@@ -7,6 +7,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::{Role, VolumeEntry};
 
+use super::catalog::CommandContext;
 use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label};
@@ -31,42 +32,52 @@ impl StateMachine {
     }
 
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
-        let AdminRequest { request, unix_seconds, silent_attachment } = request;
-        let Administer { request_id, command, pool } = request;
-        self.run_once(request_id, |machine| match command {
+        let AdminRequest { request, unix_seconds, silent_names } = request;
+        let Administer { request_id, command, pool, stored_fence } = request;
+        let context = CommandContext { pool, stored_fence, unix_seconds, silent_names };
+        self.run_once(request_id, |machine| machine.apply_admin_command(command, context))
+    }
+
+    pub(super) fn apply_admin_command(
+        &mut self,
+        command: AdminCommand,
+        context: CommandContext,
+    ) -> CommandResult {
+        match command {
             AdminCommand::CreateVolume { name, size_bytes, is_multi_attach, is_incomplete } => {
-                let volume = VolumeEntry { name, size_bytes, pool, ..VolumeEntry::default() };
-                machine.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
+                let volume =
+                    VolumeEntry { name, size_bytes, pool: context.pool, ..VolumeEntry::default() };
+                self.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
             }
             AdminCommand::CompleteVolume { volume_id, size_bytes } => {
-                machine.complete_volume(volume_id, size_bytes)
+                self.complete_volume(volume_id, size_bytes)
             }
             AdminCommand::AbortImport { volume_id } => {
-                let name = machine.get_incomplete_volume(volume_id)?.name.clone();
+                let name = self.get_incomplete_volume(volume_id)?.name.clone();
                 let command = VolumeCommand::Delete { is_forced: false };
-                machine.apply_volume_command(name, command, None, unix_seconds, silent_attachment)
+                self.apply_volume_command(name, command, context)
             }
             AdminCommand::Volume { name, command } => {
-                machine.apply_volume_command(name, command, pool, unix_seconds, silent_attachment)
+                self.apply_volume_command(name, command, context)
             }
-            AdminCommand::Node { name, command } => machine.apply_node_command(&name, command),
-            AdminCommand::Pool { name, command } => machine.apply_pool_command(name, command),
+            AdminCommand::Node { name, command } => self.apply_node_command(&name, command),
+            AdminCommand::Pool { name, command } => self.apply_pool_command(name, command),
             AdminCommand::ChangeSetting(setting) => {
-                let settings = apply_setting(machine.cluster().settings().clone(), setting)?;
-                machine.state.publish_settings(settings);
+                let settings = apply_setting(self.cluster().settings().clone(), setting)?;
+                self.state.publish_settings(settings);
                 Ok(Output::Settings)
             }
-            AdminCommand::Revoke { role, name } => machine.revoke_identity(role, &name),
+            AdminCommand::Revoke { role, name } => self.revoke_identity(role, &name),
             AdminCommand::CreateHold { scope, duration } => {
-                machine.create_hold(scope, duration, unix_seconds)
+                self.create_hold(scope, duration, context.unix_seconds)
             }
             AdminCommand::ReleaseHold { scope } => {
-                if machine.holds.remove(&scope).is_none() {
-                    machine.check_hold_scope(&scope)?;
+                if self.holds.remove(&scope).is_none() {
+                    self.check_hold_scope(&scope)?;
                 }
                 Ok(Output::Done)
             }
-        })
+        }
     }
 
     /// Returns the recorded result of `request_id`, or else runs `command` and records its result.

@@ -1,9 +1,11 @@
 //! Attach epochs and unclean marks (R5).
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::{Attach, ControlError, Detach};
 use qblock_protocol::{Revision, VolumeEntry, VolumeId};
 
-use super::{AdminRequest, StateMachine};
+use super::{CommandResult, StateMachine};
 
 impl StateMachine {
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<&VolumeEntry, ControlError> {
@@ -27,6 +29,7 @@ impl StateMachine {
     pub(super) fn attach_volume(&mut self, request: Attach) -> Result<(), ControlError> {
         let mut volume = self.get_volume(request.volume_id)?.clone();
         if volume.attach_epoch == request.expected_epoch {
+            check_unlocked(&volume, &request.holder.name)?;
             if self.is_transfer_permitted(volume.volume_id, &request.holder.name) {
                 self.transfers.remove(&volume.volume_id);
             }
@@ -47,22 +50,62 @@ impl StateMachine {
         self.state.publish_volumes([volume]);
     }
 
-    pub(super) fn renew_attachment(
+    pub(super) fn renew_attachment<R>(
         &mut self,
         detach: Detach,
-        snapshots: Vec<AdminRequest>,
+        seals: Vec<R>,
+        apply_seal: fn(&mut Self, R) -> CommandResult,
     ) -> Result<(), ControlError> {
         if self.get_attached_volume(&detach).is_none() {
             return Ok(());
         }
         self.detach_volume(&detach);
-        for snapshot in snapshots {
+        for seal in seals {
             // The result is recorded under the request's identifier, where its sender finds it.
-            let _ = self.apply_admin_request(snapshot);
+            let _ = apply_seal(self, seal);
         }
         let Detach { volume_id, holder, .. } = detach;
         let expected_epoch = self.get_volume(volume_id)?.attach_epoch;
         self.attach_volume(Attach { volume_id, holder, expected_epoch })
+    }
+
+    /// Locks the holder's gateway. Without a holder or an earlier lock, the command can only be meant
+    /// for the gateways that have the volume open: the silent ones, if there are any.
+    pub(super) fn force_detach(
+        &mut self,
+        volume: &mut VolumeEntry,
+        silent_names: BTreeSet<String>,
+    ) {
+        let names = match &volume.holder {
+            Some(holder) => BTreeSet::from([holder.name.clone()]),
+            None if !silent_names.is_empty() || !volume.locked_gateways.is_empty() => silent_names,
+            None => self.list_gateways_in_use(volume),
+        };
+        volume.locked_gateways.extend(names);
+        self.raise_attach_epoch(volume);
+        volume.forced_detach_epoch = volume.attach_epoch;
+    }
+
+    /// Lists the holder and the gateways that have the volume open. A holder counts as such a gateway
+    /// because it can open the volume again without the controllers.
+    pub(super) fn list_gateways_in_use(&self, volume: &VolumeEntry) -> BTreeSet<String> {
+        let sessions = self.open_volumes.iter_sessions(volume.volume_id);
+        let gateways = sessions.filter_map(|(session, is_gateway)| is_gateway.then_some(session));
+        gateways.chain(&volume.holder).map(|session| session.name.clone()).collect()
+    }
+
+    pub(super) fn check_closed(&self, volume: &VolumeEntry) -> Result<(), ControlError> {
+        let sessions =
+            self.open_volumes.iter_sessions(volume.volume_id).map(|(session, _)| session);
+        let names: BTreeSet<_> =
+            sessions.chain(&volume.holder).map(|session| session.name.clone()).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        Err(ControlError::VolumeOpen {
+            name: volume.name.clone(),
+            client_names: Vec::from_iter(names),
+        })
     }
 
     /// Starts the next attach epoch, without a holder. The caller must publish `volume` next.
@@ -98,4 +141,12 @@ impl StateMachine {
                 && volume.holder.as_ref() == Some(&request.holder)
         })
     }
+}
+
+pub(crate) fn check_unlocked(volume: &VolumeEntry, gateway_name: &str) -> Result<(), ControlError> {
+    if volume.locked_gateways.contains(gateway_name) {
+        let (name, gateway_name) = (volume.name.clone(), gateway_name.into());
+        return Err(ControlError::VolumeLocked { name, gateway_name });
+    }
+    Ok(())
 }

@@ -1,22 +1,31 @@
-//! Volumes, snapshots and clones.
+//! Volumes and clones.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
-use qblock_protocol::message::control::{ControlError, HolderAction, VolumeCommand};
+use qblock_protocol::message::control::{ControlError, VolumeCommand};
 use qblock_protocol::{
     AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
 };
 
+use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name, validate_volume_size};
 
 /// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
 const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
-/// Every change of a volume sends its whole entry, with all its snapshots, to every process.
-const MAX_SNAPSHOTS_PER_VOLUME: usize = 1024;
 /// A read of an unwritten block costs one quorum read per ancestor.
 const MAX_CLONE_DEPTH: usize = 64;
 const MAX_LISTED_CLONES: usize = 20;
+
+/// The parts of an `AdminRequest` that a command needs besides its own arguments.
+#[derive(Default)]
+pub(super) struct CommandContext {
+    pub pool: Option<String>,
+    pub stored_fence: Option<(VolumeId, AttachEpoch)>,
+    pub unix_seconds: u64,
+    pub silent_names: BTreeSet<String>,
+}
 
 impl StateMachine {
     /// Gives `volume` the next identifier and adds it to the catalog.
@@ -57,39 +66,40 @@ impl StateMachine {
         &mut self,
         name: String,
         command: VolumeCommand,
-        pool: Option<String>,
-        unix_seconds: u64,
-        silent_attachment: Option<(VolumeId, AttachEpoch)>,
+        context: CommandContext,
     ) -> CommandResult {
-        let volume = self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?;
-        let mut volume = VolumeEntry::clone(volume);
-        let VolumeEntry { volume_id, attach_epoch, head_layer_id, .. } = volume;
-        let is_held =
-            volume.holder.is_some() && silent_attachment != Some((volume_id, attach_epoch));
-        let require_holder =
-            |action| Ok(Output::HolderRequired { volume_id, attach_epoch, action });
+        let mut volume = self.find_volume(name)?.clone();
         match command {
             VolumeCommand::Delete { is_forced } => {
                 self.check_no_clones(&volume, None)?;
-                if is_held && !is_forced {
-                    return require_holder(HolderAction::ReleaseIfClosed);
+                if !is_forced {
+                    self.check_closed(&volume)?;
                 }
-                self.transfers.remove(&volume_id);
-                self.unclean_revisions.remove(&volume_id);
-                self.state.publish_deletion(volume_id);
-                return Ok(Output::Volume(volume_id));
+                return Ok(self.delete_volume(volume.volume_id));
             }
-            VolumeCommand::Clone { snapshot_name, clone_name, is_multi_attach } => {
-                let clone = VolumeEntry {
-                    name: clone_name,
-                    is_multi_attach,
-                    pool,
-                    ..VolumeEntry::default()
-                };
+            VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
+                let pool = context.pool;
+                let clone = VolumeEntry { name, is_multi_attach, pool, ..VolumeEntry::default() };
                 return self.clone_snapshot(&volume, &snapshot_name, clone);
             }
             VolumeCommand::Transfer { gateway_name } => {
                 return self.permit_transfer(&volume, gateway_name);
+            }
+            VolumeCommand::CreateSnapshot { snapshot_name } => {
+                return self.create_snapshot(volume, snapshot_name, None, &context);
+            }
+            VolumeCommand::CreateTemporarySnapshot { snapshot_name, owner } => {
+                return self.create_snapshot(volume, snapshot_name, Some(owner), &context);
+            }
+            VolumeCommand::DeleteSnapshot { snapshot_name } => {
+                return self.delete_snapshot(volume, &snapshot_name);
+            }
+            VolumeCommand::Revert { snapshot_name, is_forced } => {
+                return self.revert_volume(volume, &snapshot_name, is_forced, &context);
+            }
+            VolumeCommand::BeginFlatten => return self.begin_flatten(volume, &context),
+            VolumeCommand::FinishFlatten { volume_id } => {
+                return self.finish_flatten(volume_id, &context);
             }
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
             VolumeCommand::Set { max_iops, max_bandwidth, pool } => {
@@ -97,43 +107,44 @@ impl StateMachine {
                 volume.pool = pool.unwrap_or(volume.pool);
                 volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
             }
-            VolumeCommand::ForceDetach => {
-                self.raise_attach_epoch(&mut volume);
-                volume.forced_detach_epoch = volume.attach_epoch;
-            }
-            VolumeCommand::CreateSnapshot { snapshot_name } => {
-                self.check_new_snapshot(&volume, &snapshot_name)?;
-                if is_held {
-                    return require_holder(HolderAction::Seal);
-                }
-                volume.snapshots.push(Snapshot {
-                    name: snapshot_name,
-                    layer_id: head_layer_id,
-                    size_bytes: volume.size_bytes,
-                    created_unix_seconds: unix_seconds,
-                });
-                volume.head_layer_id = head_layer_id.next();
-                self.raise_attach_epoch(&mut volume);
-            }
-            VolumeCommand::DeleteSnapshot { snapshot_name } => {
-                self.check_no_clones(&volume, Some(get_snapshot(&volume, &snapshot_name)?))?;
-                volume.snapshots.retain(|snapshot| snapshot.name != snapshot_name);
-            }
-            VolumeCommand::Revert { snapshot_name, is_forced } => {
-                let base_layer_id = get_snapshot(&volume, &snapshot_name)?.layer_id;
-                self.check_catalog_limit()?;
-                if is_held && !is_forced {
-                    return require_holder(HolderAction::ReleaseIfClosed);
-                }
-                volume.head_layer_id = head_layer_id.next();
-                volume.branches.insert(volume.head_layer_id, base_layer_id);
-                self.raise_attach_epoch(&mut volume);
-                volume.revert_epoch = volume.attach_epoch;
+            VolumeCommand::ForceDetach => self.force_detach(&mut volume, context.silent_names),
+            VolumeCommand::Unlock => volume.locked_gateways.clear(),
+            VolumeCommand::Rename { new_name } => {
+                self.check_new_name(&new_name)?;
+                check_complete(&volume)?;
+                self.check_closed(&volume)?;
+                volume.name = new_name;
             }
         }
+        Ok(self.publish_volume(volume))
+    }
+
+    pub(super) fn find_volume(&self, name: String) -> Result<&VolumeEntry, ControlError> {
+        Ok(self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?)
+    }
+
+    pub(super) fn publish_volume(&mut self, mut volume: VolumeEntry) -> Output {
+        let volume_id = volume.volume_id;
         prune_branches(&mut volume);
         self.state.publish_volumes([volume]);
-        Ok(Output::Volume(volume_id))
+        Output::Volume(volume_id)
+    }
+
+    pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Output {
+        self.transfers.remove(&volume_id);
+        self.unclean_revisions.remove(&volume_id);
+        self.open_volumes.close_volume(volume_id, |_| true);
+        self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
+        self.state.publish_deletion(volume_id);
+        Output::Volume(volume_id)
+    }
+
+    fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
+        validate_name("volume name", name)?;
+        match self.state.find_volume(name) {
+            Some(_) => Err(ControlError::VolumeExists { name: name.into() }),
+            None => Ok(()),
+        }
     }
 
     fn clone_snapshot(
@@ -148,7 +159,7 @@ impl StateMachine {
         ensure_argument!(
             ancestors.count() <= MAX_CLONE_DEPTH,
             "a clone of {:?} would have more than {MAX_CLONE_DEPTH} ancestors; \
-             export the snapshot and import it as a new volume",
+             run `qblock volume flatten` on it first",
             volume.name
         );
         self.create_volume(VolumeEntry {
@@ -168,27 +179,7 @@ impl StateMachine {
         Ok(Output::Volume(volume.volume_id))
     }
 
-    fn check_new_snapshot(
-        &self,
-        volume: &VolumeEntry,
-        snapshot_name: &str,
-    ) -> Result<(), ControlError> {
-        let name = volume.name.clone();
-        validate_name("snapshot name", snapshot_name)?;
-        if volume.is_incomplete {
-            return Err(ControlError::VolumeIncomplete { name });
-        }
-        if volume.find_snapshot(snapshot_name).is_some() {
-            return Err(ControlError::SnapshotExists { name, snapshot_name: snapshot_name.into() });
-        }
-        ensure_argument!(
-            volume.snapshots.len() < MAX_SNAPSHOTS_PER_VOLUME,
-            "volume {name:?} has reached the limit of {MAX_SNAPSHOTS_PER_VOLUME} snapshots"
-        );
-        self.check_catalog_limit()
-    }
-
-    fn check_catalog_limit(&self) -> Result<(), ControlError> {
+    pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {
         ensure_argument!(
             self.state.catalog_entry_count() < MAX_CATALOG_ENTRY_COUNT,
             "the cluster has reached the limit of {MAX_CATALOG_ENTRY_COUNT} volumes and snapshots"
@@ -197,7 +188,7 @@ impl StateMachine {
     }
 
     /// Refuses if `snapshot` has clones, or any snapshot of `volume` if it is `None`.
-    fn check_no_clones(
+    pub(super) fn check_no_clones(
         &self,
         volume: &VolumeEntry,
         snapshot: Option<&Snapshot>,
@@ -222,20 +213,15 @@ impl StateMachine {
     }
 }
 
-fn get_snapshot<'a>(
-    volume: &'a VolumeEntry,
-    snapshot_name: &str,
-) -> Result<&'a Snapshot, ControlError> {
-    volume.find_snapshot(snapshot_name).ok_or_else(|| ControlError::SnapshotNotFound {
-        name: volume.name.clone(),
-        snapshot_name: snapshot_name.into(),
-    })
-}
-
-fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), ControlError> {
+pub(super) fn check_complete(volume: &VolumeEntry) -> Result<(), ControlError> {
     if volume.is_incomplete {
         return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
     }
+    Ok(())
+}
+
+fn resize_volume(volume: &mut VolumeEntry, size_bytes: u64) -> Result<(), ControlError> {
+    check_complete(volume)?;
     validate_volume_size(size_bytes)?;
     ensure_argument!(
         size_bytes >= volume.size_bytes,

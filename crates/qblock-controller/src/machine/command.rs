@@ -1,13 +1,15 @@
 //! The entries of the replicated log and their results. Their encoding is a disk format.
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::{
     Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach,
-    HolderAction, NodeDescription, RegisterNode,
+    HolderAction, NodeDescription, RegisterNode, ReportOpenVolumes,
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupEpoch, GroupId, Liveness, Member, NodeId, REPLICA_COUNT,
-    Revision, StateUpdateV1, VolumeId,
+    AttachEpoch, ClusterState, GroupEpoch, GroupId, Holder, Liveness, Member, NodeId,
+    REPLICA_COUNT, Revision, StateUpdateV1, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,14 +79,22 @@ pub(crate) enum Command {
         name: String,
         is_present: bool,
     },
+    SetOpenVolumes {
+        report: ReportOpenVolumes,
+        is_gateway: bool,
+    },
+    /// Records that these silent sessions no longer have the volume open.
+    CloseVolume(VolumeId, Vec<Holder>),
+    /// Deletes the temporary snapshots of these sessions, which have ended.
+    DeleteTemporarySnapshots(BTreeSet<Holder>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AdminRequest {
     pub request: Administer,
     pub unix_seconds: u64,
-    /// An attachment whose holder is silent, and which the command may end uncleanly.
-    pub silent_attachment: Option<(VolumeId, AttachEpoch)>,
+    /// The clients that have the volume open and did not answer the leader.
+    pub silent_names: BTreeSet<String>,
 }
 
 pub(crate) type CommandResult = Result<Output, ControlError>;
@@ -104,4 +114,6 @@ pub(crate) enum Output {
         action: HolderAction,
     },
     Pools,
+    /// The command has not run. It needs the volume's current entry on a majority of every group.
+    FenceRequired(VolumeId),
 }

@@ -4,12 +4,15 @@ mod admin;
 mod attachment;
 mod catalog;
 mod command;
+mod flatten;
 mod group;
 mod indexed_state;
 mod node;
+mod open_volumes;
 mod pool;
 mod restore;
 mod settings;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 mod version_1;
@@ -17,13 +20,18 @@ mod version_1;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qblock_protocol::message::control::{ControlError, HoldScope};
-use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, StateUpdate, VolumeId};
+use qblock_protocol::{
+    ClusterState, Holder, Incarnation, LayerId, NodeId, Revision, StateUpdate, VolumeId,
+};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::attachment::check_unlocked;
 pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
+use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
+#[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
 use crate::witness::WitnessTable;
 
@@ -50,6 +58,9 @@ pub(crate) struct StateMachine {
     loss_evidence: Option<String>,
     /// Gateways that are expected to run.
     gateway_names: BTreeSet<String>,
+    open_volumes: OpenVolumeTable,
+    /// The session that owns each temporary snapshot.
+    temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
 }
 
 impl StateMachine {
@@ -77,7 +88,7 @@ impl StateMachine {
             Command::Attach(request) => self.attach_volume(request)?,
             Command::Detach(request) => self.detach_volume(&request),
             Command::RenewAttachment { detach, snapshots } => {
-                self.renew_attachment(detach, snapshots)?;
+                self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;
             }
             Command::ClearUncleanMarks(revision) => self.clear_unclean_marks(revision),
             Command::Administer(request) => return self.apply_admin_request(request),
@@ -95,10 +106,17 @@ impl StateMachine {
             Command::SetGatewayPresence { name, is_present: false } => {
                 self.gateway_names.remove(&name);
             }
-            Command::RenewAttachmentV1 { detach, snapshots } => {
-                self.renew_attachment(detach, snapshots.into_iter().map(Into::into).collect())?;
+            Command::SetOpenVolumes { report, is_gateway } => {
+                self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
             }
-            Command::AdministerV1(request) => return self.apply_admin_request(request.into()),
+            Command::CloseVolume(volume_id, sessions) => {
+                self.open_volumes.close_volume(volume_id, |session| sessions.contains(session));
+            }
+            Command::DeleteTemporarySnapshots(owners) => self.delete_temporary_snapshots(&owners),
+            Command::RenewAttachmentV1 { detach, snapshots } => {
+                self.renew_attachment(detach, snapshots, Self::apply_admin_request_v1)?;
+            }
+            Command::AdministerV1(request) => return self.apply_admin_request_v1(request),
             Command::RestoreV1(state) => self.restore_state(StateUpdate::from(*state).into())?,
         }
         Ok(Output::Done)
@@ -110,6 +128,10 @@ impl StateMachine {
 
     pub fn state(&self) -> &IndexedState {
         &self.state
+    }
+
+    pub fn open_volumes(&self) -> &OpenVolumeTable {
+        &self.open_volumes
     }
 
     pub fn witnesses(&self) -> &WitnessTable {

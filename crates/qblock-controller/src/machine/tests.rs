@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
@@ -50,9 +51,14 @@ fn create_commands() -> Vec<Command> {
         sender: None,
         groups: vec![(GroupId::ZERO, GroupEpoch::new(1))],
     });
+    let stored_fence = Some((VolumeId::new(1), AttachEpoch::new(1)));
     commands.extend((0..).zip(admin_commands).map(|(request_id, command)| {
-        let request = Administer { request_id, command, pool: None };
-        Command::Administer(AdminRequest { request, unix_seconds: 1000, silent_attachment: None })
+        let request = Administer { stored_fence, ..Administer::new(request_id, command) };
+        Command::Administer(AdminRequest {
+            request,
+            unix_seconds: 1000,
+            silent_names: BTreeSet::new(),
+        })
     }));
     commands.extend([2, 3].map(|epoch| {
         let holder = Holder { name: "g".into(), session_id: epoch.into() };

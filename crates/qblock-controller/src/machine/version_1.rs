@@ -5,14 +5,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use qblock_protocol::message::control::{AdminCommand, Administer, HoldScope};
+use qblock_protocol::message::control::{AdminCommand, HoldScope, HolderAction, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, Incarnation, NodeId, Revision, StateUpdate, StateUpdateV1, VolumeId,
+    AttachEpoch, Incarnation, NodeId, Revision, StateUpdate, StateUpdateV1, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
+use super::catalog::CommandContext;
 use super::node::Registration;
-use super::{AdminRequest, CommandResult, StateMachine};
+use super::snapshot::{check_snapshot_name, get_snapshot};
+use super::{CommandResult, Output, StateMachine};
 use crate::witness::WitnessTable;
 
 #[derive(Deserialize)]
@@ -59,10 +61,76 @@ pub(crate) struct AdminRequestV1 {
     silent_attachment: Option<(VolumeId, AttachEpoch)>,
 }
 
-impl From<AdminRequestV1> for AdminRequest {
-    fn from(request: AdminRequestV1) -> Self {
+impl StateMachine {
+    pub(super) fn apply_admin_request_v1(&mut self, request: AdminRequestV1) -> CommandResult {
         let AdminRequestV1 { request_id, command, unix_seconds, silent_attachment } = request;
-        let request = Administer { request_id, command, pool: None };
-        Self { request, unix_seconds, silent_attachment }
+        self.run_once(request_id, |machine| {
+            let (name, command) = match command {
+                AdminCommand::AbortImport { volume_id } => {
+                    let name = machine.get_incomplete_volume(volume_id)?.name.clone();
+                    (name, VolumeCommand::Delete { is_forced: false })
+                }
+                AdminCommand::Volume {
+                    name,
+                    command:
+                        command @ (VolumeCommand::Delete { .. }
+                        | VolumeCommand::ForceDetach
+                        | VolumeCommand::CreateSnapshot { .. }
+                        | VolumeCommand::Revert { .. }),
+                } => (name, command),
+                command => {
+                    let context = CommandContext { unix_seconds, ..CommandContext::default() };
+                    return machine.apply_admin_command(command, context);
+                }
+            };
+            let volume = machine.find_volume(name)?.clone();
+            let is_silent = silent_attachment == Some((volume.volume_id, volume.attach_epoch));
+            machine.apply_volume_command_v1(volume, command, is_silent, unix_seconds)
+        })
+    }
+
+    /// Version 1 had no fence before a commit and no lock, and overrode a silent holder.
+    fn apply_volume_command_v1(
+        &mut self,
+        mut volume: VolumeEntry,
+        command: VolumeCommand,
+        is_holder_silent: bool,
+        unix_seconds: u64,
+    ) -> CommandResult {
+        let VolumeEntry { volume_id, attach_epoch, .. } = volume;
+        let is_held = volume.holder.is_some() && !is_holder_silent;
+        // `run_once` does not record this result, so its action is irrelevant.
+        let holder_required =
+            Ok(Output::HolderRequired { volume_id, attach_epoch, action: HolderAction::Release });
+        match command {
+            VolumeCommand::Delete { is_forced } => {
+                self.check_no_clones(&volume, None)?;
+                if is_held && !is_forced {
+                    return holder_required;
+                }
+                return Ok(self.delete_volume(volume_id));
+            }
+            VolumeCommand::CreateSnapshot { snapshot_name } => {
+                check_snapshot_name(&volume, &snapshot_name)?;
+                self.check_snapshot_limit(&volume)?;
+                if is_held {
+                    return holder_required;
+                }
+                self.seal_as_snapshot(&mut volume, snapshot_name, unix_seconds);
+            }
+            VolumeCommand::Revert { snapshot_name, is_forced } => {
+                let base_layer_id = get_snapshot(&volume, &snapshot_name)?.layer_id;
+                self.check_catalog_limit()?;
+                if is_held && !is_forced {
+                    return holder_required;
+                }
+                self.start_branch(&mut volume, base_layer_id);
+            }
+            _ => {
+                self.raise_attach_epoch(&mut volume);
+                volume.forced_detach_epoch = volume.attach_epoch;
+            }
+        }
+        Ok(self.publish_volume(volume))
     }
 }

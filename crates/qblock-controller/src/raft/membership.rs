@@ -77,8 +77,13 @@ impl Membership {
                 let node = ControllerAddress { name: connection.peer().name.clone(), address };
                 for_join.run_change(for_join.admit_controller(raft_id, node)).await
             })
-            .route::<RemoveController>(async move |_, request| {
-                for_removal.run_change(for_removal.remove_controller(request.raft_id)).await
+            .route::<RemoveController>(async move |connection, request| {
+                let reply =
+                    for_removal.run_change(for_removal.remove_controller(request.raft_id)).await;
+                if let Ok(Ok(())) = reply {
+                    crate::service::log_change(connection.peer(), format_args!("{request:?}"));
+                }
+                reply
             })
     }
 

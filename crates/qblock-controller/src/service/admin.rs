@@ -1,44 +1,93 @@
 //! Handlers for operator commands.
 
+use std::collections::BTreeSet;
+use std::fmt;
+
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, ControlError, HolderAction, MAX_CONTROL_WAIT,
-    NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
+    AdminCommand, AdminReply, Administer, ControlError, MAX_CONTROL_WAIT, NodeCommand,
+    PrepareRebuild, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{GroupId, NodeMode, Revision, Role};
-use qblock_rpc::ServerConnection;
+use qblock_rpc::{PeerIdentity, ServerConnection};
 use tokio::time::Instant;
 
 use super::leader::Leader;
-use super::session::{HolderOutcome, HolderWait};
+use super::session::HolderWait;
 use super::{HandlerError, HandlerResult, wait_for_majority};
 use crate::machine::{AdminRequest, Command, Output};
 use crate::validation::ensure_argument;
 
+/// Logs a change that `peer` has made. A repeated request is logged again.
+pub(crate) fn log_change(peer: &PeerIdentity, change: fmt::Arguments) {
+    tracing::info!(role = ?peer.role, certificate_name = ?peer.name, "administrative change: {change}");
+}
+
 impl Leader {
     pub async fn handle_administer(
         &self,
-        _: &ServerConnection,
+        connection: &ServerConnection,
         request: Administer,
     ) -> HandlerResult<AdminReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
         self.wait_for_revision_check().await?;
-        let request_id = request.request_id;
+        let Administer { request_id, command, pool, .. } = request.clone();
+        let peer = connection.peer();
+        let recorded_result = || self.borrow_machine().get_result(request_id);
+        if peer.role != Role::Admin {
+            self.authorize_gateway(&peer.name, &command, recorded_result().is_some())?;
+        }
+        let output = match self.run_admin_request(request, deadline).await {
+            Err(HandlerError::Refused(error)) => match recorded_result() {
+                Some(result) => result?,
+                None => self.commit(Command::RefuseRequest { request_id, error }).await?,
+            },
+            result => result?,
+        };
+        // A forced revert detaches and locks before its fence.
+        let needs_fence = matches!(output, Output::FenceRequired(_));
+        if !needs_fence
+            || matches!(
+                command,
+                AdminCommand::Volume { command: VolumeCommand::Revert { is_forced: true, .. }, .. }
+            )
+        {
+            log_change(
+                peer,
+                format_args!("{command:?} pool={pool:?} is_complete={}", !needs_fence),
+            );
+        }
         let is_revocation = matches!(
-            request.command,
+            command,
             AdminCommand::Revoke { .. }
                 | AdminCommand::Node { command: NodeCommand::Remove { .. }, .. }
         );
-        let output = match self.run_admin_request(request, deadline).await {
-            Err(HandlerError::Refused(error)) => {
-                let recorded_result = self.borrow_machine().get_result(request_id);
-                match recorded_result {
-                    Some(result) => result?,
-                    None => self.commit(Command::RefuseRequest { request_id, error }).await?,
-                }
-            }
-            result => result?,
-        };
         Ok(self.create_admin_reply(output, is_revocation))
+    }
+
+    /// Permits a gateway to transfer a volume that it holds, or has open while nobody holds it. A
+    /// repetition can arrive after the hand-over.
+    fn authorize_gateway(
+        &self,
+        gateway_name: &str,
+        command: &AdminCommand,
+        is_repetition: bool,
+    ) -> Result<(), ControlError> {
+        let subject = match command {
+            AdminCommand::Volume { name, command: VolumeCommand::Transfer { .. } } => {
+                let volume = self.borrow_machine().state().find_volume(name).cloned();
+                let is_holder = volume.is_some_and(|volume| match &volume.holder {
+                    Some(holder) => holder.name == gateway_name,
+                    None => (self.list_open_sessions(volume.volume_id).iter())
+                        .any(|session| session.name == gateway_name),
+                });
+                if is_holder || is_repetition {
+                    return Ok(());
+                }
+                format!("the holder of volume {name:?}")
+            }
+            _ => "an administrator; pass a directory with an admin certificate as --cluster".into(),
+        };
+        Err(ControlError::PermissionDenied { certificate_name: gateway_name.into(), subject })
     }
 
     pub async fn handle_prepare_rebuild(
@@ -58,10 +107,11 @@ impl Leader {
 
     pub async fn handle_restore_state(
         &self,
-        _: &ServerConnection,
+        connection: &ServerConnection,
         request: RestoreState,
     ) -> HandlerResult<()> {
         self.commit(Command::Restore(Box::new(request.state))).await?;
+        log_change(connection.peer(), format_args!("RestoreState"));
         self.restart_silence_timers();
         self.refused_addresses.take();
         Ok(())
@@ -72,35 +122,80 @@ impl Leader {
         request: Administer,
         deadline: Instant,
     ) -> HandlerResult<Output> {
-        self.check_precondition(&request.command).await?;
         let request_id = request.request_id;
+        let find_result = || self.borrow_machine().get_result(request_id);
+        if let Some(result) = find_result() {
+            return Ok(result?);
+        }
+        self.check_precondition(&request.command).await?;
+        let silent_names = self.release_named_volume(&request.command, deadline).await?;
         let unix_seconds = self.replica.get_unix_seconds();
-        let mut request = AdminRequest { request, unix_seconds, silent_attachment: None };
+        let request = AdminRequest { request, unix_seconds, silent_names };
         loop {
-            if let Some(result) = self.borrow_machine().get_result(request_id) {
-                return Ok(result?);
-            }
-            let output = self.commit(Command::Administer(request.clone())).await?;
+            let output = match find_result() {
+                Some(result) => result?,
+                None => self.commit(Command::Administer(request.clone())).await?,
+            };
             let Output::HolderRequired { volume_id, attach_epoch, action } = output else {
                 return Ok(output);
             };
-            let snapshot = (action == HolderAction::Seal).then(|| request.clone());
-            let wait = HolderWait {
-                volume_id,
-                attach_epoch,
-                action,
-                snapshot,
-                is_restart: false,
-                deadline,
-            };
-            if self.wait_for_holder(wait).await? == HolderOutcome::Silent {
-                request.silent_attachment = Some((volume_id, attach_epoch));
-            }
+            let seal = Some(request.clone());
+            let wait =
+                HolderWait { volume_id, attach_epoch, action, seal, is_restart: false, deadline };
+            self.end_attachment(wait).await?;
         }
+    }
+
+    /// Prepares a command whose effect depends on the sessions that use its volume. Returns the
+    /// silent gateways among them.
+    async fn release_named_volume(
+        &self,
+        command: &AdminCommand,
+        deadline: Instant,
+    ) -> HandlerResult<BTreeSet<String>> {
+        let (volume, command) = match command {
+            AdminCommand::AbortImport { volume_id } => (
+                self.borrow_machine().cluster().get_volume(*volume_id).cloned(),
+                &VolumeCommand::Delete { is_forced: false },
+            ),
+            AdminCommand::Volume { name, command } => {
+                (self.borrow_machine().state().find_volume(name).cloned(), command)
+            }
+            _ => return Ok(BTreeSet::new()),
+        };
+        let Some(volume) = volume else { return Ok(BTreeSet::new()) };
+        let is_forced = match *command {
+            VolumeCommand::ForceDetach => true,
+            VolumeCommand::Revert { is_forced, .. } => is_forced,
+            VolumeCommand::Delete { is_forced: false } | VolumeCommand::Rename { .. } => false,
+            VolumeCommand::Unlock => {
+                self.close_silent_sessions(volume.volume_id).await?;
+                return Ok(BTreeSet::new());
+            }
+            _ => return Ok(BTreeSet::new()),
+        };
+        if *command != VolumeCommand::ForceDetach {
+            self.wait_for_session_reports(deadline).await?;
+        }
+        self.release_if_closed(&volume, is_forced, deadline).await
     }
 
     /// Makes the checks that need the leader's configuration or soft state.
     async fn check_precondition(&self, command: &AdminCommand) -> HandlerResult<()> {
+        // Empty controllers know nothing of the catalog until the nodes have shown that they are
+        // empty too.
+        if !matches!(
+            command,
+            AdminCommand::Node { .. }
+                | AdminCommand::ChangeSetting(_)
+                | AdminCommand::Revoke { .. }
+        ) {
+            self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
+            self.borrow_machine().check_not_lost()?;
+            if let Some(reason) = self.explain_placement_wait() {
+                return Err(ControlError::NotReady { reason }.into());
+            }
+        }
         if let AdminCommand::CreateVolume { .. }
         | AdminCommand::Volume {
             command: VolumeCommand::CreateSnapshot { .. } | VolumeCommand::Clone { .. },
@@ -110,14 +205,6 @@ impl Leader {
             self.check_state_size()?;
         }
         match command {
-            // Empty controllers must issue no volume identifier before the nodes have shown that
-            // they are empty too.
-            AdminCommand::CreateVolume { .. } => {
-                self.wait_until(|| self.borrow_machine().are_groups_placed()).await;
-                if let Some(reason) = self.explain_placement_wait() {
-                    return Err(ControlError::NotReady { reason }.into());
-                }
-            }
             AdminCommand::Revoke { role: Role::Controller, name } => {
                 let controllers = self.replica.log.list_controllers().controllers;
                 ensure_argument!(
@@ -163,7 +250,10 @@ impl Leader {
     fn create_admin_reply(&self, output: Output, is_revocation: bool) -> AdminReply {
         let machine = self.borrow_machine();
         let state = machine.cluster();
-        let volume_id = if let Output::Volume(volume_id) = output { Some(volume_id) } else { None };
+        let volume_id = match output {
+            Output::Volume(volume_id) | Output::FenceRequired(volume_id) => Some(volume_id),
+            _ => None,
+        };
         let group_index = state.revision().get().checked_rem(state.group_count().into());
         let group_id = group_index.map(|index| GroupId::new(index as u32));
         let mut update = state.select_entries(group_id, volume_id);
@@ -176,6 +266,6 @@ impl Leader {
         if is_revocation {
             update.revocations = state.create_update(Revision::ZERO).revocations;
         }
-        AdminReply { volume_id, update }
+        AdminReply { volume_id, update, needs_fence: matches!(output, Output::FenceRequired(_)) }
     }
 }

@@ -10,8 +10,8 @@ use tokio::time::Instant;
 
 use super::HandlerResult;
 use super::leader::Leader;
-use super::session::{HolderOutcome, HolderWait};
-use crate::machine::Command;
+use super::session::HolderWait;
+use crate::machine::{Command, check_unlocked};
 use crate::validation::ensure_argument;
 
 impl Leader {
@@ -36,6 +36,8 @@ impl Leader {
             self.wait_for_holder(self.plan_hand_over(&request, is_gateway, deadline)?).await?;
             // A new holder raises the epoch, so the compare-and-swap replaces only a silent one.
             self.commit(Command::Attach(request.clone())).await?;
+            // A guest of a silent gateway has been started again on this one.
+            self.close_silent_sessions(volume_id).await?;
         }
         self.create_attach_reply(volume_id, holder, expected_epoch)
     }
@@ -59,7 +61,7 @@ impl Leader {
         let Detach { volume_id, ref holder, attach_epoch, .. } = detach;
         self.authenticate_holder(connection, holder)?;
         self.wait_for_revision_check().await?;
-        let snapshots = self.sessions.borrow_mut().list_snapshots(holder, volume_id);
+        let snapshots = self.sessions.borrow_mut().list_seals(holder, volume_id);
         self.commit(Command::RenewAttachment { detach: detach.clone(), snapshots }).await?;
         self.create_attach_reply(volume_id, holder, attach_epoch)
     }
@@ -73,20 +75,24 @@ impl Leader {
             volume_id,
             attach_epoch,
             action: HolderAction::ReleaseIfClosed,
-            snapshot: None,
+            seal: None,
             is_restart: false,
             deadline: Instant::now() + MAX_CONTROL_WAIT,
         };
         self.borrow_machine().check_not_lost()?;
         self.wait_for_revision_check().await?;
-        let holder = self.borrow_machine().get_volume(volume_id)?.holder.clone();
-        if let Some(holder) = holder
-            && self.wait_for_holder(wait).await? == HolderOutcome::Silent
-        {
+        self.end_attachment(wait).await?;
+        Ok(self.select_volume(volume_id))
+    }
+
+    /// Waits until the holder has ended its attachment, or ends it uncleanly if the holder is silent.
+    pub async fn end_attachment(&self, wait: HolderWait) -> HandlerResult<()> {
+        let HolderWait { volume_id, attach_epoch, .. } = wait;
+        if let Some(holder) = self.wait_for_holder(wait).await? {
             let detach = Detach { volume_id, holder, attach_epoch, is_clean: false };
             self.commit(Command::Detach(detach)).await?;
         }
-        Ok(self.select_volume(volume_id))
+        Ok(())
     }
 
     pub fn select_volume(&self, volume_id: VolumeId) -> StateUpdate {
@@ -105,6 +111,7 @@ impl Leader {
         if is_gateway && volume.is_incomplete {
             return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
         }
+        check_unlocked(volume, name)?;
         let is_permitted = volume.is_multi_attach || machine.is_transfer_permitted(volume_id, name);
         Ok(HolderWait {
             volume_id,
@@ -114,7 +121,7 @@ impl Leader {
             } else {
                 HolderAction::ReleaseIfClosed
             },
-            snapshot: None,
+            seal: None,
             is_restart: is_gateway
                 && volume.holder.as_ref().is_some_and(|holder| holder.name == *name),
             deadline,

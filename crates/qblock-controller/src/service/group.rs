@@ -8,6 +8,7 @@ use qblock_protocol::{GroupId, NodeId, Role, StateUpdate};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
+use super::admin::log_change;
 use super::leader::Leader;
 use crate::machine::{Command, Output};
 
@@ -30,9 +31,12 @@ impl Leader {
         BeginChanges { changes }: BeginChanges,
     ) -> HandlerResult<BeginChangesReply> {
         let sender = self.identify_sender(connection).await?;
-        let group_ids = changes.iter().map(|change| change.group_id).collect();
+        let group_ids: Vec<_> = changes.iter().map(|change| change.group_id).collect();
         let output = self.commit(Command::BeginChanges { sender, changes }).await?;
         let Output::Changes(results) = output else { unreachable!("output={output:?}") };
+        if sender.is_none() {
+            log_change(connection.peer(), format_args!("BeginChanges group_ids={group_ids:?}"));
+        }
         Ok(BeginChangesReply { results, update: self.select_groups(group_ids) })
     }
 

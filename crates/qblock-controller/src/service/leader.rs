@@ -9,7 +9,7 @@ use qblock_protocol::QUORUM_SIZE;
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use qblock_protocol::message::session::NotLeader;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::liveness::NodeMonitor;
 use super::process::ProcessReports;
@@ -18,8 +18,9 @@ use super::session::Sessions;
 use super::{HandlerError, HandlerResult, Replica, wait_for_majority};
 use crate::machine::{Command, Output, StateMachine};
 
-/// A leader that misses its tick by this much was paused or overloaded itself.
-const STALL_THRESHOLD: Duration = Duration::from_millis(1500);
+pub(super) const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader that has not reached a majority for this long is paused, overloaded or cut off itself.
+const STALL_THRESHOLD: Duration = MAJORITY_CHECK_INTERVAL.saturating_add(Duration::from_secs(1));
 
 /// Longest time for which a new leader waits for the nodes to confirm its revision.
 const REVISION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,7 +38,9 @@ pub(super) struct Leader {
     pub changed: Notify,
     /// Start of the period in which the leader would have received any heartbeat or poll.
     listening_since: Cell<Instant>,
-    last_activity_time: Cell<Instant>,
+    majority_contact_time: Cell<Instant>,
+    /// Until then a session may have yet to report a volume that it opened without a leader.
+    session_report_deadline: Instant,
     revision_check_deadline: Cell<Instant>,
 }
 
@@ -45,6 +48,8 @@ impl Leader {
     pub fn new(replica: Rc<Replica>, term: u64) -> Self {
         let now = Instant::now();
         let has_history = replica.borrow_machine().are_groups_placed();
+        let session_report_deadline =
+            if has_history { now + replica.config.holder_timeout } else { now };
         Self {
             replica,
             term,
@@ -55,7 +60,8 @@ impl Leader {
             refused_addresses: RefCell::default(),
             changed: Notify::new(),
             listening_since: Cell::new(now),
-            last_activity_time: Cell::new(now),
+            majority_contact_time: Cell::new(now),
+            session_report_deadline,
             revision_check_deadline: Cell::new(if has_history {
                 now + REVISION_CHECK_TIMEOUT
             } else {
@@ -68,14 +74,27 @@ impl Leader {
         self.replica.borrow_machine()
     }
 
-    /// Restarts all silence timers after a stall, which would make every peer appear silent.
+    /// Restarts all silence timers during a stall, which would make every peer appear silent.
     pub fn detect_stall(&self) {
-        let now = Instant::now();
-        if now - self.last_activity_time.replace(now)
-            > self.replica.config.tick_interval + STALL_THRESHOLD
-        {
+        if self.majority_contact_time.get().elapsed() > STALL_THRESHOLD {
             self.restart_silence_timers();
         }
+    }
+
+    pub fn record_majority_contact(&self) {
+        self.detect_stall();
+        self.majority_contact_time.set(Instant::now());
+    }
+
+    /// Delays a request until the running sessions have had time to report their open volumes.
+    pub async fn wait_for_session_reports(&self, deadline: Instant) -> HandlerResult<()> {
+        if Instant::now() < self.session_report_deadline {
+            sleep_until(self.session_report_deadline.min(deadline)).await;
+        }
+        if Instant::now() < self.session_report_deadline {
+            return Err(self.create_retry_error());
+        }
+        Ok(())
     }
 
     pub fn restart_silence_timers(&self) {

@@ -6,6 +6,7 @@ mod group;
 mod leader;
 mod liveness;
 mod node;
+mod open_volumes;
 mod pool;
 mod process;
 mod rates;
@@ -19,7 +20,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use qblock_protocol::Method;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
@@ -28,9 +29,11 @@ use qblock_protocol::message::session::{
     FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses,
 };
 use qblock_rpc::{Listener, Router, ServerConnection};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use self::leader::Leader;
+#[cfg(feature = "raft")]
+pub(crate) use self::admin::log_change;
+use self::leader::{Leader, MAJORITY_CHECK_INTERVAL};
 use self::replica::Replica;
 use crate::ServiceConfig;
 use crate::log::ReplicatedLog;
@@ -116,12 +119,25 @@ impl Service {
             .add_leader_route(Leader::handle_raise_epochs)
             .add_leader_route(Leader::handle_report_resolved)
             .add_leader_route(Leader::handle_poll_session)
+            .add_leader_route(Leader::handle_report_open_volumes)
+            .add_leader_route(Leader::handle_list_open_volumes)
             .add_leader_route(Leader::handle_attach)
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)
             .add_leader_route(Leader::handle_decline_release)
             .add_leader_route(Leader::handle_fence_silent_holder);
-        join(router.serve(listener), self.run_ticks()).await;
+        join3(router.serve(listener), self.run_ticks(), self.run_majority_checks()).await;
+    }
+
+    async fn run_majority_checks(&self) {
+        loop {
+            if let Ok(leader) = self.get_leader().await
+                && wait_for_majority(self.replica.log.confirm_leadership()).await.is_ok()
+            {
+                leader.record_majority_contact();
+            }
+            sleep(MAJORITY_CHECK_INTERVAL).await;
+        }
     }
 
     async fn run_ticks(&self) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use qblock_protocol::message::control::{ListPools, PoolStatus};
+use qblock_protocol::message::control::{ControlError, ListPools, PoolStatus};
 use qblock_protocol::{Liveness, NodeMode};
 use qblock_rpc::ServerConnection;
 
@@ -20,6 +20,9 @@ impl Leader {
         _: ListPools,
     ) -> HandlerResult<Vec<PoolStatus>> {
         self.confirm_state().await?;
+        if let Some(reason) = self.explain_placement_wait() {
+            return Err(ControlError::NotReady { reason }.into());
+        }
         Ok(self.list_pools())
     }
 

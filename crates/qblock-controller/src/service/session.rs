@@ -25,7 +25,7 @@ use crate::validation::validate_label;
 const UPDATE_DELAY_PER_SESSION: Duration = Duration::from_micros(250);
 
 pub(super) struct Sessions {
-    sessions: BTreeMap<(String, u64), Session>,
+    sessions: BTreeMap<Holder, Session>,
     last_request_id: u64,
 }
 
@@ -39,28 +39,35 @@ struct Session {
 
 struct OpenRequest {
     request: HolderRequest,
-    snapshot: Option<AdminRequest>,
+    seal: Option<AdminRequest>,
     is_declined: bool,
 }
 
-/// What a handler needs from the holder of an attachment.
+/// What a handler needs from a session that holds a volume or has it open.
 pub(super) struct HolderWait {
     pub volume_id: VolumeId,
     pub attach_epoch: AttachEpoch,
     pub action: HolderAction,
     /// The command to run when the holder renews its attachment.
-    pub snapshot: Option<AdminRequest>,
-    /// Whether the caller is a gateway with the holder's name, so that the holder counts as silent
+    pub seal: Option<AdminRequest>,
+    /// Whether another session of a gateway has the holder's name, so that the holder counts as silent
     /// as soon as it has no connection.
     pub is_restart: bool,
     pub deadline: Instant,
 }
 
-#[derive(PartialEq, Eq)]
-pub(super) enum HolderOutcome {
-    /// The attachment has ended.
-    Ended,
+pub(super) enum SessionOutcome {
+    Done,
+    Declined,
     Silent,
+    /// The deadline passed before the session had acted or counted as silent.
+    Late,
+}
+
+impl Session {
+    fn is_connected(&self) -> bool {
+        self.contact.as_ref().is_some_and(|(_, connection)| !connection.is_closed())
+    }
 }
 
 impl Sessions {
@@ -69,16 +76,16 @@ impl Sessions {
         Self { sessions: BTreeMap::new(), last_request_id: term << 32 }
     }
 
-    /// Returns the snapshot commands that wait for `holder` to seal the volume.
-    pub fn list_snapshots(&mut self, holder: &Holder, volume_id: VolumeId) -> Vec<AdminRequest> {
+    /// Returns the commands that wait for `holder` to seal the volume.
+    pub fn list_seals(&mut self, holder: &Holder, volume_id: VolumeId) -> Vec<AdminRequest> {
         (self.get_session(holder).requests.values())
             .filter(|open| open.request.volume_id == volume_id)
-            .filter_map(|open| open.snapshot.clone())
+            .filter_map(|open| open.seal.clone())
             .collect()
     }
 
     fn get_session(&mut self, holder: &Holder) -> &mut Session {
-        self.sessions.entry((holder.name.clone(), holder.session_id)).or_default()
+        self.sessions.entry(holder.clone()).or_default()
     }
 }
 
@@ -91,13 +98,13 @@ struct RequestGuard<'a> {
 
 impl<'a> RequestGuard<'a> {
     fn new(sessions: &'a RefCell<Sessions>, holder: &'a Holder, wait: HolderWait) -> Self {
-        let HolderWait { volume_id, attach_epoch, action, snapshot, .. } = wait;
+        let HolderWait { volume_id, attach_epoch, action, seal, .. } = wait;
         let table = &mut *sessions.borrow_mut();
         table.last_request_id += 1;
         let request_id = table.last_request_id;
         let request = HolderRequest { request_id, volume_id, attach_epoch, action };
         let session = table.get_session(holder);
-        session.requests.insert(request_id, OpenRequest { request, snapshot, is_declined: false });
+        session.requests.insert(request_id, OpenRequest { request, seal, is_declined: false });
         session.request_added.notify_waiters();
         Self { sessions, holder, request_id }
     }
@@ -138,7 +145,8 @@ impl Leader {
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
         let update = self.replica.create_update(known_revision).await;
-        Ok(PollReply { update, requests: self.list_requests(&holder) })
+        let open_volume_ids = self.borrow_machine().open_volumes().list_volume_ids(&holder);
+        Ok(PollReply { update, requests: self.list_requests(&holder), open_volume_ids })
     }
 
     pub async fn handle_decline_release(
@@ -179,32 +187,53 @@ impl Leader {
 
     /// Asks the holder to act, and waits until its attachment has ended or it is silent. Fails if
     /// the holder declines, and asks the caller to repeat its request after `wait.deadline`.
-    pub async fn wait_for_holder(&self, wait: HolderWait) -> HandlerResult<HolderOutcome> {
-        let HolderWait { volume_id, attach_epoch, is_restart, deadline, .. } = wait;
-        let find_attachment = || {
-            let volume = self.borrow_machine().cluster().get_volume(volume_id)?.clone();
-            let holder = volume.holder.clone().filter(|_| volume.attach_epoch == attach_epoch)?;
-            Some((volume, holder))
-        };
-        let Some((volume, holder)) = find_attachment() else { return Ok(HolderOutcome::Ended) };
-        let guard = RequestGuard::new(&self.sessions, &holder, wait);
-        while find_attachment().is_some() {
+    ///
+    /// Returns the holder if it is silent.
+    pub async fn wait_for_holder(&self, wait: HolderWait) -> HandlerResult<Option<Holder>> {
+        let HolderWait { volume_id, attach_epoch, .. } = wait;
+        let find_holder = || self.find_holder(volume_id, attach_epoch);
+        let Some(holder) = find_holder() else { return Ok(None) };
+        match self.wait_for_session(&holder, wait, || find_holder().is_some()).await {
+            SessionOutcome::Done => Ok(None),
+            SessionOutcome::Silent => Ok(Some(holder)),
+            SessionOutcome::Late => Err(self.create_retry_error()),
+            SessionOutcome::Declined => {
+                let name = self.borrow_machine().get_volume(volume_id)?.name.clone();
+                Err(ControlError::VolumeInUse { name, holder_name: holder.name }.into())
+            }
+        }
+    }
+
+    pub fn find_holder(&self, volume_id: VolumeId, attach_epoch: AttachEpoch) -> Option<Holder> {
+        let machine = self.borrow_machine();
+        let volume = machine.cluster().get_volume(volume_id)?;
+        volume.holder.clone().filter(|_| volume.attach_epoch == attach_epoch)
+    }
+
+    /// Sends the request in `wait` to the session `holder`, and waits while `is_pending`.
+    pub async fn wait_for_session(
+        &self,
+        holder: &Holder,
+        wait: HolderWait,
+        is_pending: impl Fn() -> bool,
+    ) -> SessionOutcome {
+        let HolderWait { is_restart, deadline, .. } = wait;
+        let guard = RequestGuard::new(&self.sessions, holder, wait);
+        while is_pending() {
             let (is_declined, (contact_time, connection)) = {
                 let mut sessions = self.sessions.borrow_mut();
-                let session = sessions.get_session(&holder);
+                let session = sessions.get_session(holder);
                 (session.requests[&guard.request_id].is_declined, session.contact.clone().unzip())
             };
             if is_declined {
-                let (name, holder_name) = (volume.name.clone(), holder.name.clone());
-                return Err(ControlError::VolumeInUse { name, holder_name }.into());
+                return SessionOutcome::Declined;
             }
-            let silence_deadline =
-                self.get_silence_start(contact_time) + self.replica.config.holder_timeout;
+            let silence_deadline = self.compute_silence_deadline(contact_time);
             if Instant::now() >= silence_deadline {
-                return Ok(HolderOutcome::Silent);
+                return SessionOutcome::Silent;
             }
             if Instant::now() >= deadline {
-                return Err(self.create_retry_error());
+                return SessionOutcome::Late;
             }
             let wait_until_disconnected = async {
                 if let Some(connection) = connection {
@@ -214,32 +243,50 @@ impl Leader {
             select! {
                 biased;
                 () = self.changed.notified() => {}
-                () = wait_until_disconnected, if is_restart => return Ok(HolderOutcome::Silent),
+                () = wait_until_disconnected, if is_restart => return SessionOutcome::Silent,
                 () = sleep_until(silence_deadline.min(deadline)) => {}
             }
         }
-        Ok(HolderOutcome::Ended)
+        SessionOutcome::Done
     }
 
-    /// Removes the silent sessions. A session without an entry counts as silent too.
-    pub fn remove_silent_sessions(&self) {
+    pub fn is_session_silent(&self, holder: &Holder) -> bool {
+        self.is_silent(self.sessions.borrow().sessions.get(holder).unwrap_or(&Session::default()))
+    }
+
+    /// A session that is silent and still connected may only be paused.
+    pub fn has_session_ended(&self, holder: &Holder) -> bool {
+        self.is_session_silent(holder)
+            && !self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_connected)
+    }
+
+    /// A session without an entry counts as silent too.
+    pub fn remove_ended_sessions(&self) {
         self.sessions.borrow_mut().sessions.retain(|_, session| {
-            let contact_time = session.contact.as_ref().map(|&(contact_time, _)| contact_time);
-            !session.requests.is_empty()
-                || self.get_silence_start(contact_time).elapsed()
-                    < self.replica.config.holder_timeout
+            !session.requests.is_empty() || !self.is_silent(session) || session.is_connected()
         });
     }
 
+    /// Lists the gateways that have a session which is not silent.
     pub fn list_gateway_names(&self) -> Vec<String> {
         let sessions = self.sessions.borrow();
         let mut names: Vec<String> = (sessions.sessions.values())
+            .filter(|session| session.is_connected() && !self.is_silent(session))
             .filter_map(|session| Some(session.contact.as_ref()?.1.peer()))
             .filter(|peer| peer.role == Role::Gateway)
             .map(|peer| peer.name.clone())
             .collect();
         names.dedup();
         names
+    }
+
+    fn is_silent(&self, session: &Session) -> bool {
+        let contact_time = session.contact.as_ref().map(|&(contact_time, _)| contact_time);
+        Instant::now() >= self.compute_silence_deadline(contact_time)
+    }
+
+    fn compute_silence_deadline(&self, contact_time: Option<Instant>) -> Instant {
+        self.get_silence_start(contact_time) + self.replica.config.holder_timeout
     }
 
     fn list_requests(&self, holder: &Holder) -> Vec<HolderRequest> {

@@ -10,13 +10,14 @@ impl Leader {
         self.borrow_machine().check_not_lost()?;
         self.nodes.borrow_mut().expire_space_summary();
         self.nodes.borrow_mut().rates.take_sample();
-        self.remove_silent_sessions();
+        self.remove_ended_sessions();
         for plan_command in [
             Self::plan_placement,
             Self::plan_liveness,
             Self::plan_mark_clearing,
             Self::plan_witnesses,
             Self::plan_pool_usage,
+            Self::plan_snapshot_expiry,
         ] {
             if let Some(command) = plan_command(self) {
                 self.commit(command).await?;

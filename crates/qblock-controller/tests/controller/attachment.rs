@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join;
 use qblock_protocol::message::control::{
     Attach, ControlError, DeclineRelease, Detach, HolderAction, RaiseEpochs, RenewAttachment,
     ReportResolved, VolumeCommand,
@@ -9,7 +10,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 use tokio::time::{Instant, sleep};
 
-use crate::harness::{TestCluster, TestSession, build_creation, run_test};
+use crate::harness::{TestAdmin, TestCluster, TestSession, build_creation, run_test};
 
 /// Returns a cluster whose volume `disk` is held by `gateway-0` under attach epoch 1.
 async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, TestSession) {
@@ -67,10 +68,9 @@ async fn refuses_attach_and_deletion_while_holder_has_volume_open() {
             ControlError::VolumeInUse { name: "disk".into(), holder_name: "gateway-0".into() };
         let deletion = cluster.change_volume("disk", VolumeCommand::Delete { is_forced: false });
 
-        assert_eq!(
-            decline_during(&holder, other.attach_volume(volume_id)).await,
-            Err(expected.clone())
-        );
+        assert_eq!(decline_during(&holder, other.attach_volume(volume_id)).await, Err(expected));
+        let client_names = vec!["gateway-0".into()];
+        let expected = ControlError::VolumeOpen { name: "disk".into(), client_names };
         assert_eq!(decline_during(&holder, deletion).await, Err(expected));
         assert_eq!(fetch_epochs(&cluster).await, (1, None));
     })
@@ -160,6 +160,57 @@ async fn permits_one_hand_over_after_transfer_to_known_gateway() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn permits_only_holding_gateway_to_transfer_volume() {
+    run_test(async {
+        let (cluster, volume_id, source) = start_with_holder(false).await;
+        let target = cluster.create_session("gateway-1", 1);
+        decline_during(&source, target.attach_volume(volume_id)).await.unwrap_err();
+        let transfer = VolumeCommand::Transfer { gateway_name: "gateway-1".into() };
+
+        let result = TestAdmin(target.peer.clone()).change_volume("disk", transfer.clone()).await;
+        assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+        TestAdmin(source.peer.clone()).change_volume("disk", transfer).await.unwrap();
+
+        release_during(&source, target.attach_volume(volume_id)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_attach_of_new_session_of_locked_gateway() {
+    run_test(async {
+        let (cluster, volume_id, _holder) = start_with_holder(false).await;
+        cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        let result = cluster.create_session("gateway-0", 2).attach_volume(volume_id).await;
+
+        assert!(matches!(result, Err(ControlError::VolumeLocked { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_holder_that_was_silent_only_while_leader_had_no_majority() {
+    run_test(async {
+        let (cluster, volume_id, holder) = start_with_holder(false).await;
+        cluster.log.set_commit_delay(Duration::from_secs(6));
+        sleep(Duration::from_secs(5)).await;
+        cluster.log.set_commit_delay(Duration::ZERO);
+        let other = cluster.create_session("gateway-1", 1);
+        let decline_late = async {
+            sleep(Duration::from_secs(1)).await;
+            let waiting = async { sleep(Duration::from_secs(1)).await };
+            decline_during(&holder, waiting).await;
+        };
+
+        let (result, ()) = join(other.attach_volume(volume_id), decline_late).await;
+
+        assert!(matches!(result, Err(ControlError::VolumeInUse { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn seals_cleanly_and_keeps_holder_when_it_drains() {
     run_test(async {
         let (cluster, _, session) = start_with_holder(false).await;
@@ -194,7 +245,7 @@ async fn seals_uncleanly_when_holder_is_silent_and_ignores_its_late_detach() {
             .await
             .unwrap();
 
-        assert_eq!(fetch_epochs(&cluster).await, (2, Some(1)));
+        assert_eq!(fetch_epochs(&cluster).await, (3, Some(1)));
         assert_eq!(cluster.fetch_volume("disk").await.holder, None);
     })
     .await;
@@ -239,6 +290,7 @@ async fn keeps_unclean_mark_that_was_raised_after_reported_revision() {
         let (cluster, volume_id, session) = start_with_holder(false).await;
         cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
         let revision = cluster.fetch_state().await.revision();
+        cluster.change_volume("disk", VolumeCommand::Unlock).await.unwrap();
         session.attach_volume(volume_id).await.unwrap();
         cluster.change_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
 

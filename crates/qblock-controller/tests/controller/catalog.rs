@@ -16,8 +16,7 @@ const DELETE: VolumeCommand = VolumeCommand::Delete { is_forced: false };
 async fn ignores_delayed_duplicate_of_creation_after_deletion() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;
-        let request =
-            Administer { request_id: 7, command: build_creation("disk", false), pool: None };
+        let request = Administer::new(7, build_creation("disk", false));
         let first_id = cluster.0.call_leader(&request).await.unwrap().volume_id.unwrap();
         cluster.change_volume("disk", DELETE).await.unwrap();
         cluster.log.rotate_leader();
@@ -62,7 +61,7 @@ async fn refuses_delayed_duplicate_of_refused_deletion() {
     run_test(async {
         let cluster = TestCluster::start(3, 4).await;
         let command = AdminCommand::Volume { name: "disk".into(), command: DELETE };
-        let request = Administer { request_id: 7, command, pool: None };
+        let request = Administer::new(7, command);
         let first_error = cluster.0.call_leader(&request).await.unwrap_err();
         cluster.create_volume("disk").await;
 
@@ -222,19 +221,20 @@ async fn refuses_volume_deletion_by_node_or_gateway() {
         let cluster = TestCluster::start(3, 4).await;
         cluster.create_volume("disk").await;
         let command = AdminCommand::Volume { name: "disk".into(), command: DELETE };
-        let request = Administer { request_id: 7, command, pool: None };
+        let request = Administer::new(7, command);
 
-        for role in [Role::Node, Role::Gateway] {
-            for connection in
-                Peer::new(&cluster.network, role, "node-0").cluster.connect_controllers()
-            {
-                let result = connection.call(&request).await;
-                assert!(
-                    matches!(result, Err(RpcError::Refused(Refusal::PermissionDenied { .. }))),
-                    "result={result:?}"
-                );
-            }
+        for connection in
+            Peer::new(&cluster.network, Role::Node, "node-0").cluster.connect_controllers()
+        {
+            let result = connection.call(&request).await;
+            assert!(
+                matches!(result, Err(RpcError::Refused(Refusal::PermissionDenied { .. }))),
+                "result={result:?}"
+            );
         }
+        let result = cluster.create_session("gateway-0", 1).peer.call_leader(&request).await;
+        assert!(matches!(result, Err(ControlError::PermissionDenied { .. })), "result={result:?}");
+        cluster.fetch_volume("disk").await;
     })
     .await;
 }

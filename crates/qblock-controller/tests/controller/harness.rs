@@ -137,9 +137,17 @@ impl TestAdmin {
         &self,
         command: AdminCommand,
     ) -> Result<Option<VolumeId>, ControlError> {
-        let request =
-            Administer { request_id: self.0.cluster.generate_random(), command, pool: None };
-        Ok(self.0.call_leader(&request).await?.volume_id)
+        let mut request = Administer::new(0, command);
+        loop {
+            request.request_id = self.0.cluster.generate_random();
+            let reply = self.0.call_leader(&request).await?;
+            if !reply.needs_fence {
+                return Ok(reply.volume_id);
+            }
+            // These nodes accept no writes, so they need no fence.
+            let volume = &reply.update.volumes[0];
+            request.stored_fence = Some((volume.volume_id, volume.attach_epoch));
+        }
     }
 
     pub async fn create_volume(&self, name: &str) -> VolumeId {

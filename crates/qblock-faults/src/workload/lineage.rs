@@ -136,7 +136,10 @@ impl Lineage<'_> {
         let snapshot_name = &snapshot.device.export_name;
         if rng.random_bool(0.5) {
             let arguments = format!("snapshot revert {snapshot_name} --yes --force");
-            if self.try_command("reverts", &arguments).await {
+            let unlock = format!("volume unlock {}", snapshot.volume_name);
+            if self.try_command("reverts", &arguments).await
+                && self.try_command("unlocks", &unlock).await
+            {
                 return Ok(self.add_device(&snapshot.volume_name, &snapshot.values));
             }
             // The command may still take effect, so this volume must never become the head again.

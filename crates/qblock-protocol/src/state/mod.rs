@@ -32,7 +32,7 @@ pub use self::revocations::Revocations;
 pub use self::settings::Settings;
 pub use self::update::{Revised, StateUpdate};
 pub use self::version_1::StateUpdateV1;
-pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits};
+pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
 use crate::{GroupId, NodeId, Revision, VolumeId};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.

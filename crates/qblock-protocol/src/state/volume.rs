@@ -79,6 +79,13 @@ pub struct VolumeEntry {
     pub limits: VolumeLimits,
 }
 
+/// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
+/// whole sectors, so a partial last sector counts as a whole one.
+pub fn compute_device_bytes(size_bytes: u64) -> u64 {
+    const SECTOR_BYTES: u64 = 512;
+    size_bytes.div_ceil(SECTOR_BYTES).saturating_mul(SECTOR_BYTES)
+}
+
 impl VolumeEntry {
     pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)

@@ -6,6 +6,8 @@ use std::time::Duration;
 use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, VolumeCommand};
 use qblock_protocol::{Incarnation, Member};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
 use super::disk_faults::DiskDamage;
 use super::{ADMIN_NAME, Cluster};
@@ -34,6 +36,39 @@ impl Cluster {
         command: VolumeCommand,
     ) -> Result<(), AdminError> {
         self.administer(AdminCommand::Volume { name: name.into(), command }).await
+    }
+
+    /// Runs `command`, and unlocks the volume `delay` later. It continues if the future is dropped.
+    pub async fn administer_and_unlock(
+        &self,
+        name: &str,
+        command: VolumeCommand,
+        delay: Duration,
+    ) -> Result<(), AdminError> {
+        let (token, name) = (self.command_token.clone(), name.to_owned());
+        let (result_sender, result) = oneshot::channel();
+        drop(self.spawn_in_gateway(ADMIN_NAME, async move |gateway| {
+            let admin = Admin::new(gateway.view.clone());
+            tracing::info!(name, ?command, "command starts");
+            let result = admin.change_volume(&name, command).await;
+            tracing::info!(name, ?result, "command ends");
+            let _ = result_sender.send(result);
+            sleep(delay).await;
+            // This fails if the volume was deleted or no controller runs.
+            let _ = admin.change_volume(&name, VolumeCommand::Unlock).await;
+            drop(token);
+            Ok(())
+        }));
+        result.await.expect("the operator's process does not fail")
+    }
+
+    /// Ends the volume's attachment uncleanly and leaves no lock, even if a group has no majority.
+    pub async fn end_attachment(&self, name: &str) {
+        match self.administer_volume(name, VolumeCommand::ForceDetach).await {
+            Ok(()) | Err(AdminError::FenceFailed { is_committed: true, .. }) => {}
+            Err(error) => panic!("cannot detach volume {name:?}: {error}"),
+        }
+        self.administer_volume(name, VolumeCommand::Unlock).await.expect("the volume exists");
     }
 
     pub async fn administer_node(

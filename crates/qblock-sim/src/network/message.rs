@@ -82,7 +82,8 @@ impl fmt::Display for Message {
                 ListStripes, FenceReservations, ReadCopy, CacheCopy, ReadThrough;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
-                PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder;
+                PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
+                ReportOpenVolumes;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
             rows: GrantRows, RequestRows;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,

@@ -138,6 +138,7 @@ impl Driver {
                 let result = self.cluster.write(&gateway, name, self.draw_pages(0.0)).await;
                 if result.is_err() {
                     let _ = self.cluster.administer_volume(name, transfer.clone()).await;
+                    let _ = self.cluster.administer_volume(name, VolumeCommand::Unlock).await;
                 }
                 result
             })

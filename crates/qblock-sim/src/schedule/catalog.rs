@@ -1,12 +1,15 @@
 //! Catalog commands that race with requests and faults. Any of them may be refused.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use qblock_protocol::VolumeEntry;
 use qblock_protocol::message::control::VolumeCommand;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::{Driver, FaultKind};
+
+const MAX_UNLOCK_DELAY: Duration = Duration::from_millis(200);
 
 impl Driver {
     pub(super) fn pick_volume(&self) -> Option<Arc<VolumeEntry>> {
@@ -58,7 +61,10 @@ impl Driver {
             }
         };
         run_command(match kind {
-            FaultKind::Revert => VolumeCommand::Revert { snapshot_name, is_forced },
+            FaultKind::Revert => {
+                let command = VolumeCommand::Revert { snapshot_name, is_forced };
+                return self.run_locking_command(&volume, command).await;
+            }
             FaultKind::SnapshotDeletion => VolumeCommand::DeleteSnapshot { snapshot_name },
             FaultKind::Clone => VolumeCommand::Clone {
                 snapshot_name,
@@ -68,6 +74,16 @@ impl Driver {
             _ => return Some(()),
         })
         .await
+    }
+
+    /// Runs a command that can lock gateways, and unlocks them soon afterwards.
+    pub(super) async fn run_locking_command(
+        &self,
+        volume: &VolumeEntry,
+        command: VolumeCommand,
+    ) -> Option<()> {
+        let delay = self.draw_duration(MAX_UNLOCK_DELAY);
+        self.cluster.administer_and_unlock(&volume.name, command, delay).await.ok()
     }
 
     /// Deletes every volume, clones first.

@@ -17,19 +17,19 @@ use crate::support::{
     run_on_three_nodes, run_scenario, write_data,
 };
 
-async fn assert_writes_not_permitted(volume: &Volume) {
+pub async fn assert_writes_not_permitted(volume: &Volume) {
     let expected = Some(ErrorKind::NotPermitted);
     assert_eq!(get_error_kind(volume.write(0, "x".into()).await), expected);
     assert_eq!(get_error_kind(volume.discard(STRIPE, VOLUME_BYTES / 2).await), expected);
 }
 
-fn forbid_unclean_detach(cluster: &Cluster) {
+pub fn forbid_unclean_detach(cluster: &Cluster) {
     cluster.controller_log().add_state_observer(|state| {
         assert!(state.iter_volumes().all(|volume| volume.unclean_epoch.is_none()));
     });
 }
 
-fn kill_controllers(cluster: &Cluster) {
+pub fn kill_controllers(cluster: &Cluster) {
     cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
 }
 
@@ -144,7 +144,7 @@ fn seals_between_whole_requests_under_load() {
     });
 }
 
-fn partition_first_client_from_controllers(cluster: &Cluster) {
+pub fn partition_first_client_from_controllers(cluster: &Cluster) {
     cluster.network().add_rule(RuleAction::Drop, |message| {
         let names = [&message.sender, &message.receiver];
         names.iter().all(|name| ***name == *"first" || name.starts_with("controller"))
@@ -273,7 +273,9 @@ fn applies_no_queued_or_later_write_of_old_handle_after_forced_revert() {
         assert!(results.iter().all(Result::is_err), "results={results:?}");
         assert_writes_not_permitted(&volume).await;
         let reopened = client.open_volume("disk").await.unwrap();
+        assert_writes_not_permitted(&reopened).await;
         assert_content(&reopened, 0, &data).await;
+        cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
         assert_content(&volume, 0, &write_data(&reopened, 0, PAGE, 5).await).await;
     });
 }
@@ -296,7 +298,7 @@ fn permits_waiting_writer_and_refuses_previous_holder_after_forced_detach() {
 fn refuses_only_old_handle_when_detached_client_opens_volume_again() {
     run_on_three_nodes(async |cluster, client, volume| {
         let data = write_data(&volume, 0, PAGE, 1).await;
-        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.end_attachment("disk").await;
         let reopened = client.open_volume("disk").await.unwrap();
 
         // The last two writes queue behind the first, and are merged.

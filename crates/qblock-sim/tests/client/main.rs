@@ -3,7 +3,9 @@
 mod allocation;
 mod attachment;
 mod discard_space;
+mod fencing;
 mod model;
+mod open_volumes;
 mod read_copies;
 mod replication;
 mod requests;

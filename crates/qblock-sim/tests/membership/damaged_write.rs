@@ -83,6 +83,9 @@ fn keeps_acknowledged_write_whose_frame_is_damaged_on_one_member_before_crash() 
 /// member is down. Returns the previous value.
 async fn leave_damaged_version(cluster: &Rc<Cluster>) -> (Roles, u64) {
     let (roles, previous_value) = write_previous_version(cluster).await;
+    // This write obtains the credits with which the next one is accepted in one round trip.
+    cluster.write(WRITER, VOLUME, PAGES.end..2 * PAGES.end).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
     let holder_name = roles.first.clone();
     cluster.network().add_rule(RuleAction::Drop, move |message| {
         message.is_request::<Accept>() && !message.is_to(&holder_name)

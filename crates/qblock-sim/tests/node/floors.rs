@@ -1,6 +1,5 @@
 use std::time::Duration;
 
-use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
@@ -27,7 +26,7 @@ fn reads_more_unclean_volumes_and_groups_than_journal_has_floors() {
         for name in (0..24).map(|index| format!("volume-{index}")) {
             cluster.create_volume(&name, false).await.unwrap();
             values.push((name.clone(), cluster.write(WRITER, &name, 0..1).await.unwrap()));
-            cluster.administer_volume(&name, VolumeCommand::ForceDetach).await.unwrap();
+            cluster.end_attachment(&name).await;
         }
 
         // The limit is 1,024 floors.
@@ -55,7 +54,7 @@ fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
         cluster.kill_process("node-0");
         let value = cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
         cluster.kill_process("node-2");
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.end_attachment(VOLUME).await;
         cluster.network().add_rule(RuleAction::Drop, move |message| {
             let listing = message.decode_request::<ListEntries>();
             listing.is_some_and(|listing| listing.group.group_id == group_id)
@@ -95,7 +94,7 @@ fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
         cluster.create_volume(VOLUME, false).await.unwrap();
         cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
         ["node-2", "node-3"].into_iter().for_each(|name| cluster.pause_process(name));
-        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
+        cluster.end_attachment(VOLUME).await;
         sleep(Duration::from_secs(30)).await;
         let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
 

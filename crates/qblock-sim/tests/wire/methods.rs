@@ -56,7 +56,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListPools,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
-        FenceSilentHolder, PrepareRebuild, RestoreState, RemoveController;
+        FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
+        PrepareRebuild, RestoreState, RemoveController;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;

@@ -197,6 +197,7 @@ async fn run_operator(admin: Admin) {
         {
             let _ = admin.change_node(node_name, node_command).await;
             let _ = admin.change_volume(VOLUME_NAME, volume_command).await;
+            let _ = admin.change_volume(VOLUME_NAME, VolumeCommand::Unlock).await;
             sleep(Duration::from_secs(2)).await;
         }
     }

@@ -6,11 +6,12 @@ use std::str::FromStr;
 use anyhow::{Result, ensure};
 use clap::Subcommand;
 use qblock_client::admin::Admin;
-use qblock_protocol::Parent;
 use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{Parent, compute_device_bytes};
 use serde::Serialize;
 
 use super::GlobalOptions;
+use super::volume::describe_locks;
 use crate::output::{format_table, format_timestamp};
 use crate::units::{format_size, parse_name};
 
@@ -41,7 +42,7 @@ pub enum Command {
         /// Confirm that the volume's current content is discarded
         #[arg(long)]
         yes: bool,
-        /// Revert even if a gateway has the volume open for writing
+        /// Revert even if a client has the volume open, and lock its gateway
         #[arg(long)]
         force: bool,
     },
@@ -68,7 +69,8 @@ impl Command {
             }
         };
         admin.change_volume(&name.volume, command).await?;
-        options.output.print_confirmation(format!("{confirmation} {name}."))
+        let locks = describe_locks(&admin, &name.volume);
+        options.output.print_confirmation(format!("{confirmation} {name}.{locks}"))
     }
 }
 
@@ -112,7 +114,7 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
         let clones = state.iter_volumes().filter(|clone| clone.parent == parent);
         SnapshotReport {
             name: &snapshot.name,
-            size_bytes: snapshot.size_bytes,
+            size_bytes: compute_device_bytes(snapshot.size_bytes),
             created_unix_seconds: snapshot.created_unix_seconds,
             clones: clones.map(|clone| clone.name.as_str()).collect(),
         }

@@ -3,8 +3,10 @@
 use anyhow::{Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use qblock_client::admin::Admin;
-use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
-use qblock_protocol::{AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId};
+use qblock_protocol::message::control::{AdminCommand, OpenVolumes, VolumeCommand};
+use qblock_protocol::{
+    AttachEpoch, ClusterState, MAX_VOLUME_BYTES, VolumeEntry, VolumeId, compute_device_bytes,
+};
 use serde::Serialize;
 
 use super::GlobalOptions;
@@ -46,7 +48,7 @@ pub enum Command {
         /// Confirm the deletion
         #[arg(long)]
         yes: bool,
-        /// Delete it even if a gateway has it open for writing
+        /// Delete it even if a client has it open
         #[arg(long)]
         force: bool,
     },
@@ -105,9 +107,21 @@ pub enum Command {
     Detach {
         #[arg(value_parser = parse_name)]
         name: String,
-        /// Confirm that the gateway's open connections can no longer write
+        /// Confirm that the gateway cannot write until `volume unlock`
         #[arg(long, required = true)]
         force: bool,
+    },
+    /// Let gateways write again after a forced revert or detach; stop their old guests first
+    Unlock {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Rename a volume that no client has open
+    Rename {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[arg(value_parser = parse_name)]
+        new_name: String,
     },
 }
 
@@ -165,10 +179,31 @@ impl Command {
             }
             Self::Detach { name, force: _ } => {
                 admin.change_volume(&name, VolumeCommand::ForceDetach).await?;
-                format!("Detached volume {name:?}.")
+                format!("Detached volume {name:?}.{}", describe_locks(&admin, &name))
+            }
+            Self::Unlock { name } => {
+                admin.change_volume(&name, VolumeCommand::Unlock).await?;
+                format!("Unlocked volume {name:?}.")
+            }
+            Self::Rename { name, new_name } => {
+                let confirmation = format!("Renamed volume {name:?} to {new_name:?}.");
+                admin.change_volume(&name, VolumeCommand::Rename { new_name }).await?;
+                confirmation
             }
         };
         options.output.print_confirmation(confirmation)
+    }
+}
+
+/// Returns a sentence, with a leading space, on the locks that the cached entry has.
+pub(super) fn describe_locks(admin: &Admin, name: &str) -> String {
+    let state = admin.cluster().state();
+    match state.find_volume(name).map(|volume| Vec::from_iter(volume.locked_gateways.clone())) {
+        Some(names) if !names.is_empty() => format!(
+            " Writes through {} are refused until `qblock volume unlock`.",
+            format_list(&names)
+        ),
+        _ => String::new(),
     }
 }
 
@@ -187,6 +222,10 @@ struct VolumeReport {
     incomplete: bool,
     /// The gateway that may write.
     holder: Option<String>,
+    /// The gateways and other clients that have the volume open; `None` without the controllers.
+    open_on: Option<Vec<String>>,
+    /// The gateways that cannot write until an unlock.
+    locked_gateways: Vec<String>,
     attach_epoch: AttachEpoch,
     /// `NAME@SNAPSHOT` if the volume is a clone.
     parent: Option<String>,
@@ -198,7 +237,7 @@ struct VolumeReport {
 }
 
 impl VolumeReport {
-    fn new(state: &ClusterState, volume: &VolumeEntry) -> Self {
+    fn new(state: &ClusterState, volume: &VolumeEntry, open_volumes: Option<&OpenVolumes>) -> Self {
         let parent = volume.parent.and_then(|parent| {
             let source = state.get_volume(parent.volume_id)?;
             let mut snapshots = source.snapshots.iter();
@@ -209,10 +248,14 @@ impl VolumeReport {
             name: volume.name.clone(),
             volume_id: volume.volume_id,
             size_bytes: (!volume.is_incomplete || volume.size_bytes != MAX_VOLUME_BYTES)
-                .then_some(volume.size_bytes),
+                .then_some(compute_device_bytes(volume.size_bytes)),
             multi_attach: volume.is_multi_attach,
             incomplete: volume.is_incomplete,
             holder: volume.holder.as_ref().map(|holder| holder.name.clone()),
+            open_on: open_volumes.map(|volumes| {
+                volumes.get(&volume.volume_id).into_iter().flatten().cloned().collect()
+            }),
+            locked_gateways: volume.locked_gateways.iter().cloned().collect(),
             attach_epoch: volume.attach_epoch,
             parent,
             snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
@@ -223,10 +266,16 @@ impl VolumeReport {
     }
 
     fn describe_state(&self) -> String {
-        match &self.holder {
+        let state = match (&self.holder, self.open_on.as_deref()) {
             _ if self.incomplete => "import unfinished".into(),
-            Some(holder) => format!("attached to {holder}"),
-            None => "detached".into(),
+            (Some(holder), _) => format!("attached to {holder}"),
+            (None, Some([])) => "detached".into(),
+            (None, Some(names)) => format!("open on {}", format_list(names)),
+            (None, None) => "not attached".into(),
+        };
+        match self.locked_gateways.as_slice() {
+            [] => state,
+            names => format!("{state}, locked on {}", format_list(names)),
         }
     }
 
@@ -236,9 +285,13 @@ impl VolumeReport {
 }
 
 async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()> {
-    let state = admin.fetch_state().await?;
-    let mut volumes: Vec<_> =
-        state.iter_volumes().map(|volume| VolumeReport::new(&state, volume)).collect();
+    let (state, open_volumes) =
+        tokio::join!(async { admin.fetch_state().await.map(drop) }, admin.fetch_open_volumes());
+    let (state, open_volumes) = (state.map(|()| admin.cluster().state())?, open_volumes.ok());
+    let mut volumes: Vec<_> = state
+        .iter_volumes()
+        .map(|volume| VolumeReport::new(&state, volume, open_volumes.as_ref()))
+        .collect();
     volumes.sort_by(|first, second| first.name.cmp(&second.name));
     options.output.print_report(&volumes, |volumes| {
         let rows = volumes.iter().map(|volume| {
@@ -256,8 +309,8 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
 }
 
 async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
-    let volume = admin.fetch_volume(name).await?;
-    let report = VolumeReport::new(&admin.cluster().state(), &volume);
+    let (volume, open_volumes) = tokio::join!(admin.fetch_volume(name), admin.fetch_open_volumes());
+    let report = VolumeReport::new(&admin.cluster().state(), &*volume?, open_volumes.ok().as_ref());
     let format_exact_size =
         |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
     let format_bandwidth = |bytes| format!("{}/s", format_size(bytes));

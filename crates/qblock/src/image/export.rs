@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use qblock_client::admin::Admin;
 use qblock_client::{Client, ClientConfig, Segment, Volume, VolumeError};
+use qblock_protocol::compute_device_bytes;
 use qblock_protocol::message::control::VolumeCommand;
 use tokio::sync::mpsc;
 
@@ -37,16 +38,36 @@ pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Opti
     let ExportOptions { name, file, force } = options;
     let client = Client::new(admin.cluster().clone(), ClientConfig::default());
     let volume = client.open_volume(&name).await?;
-    let (path, size_bytes) = (file.clone(), volume.size_bytes());
+    let (path, size_bytes) = (file.clone(), compute_image_bytes(&client, &volume, &name).await?);
     let export = async {
         let (writer, pending_file) =
             run_on_thread(move || ImageWriter::open(&path, size_bytes, force)).await?;
-        write_consistent_image(admin, &client, &volume, writer).await?;
+        write_consistent_image(admin, &client, &volume, writer, size_bytes).await?;
         pending_file.map(PendingFile::commit).transpose()
     };
     let size = format_size(size_bytes);
-    let commit = export.await.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
+    let result = export.await;
+    volume.close().await;
+    let commit = result.with_context(|| format!("cannot export {name:?} to {file:?}"))?;
     Ok(commit.map(|()| format!("Exported {name:?} of {size} to {file:?}.")))
+}
+
+/// Returns the size with which the volume was created, unless data lies in the rest of its last
+/// sector. An image of any size thus survives an import and an export unchanged.
+async fn compute_image_bytes(client: &Client, volume: &Volume, export_name: &str) -> Result<u64> {
+    let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
+    let entry = entry.context("the volume was deleted")?;
+    let snapshot = export_name.split_once('@').and_then(|(_, name)| entry.find_snapshot(name));
+    let exact_bytes = snapshot.map_or(entry.size_bytes, |snapshot| snapshot.size_bytes);
+    let device_bytes = compute_device_bytes(exact_bytes);
+    let padding = volume.read_bytes(exact_bytes, (device_bytes - exact_bytes) as usize).await?;
+    // A guest can write the padding before the temporary snapshot is taken.
+    let is_unchanging = snapshot.is_some() || entry.holder.is_none();
+    Ok(if is_unchanging && padding.iter().all(|&byte| byte == 0) {
+        exact_bytes
+    } else {
+        device_bytes
+    })
 }
 
 async fn write_consistent_image(
@@ -54,10 +75,11 @@ async fn write_consistent_image(
     client: &Client,
     volume: &Volume,
     writer: ImageWriter,
+    size_bytes: u64,
 ) -> Result<()> {
     let termination = listen_for_termination()?;
     let write_image = async |source: &Volume| {
-        run_until_terminated(termination, write_image(source, writer)).await
+        run_until_terminated(termination, write_image(source, writer, size_bytes)).await
     };
     if volume.is_read_only() {
         return write_image(volume).await;
@@ -78,7 +100,10 @@ async fn write_consistent_image(
 
     let snapshot_name = format!("export-{:08x}", rand::random::<u32>());
     let export_name = format!("{name}@{snapshot_name}");
-    let command = VolumeCommand::CreateSnapshot { snapshot_name: snapshot_name.clone() };
+    let command = VolumeCommand::CreateTemporarySnapshot {
+        snapshot_name: snapshot_name.clone(),
+        owner: client.holder().clone(),
+    };
     admin.change_volume(name, command).await?;
     let result = async { write_image(&client.open_volume(&export_name).await?).await }.await;
     let deletion = admin.change_volume(name, VolumeCommand::DeleteSnapshot { snapshot_name }).await;
@@ -88,16 +113,16 @@ async fn write_consistent_image(
     result
 }
 
-async fn write_image(volume: &Volume, writer: ImageWriter) -> Result<()> {
+async fn write_image(volume: &Volume, writer: ImageWriter, size_bytes: u64) -> Result<()> {
     let (sender, chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
     let write_chunks = run_on_thread(move || Ok(writer.write_chunks(chunks)?));
-    let (write_result, read_result) = tokio::join!(write_chunks, read_chunks(volume, sender));
+    let (write_result, read_result) =
+        tokio::join!(write_chunks, read_chunks(volume, size_bytes, sender));
     // A failed writer also fails the reader, so its error is the cause.
     write_result.and(read_result)
 }
 
-async fn read_chunks(volume: &Volume, chunks: mpsc::Sender<Chunk>) -> Result<()> {
-    let size_bytes = volume.size_bytes();
+async fn read_chunks(volume: &Volume, size_bytes: u64, chunks: mpsc::Sender<Chunk>) -> Result<()> {
     let progress = create_progress_bar(Some(size_bytes))?;
     let read_range =
         async |Range { start, end }| Ok((start, volume.read(start, (end - start) as usize).await?));

@@ -109,7 +109,7 @@ async fn abort_abandoned_import(admin: &Admin, name: &str) -> Result<()> {
     let Some(volume) = volume.filter(|volume| volume.is_incomplete) else { return Ok(()) };
     let result = admin.run_command(AdminCommand::AbortImport { volume_id: volume.volume_id }).await;
     ensure!(
-        !matches!(result, Err(AdminError::Refused(ControlError::VolumeInUse { .. }))),
+        !matches!(result, Err(AdminError::Refused(ControlError::VolumeOpen { .. }))),
         "another import of volume {name:?} is running; wait for it, or choose another name"
     );
     Ok(result.map(drop)?)

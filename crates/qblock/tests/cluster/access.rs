@@ -139,8 +139,12 @@ fn refuses_changes_to_all_roles_but_admin() {
             "node set-quota node-0 32MiB",
             "config set low_water 90%",
         ] {
-            cluster
-                .assert_fails(&format!("{command} --cluster cluster/{name}"), "role may not call");
+            let expected_text = if name == "gateway-0" {
+                "may not act for an administrator"
+            } else {
+                "role may not call"
+            };
+            cluster.assert_fails(&format!("{command} --cluster cluster/{name}"), expected_text);
         }
     }
     cluster.run("credentials issue admin operator --output operator");

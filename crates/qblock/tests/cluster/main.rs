@@ -7,6 +7,7 @@ mod administration;
 mod availability;
 mod backup;
 mod bad_input;
+mod catalog;
 mod controllers;
 mod dashboard;
 mod enrollment;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeEntry, Role, StateUpdate, VolumeId};
+use crate::{AttachEpoch, Holder, NodeEntry, Role, StateUpdate, VolumeId};
 
 /// Runs `command` at most once. A repetition gets the first result.
+///
+/// A gateway may only transfer a volume that it holds.
 ///
 /// A command that needs a volume's holder waits for it like `Attach`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +19,14 @@ pub struct Administer {
     pub command: AdminCommand,
     /// Pool of the volume that `command` creates.
     pub pool: Option<String>,
+    /// A volume and an attach epoch of it that a majority of every group has stored.
+    pub stored_fence: Option<(VolumeId, AttachEpoch)>,
+}
+
+impl Administer {
+    pub fn new(request_id: u64, command: AdminCommand) -> Self {
+        Self { request_id, command, pool: None, stored_fence: None }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +36,10 @@ pub struct AdminReply {
     /// Current entries of that volume and its parents, of the named node, or of the settings,
     /// pools or revocations. It also has one group, to whose members the caller pushes it.
     pub update: StateUpdate,
+    /// Whether the command has yet to run, because an earlier writer may still reach a majority.
+    /// The caller stores `update` on a majority of every group, and sends the command in a new
+    /// request with `stored_fence`.
+    pub needs_fence: bool,
 }
 
 /// The controllers' log stores this type and those in it, so a new variant must be the last.
@@ -90,7 +104,8 @@ pub enum PoolCommand {
     Delete,
 }
 
-/// `is_forced` detaches a holder that has the volume open, instead of failing with `VolumeInUse`.
+/// Unless `is_forced`, a deletion or revert fails with `VolumeOpen` while a client has the volume
+/// open. A forced revert locks the gateways of those clients.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum VolumeCommand {
     /// Deletes the volume with its snapshots. Refused while it has clones.
@@ -105,7 +120,7 @@ pub enum VolumeCommand {
     Transfer {
         gateway_name: String,
     },
-    /// Ends the current attachment uncleanly.
+    /// Ends the current attachment uncleanly, and locks its gateway.
     ForceDetach,
     CreateSnapshot {
         snapshot_name: String,
@@ -129,6 +144,23 @@ pub enum VolumeCommand {
         max_iops: Option<u64>,
         max_bandwidth: Option<u64>,
         pool: Option<Option<String>>,
+    },
+    /// Lets the locked gateways write again.
+    Unlock,
+    /// Refused while the volume is open.
+    Rename {
+        new_name: String,
+    },
+    /// Creates a snapshot that the controllers delete when the session `owner` ends.
+    CreateTemporarySnapshot {
+        snapshot_name: String,
+        owner: Holder,
+    },
+    /// Seals layer 0 of a clone, so that the parent's blocks can be copied into it.
+    BeginFlatten,
+    /// Removes the parent of `volume_id`, under a new attach epoch that fences other copiers.
+    FinishFlatten {
+        volume_id: VolumeId,
     },
 }
 

@@ -3,6 +3,8 @@
 //! Once a client has sent `Detach` or `RenewAttachment` for an attach epoch, it must never write
 //! under that epoch again, even if the call fails: the request can still take effect.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{AttachEpoch, Holder, Revision, StateUpdate, VolumeId};
@@ -25,7 +27,25 @@ pub struct PollReply {
     pub update: StateUpdate,
     /// All open requests, known ones included. An action can recur under a new `request_id`.
     pub requests: Vec<HolderRequest>,
+    /// The volumes that the controllers have recorded as open in this session.
+    pub open_volume_ids: BTreeSet<VolumeId>,
 }
+
+/// Replaces the set of volumes that a session has open. The controllers store it, so a volume stays
+/// open while its gateway is silent or restarts, until that gateway opens and closes it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportOpenVolumes {
+    pub holder: Holder,
+    /// Higher in each report of a session.
+    pub sequence: u64,
+    pub volume_ids: BTreeSet<VolumeId>,
+}
+
+/// Lists the open volumes, each with the names of the gateways and other clients that have it open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListOpenVolumes;
+
+pub type OpenVolumes = BTreeMap<VolumeId, BTreeSet<String>>;
 
 /// A request can arrive before the reply to the `Attach` that created `attach_epoch`, or concern
 /// an attachment whose reply the client never received.
@@ -42,7 +62,8 @@ pub enum HolderAction {
     /// Drain and send `Detach`. The writes that waited for this attachment must complete first, or
     /// two writers could exchange the volume without progress.
     Release,
-    /// Send `DeclineRelease` if the volume is open, else act as for `Release`.
+    /// Send `DeclineRelease` if the volume is open, else act as for `Release` and send
+    /// `ReportOpenVolumes`. The session need not be the holder.
     ReleaseIfClosed,
     /// Drain and send `RenewAttachment`, or `Detach` if the volume is closed.
     Seal,

@@ -51,12 +51,24 @@ pub enum ControlError {
     #[error("volume {name:?} already has a snapshot {snapshot_name:?}")]
     SnapshotExists { name: String, snapshot_name: String },
     /// `clone_names` has the first of the `clone_count` names.
-    #[error("{name:?} has {clone_count} clone(s), which must be deleted first: {clone_names:?}")]
+    #[error(
+        "{name:?} has {clone_count} clone(s), which must be deleted or flattened first: {clone_names:?}"
+    )]
     HasClones { name: String, clone_count: u32, clone_names: Vec<String> },
     #[error("no running gateway is named {name:?}; the gateways are {gateway_names:?}")]
     GatewayNotFound { name: String, gateway_names: Vec<String> },
     #[error("no pool is named {name:?}; see `qblock pool list`")]
     PoolNotFound { name: String },
+    #[error(
+        "volume {name:?} is open on {client_names:?}, or was when they last replied; disconnect \
+         its clients there, or add --force to a deletion or revert"
+    )]
+    VolumeOpen { name: String, client_names: Vec<String> },
+    #[error(
+        "volume {name:?} is locked on {gateway_name:?} after a forced revert or detach; stop the \
+         guest that used it there, and run `qblock volume unlock`"
+    )]
+    VolumeLocked { name: String, gateway_name: String },
 }
 
 /// Why one replica set change did not start.

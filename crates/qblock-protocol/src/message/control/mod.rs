@@ -22,7 +22,7 @@ pub use self::admin::{
 };
 pub use self::attachment::{
     Attach, AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
-    PollReply, PollSession, RenewAttachment,
+    ListOpenVolumes, OpenVolumes, PollReply, PollSession, RenewAttachment, ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -49,7 +49,7 @@ define_methods! {
     100: FetchLatestState => ControlReply<StateUpdate>, [Admin, Node, Gateway, Monitor];
     101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway];
     102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
-    103: Administer => ControlReply<AdminReply>, [Admin];
+    103: Administer => ControlReply<AdminReply>, [Admin, Gateway];
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
     106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
@@ -70,6 +70,8 @@ define_methods! {
     133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
     134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
     135: FenceSilentHolder => ControlReply<StateUpdate>, [Admin, Gateway];
+    136: ReportOpenVolumes => ControlReply<()>, [Admin, Gateway];
+    137: ListOpenVolumes => ControlReply<OpenVolumes>, [Admin, Monitor];
 
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
     141: RestoreState => ControlReply<()>, [Admin];

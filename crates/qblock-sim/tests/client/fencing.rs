@@ -1,0 +1,198 @@
+//! Seals, reverts and forced detaches in a partition, locks, and the writes of a dead holder.
+
+use std::time::Duration;
+
+use qblock_client::admin::AdminError;
+use qblock_protocol::message::block::{Accept, Read};
+use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use tokio::time::{sleep, timeout};
+
+use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach};
+use crate::support::{
+    BLOCK, assert_content, create_snapshot, generate_data, get_entry, open_as, run_on_three_nodes,
+    write_data,
+};
+
+pub fn create_revert(is_forced: bool) -> VolumeCommand {
+    VolumeCommand::Revert { snapshot_name: "base".into(), is_forced }
+}
+
+fn isolate_with_two_nodes(cluster: &Cluster, client_name: &'static str) {
+    let is_inside = move |name: &str| [client_name, "node-0", "node-1"].contains(&name);
+    cluster.network().add_rule(RuleAction::Drop, move |message| {
+        is_inside(&message.sender) != is_inside(&message.receiver)
+    });
+}
+
+async fn assert_fence_fails(cluster: &Cluster, command: VolumeCommand, expects_commit: bool) {
+    let result = cluster.administer_volume("disk", command).await;
+    let Err(AdminError::FenceFailed { mut node_names, is_committed }) = result else {
+        panic!("result={result:?}");
+    };
+    node_names.sort();
+    assert_eq!(node_names, ["node-0", "node-1"]);
+    assert_eq!(is_committed, expects_commit);
+}
+
+#[test]
+fn creates_no_snapshot_while_holder_is_cut_off_with_majority() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        isolate_with_two_nodes(cluster, "first");
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+
+        assert_fence_fails(cluster, command, false).await;
+
+        assert_eq!(get_entry(cluster, &volume).snapshots, []);
+        let data = write_data(&volume, 0, BLOCK, 2).await;
+        cluster.network().remove_faults();
+        create_snapshot(cluster, "disk", "base").await;
+        assert_content(&open_as(cluster, "second", "disk@base").await, 0, &data).await;
+    });
+}
+
+#[test]
+fn keeps_write_that_holder_makes_with_majority_after_failed_revert() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        create_snapshot(cluster, "disk", "base").await;
+        write_data(&volume, 0, BLOCK, 1).await;
+        isolate_with_two_nodes(cluster, "first");
+
+        assert_fence_fails(cluster, create_revert(true), false).await;
+
+        let data = write_data(&volume, 0, BLOCK, 2).await;
+        cluster.network().remove_faults();
+        assert_content(&open_as(cluster, "second", "disk").await, 0, &data).await;
+    });
+}
+
+#[test]
+fn fails_forced_detach_while_holder_is_cut_off_with_majority() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        isolate_with_two_nodes(cluster, "first");
+
+        assert_fence_fails(cluster, VolumeCommand::ForceDetach, true).await;
+    });
+}
+
+#[test]
+fn serves_reverted_content_to_reader_that_hears_no_controller() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        create_snapshot(cluster, "disk", "base").await;
+        write_data(&volume, 0, BLOCK, 2).await;
+        volume.close().await;
+        let reader = open_as(cluster, "reader", "disk").await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_reply::<Heartbeat>()
+                || (message.is_to("reader") && message.sender.starts_with("controller"))
+        });
+
+        cluster.administer_volume("disk", create_revert(true)).await.unwrap();
+
+        assert_content(&reader, 0, &data).await;
+    });
+}
+
+#[test]
+fn refuses_writes_of_restarted_gateway_until_unlock() {
+    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+        for has_written in [true, false] {
+            run_on_three_nodes(async |cluster, _, volume| {
+                create_snapshot(cluster, "disk", "base").await;
+                if has_written {
+                    write_data(&volume, 0, BLOCK, 1).await;
+                }
+                cluster.administer_volume("disk", command.clone()).await.unwrap();
+
+                let reconnected = open_as(cluster, "first", "disk").await;
+
+                assert_writes_not_permitted(&reconnected).await;
+                cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+                write_data(&reconnected, 0, BLOCK, 2).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn locks_no_gateway_that_has_closed_volume() {
+    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+        run_on_three_nodes(async |cluster, client, volume| {
+            create_snapshot(cluster, "disk", "base").await;
+            write_data(&volume, 0, BLOCK, 1).await;
+            drop(volume);
+
+            cluster.administer_volume("disk", command).await.unwrap();
+
+            write_data(&client.open_volume("disk").await.unwrap(), 0, BLOCK, 2).await;
+        });
+    }
+}
+
+#[test]
+fn locks_silent_gateway_but_not_its_successor_after_open_has_fenced_it() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+        cluster.pause_process("gateway-0");
+        cluster.read("gateway-1", "disk", 0..1).await.unwrap();
+
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+        assert_eq!(Vec::from_iter(&volume.locked_gateways), ["gateway-0"]);
+        cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+    });
+}
+
+#[test]
+fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 3], ..ClusterOptions::default() };
+    Cluster::run(options, async |cluster| {
+        let network = cluster.network();
+        cluster.create_volume("disk", false).await.unwrap();
+        let value = cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        cluster.read("gateway-1", "disk", 0..1).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0")
+                && message.is_request::<Accept>()
+                && !message.is_to("node-2")
+        });
+        timeout(Duration::from_millis(50), cluster.write("gateway-0", "disk", 0..16))
+            .await
+            .unwrap_err();
+        cluster.kill_process("gateway-0");
+        cluster.kill_process("node-2");
+        assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
+
+        cluster.start_process("node-2");
+        network.add_rule(RuleAction::Drop, |message: &Message| {
+            message.is_request::<Read>() && message.is_to("node-0")
+        });
+        sleep(Duration::from_secs(10)).await;
+
+        assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
+    });
+}
+
+#[test]
+fn seals_cleanly_after_replies_of_previous_leader_are_lost() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        forbid_unclean_detach(cluster);
+        write_data(&volume, 0, BLOCK, 1).await;
+        let address = cluster.controller_log().get_leader_address().unwrap();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            address.starts_with(&*message.sender) && message.is_to("first")
+        });
+        sleep(Duration::from_secs(1)).await;
+        cluster.controller_log().rotate_leader();
+
+        create_snapshot(cluster, "disk", "base").await;
+
+        volume.write(0, generate_data(2, BLOCK)).await.unwrap();
+    });
+}
