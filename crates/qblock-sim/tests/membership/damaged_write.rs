@@ -79,13 +79,17 @@ fn keeps_acknowledged_write_whose_frame_is_damaged_on_one_member_before_crash() 
     check_acknowledged_write_survives(damage_last_frame);
 }
 
+/// With credits, a write is accepted in one round trip, whichever member replies last.
+fn create_options_with_lasting_credits() -> ClusterOptions {
+    let mut options = ClusterOptions::default();
+    options.client_config.credit_return_interval = Duration::from_hours(1);
+    options
+}
+
 /// Leaves a version that only the first member has accepted, with a damaged payload, while the third
 /// member is down. Returns the previous value.
 async fn leave_damaged_version(cluster: &Rc<Cluster>) -> (Roles, u64) {
     let (roles, previous_value) = write_previous_version(cluster).await;
-    // This write obtains the credits with which the next one is accepted in one round trip.
-    cluster.write(WRITER, VOLUME, PAGES.end..2 * PAGES.end).await.unwrap();
-    sleep(Duration::from_millis(100)).await;
     let holder_name = roles.first.clone();
     cluster.network().add_rule(RuleAction::Drop, move |message| {
         message.is_request::<Accept>() && !message.is_to(&holder_name)
@@ -100,7 +104,7 @@ async fn leave_damaged_version(cluster: &Rc<Cluster>) -> (Roles, u64) {
 
 #[test]
 fn gives_up_damaged_uncommitted_version_only_after_silent_member_has_answered() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
+    Cluster::run(create_options_with_lasting_credits(), async |cluster| {
         shorten_grace_period(&cluster).await;
         let (roles, previous_value) = leave_damaged_version(&cluster).await;
 
@@ -116,7 +120,7 @@ fn gives_up_damaged_uncommitted_version_only_after_silent_member_has_answered() 
 
 #[test]
 fn gives_up_damaged_uncommitted_version_after_third_member_has_lost_its_disk() {
-    Cluster::run(ClusterOptions::default(), async |cluster| {
+    Cluster::run(create_options_with_lasting_credits(), async |cluster| {
         let (roles, previous_value) = leave_damaged_version(&cluster).await;
 
         cluster.wipe_disk(&roles.leaving);
