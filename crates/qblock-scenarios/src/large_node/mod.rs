@@ -16,7 +16,7 @@ use clap::{Args, value_parser};
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Workload};
 use qblock_client::admin::NodeSummary;
 use qblock_console::output::{OutputFormat, start_spinner};
-use qblock_console::units::parse_duration;
+use qblock_console::units::{parse_duration, parse_size};
 use qblock_launcher::{ClusterLayout, LocalCluster, LocalProcess};
 use qblock_protocol::message::control::{Setting, SpaceReport, VolumeCommand};
 use qblock_protocol::{BLOCK_BYTES, Role, VolumeId};
@@ -26,7 +26,7 @@ use self::contents::{Contents, Density};
 use self::nodes::{
     WAIT_TIMEOUT, fetch_summaries, fill_nodes, kill_node, measure_memory, wait_until,
 };
-use self::report::{Report, Restart};
+use self::report::{Counters, Measurement, Report, Restart};
 use super::report::ensure_no_errors;
 use super::testbed::{TemporaryClusterArguments, Testbed, list_gateways, list_targets};
 
@@ -35,10 +35,8 @@ const GROUP_COUNT: u32 = 328;
 /// Share of the quota that the copies take.
 const FILL: f64 = 0.93;
 const FOREGROUND_VOLUME_COUNT: u32 = 10;
-const FOREGROUND_VOLUME_BLOCKS: u32 = 1024;
-const FOREGROUND_BLOCK_COUNT: u32 = FOREGROUND_VOLUME_COUNT * FOREGROUND_VOLUME_BLOCKS;
-/// Slots for the foreground volumes and their overwrites.
-const SPARE_COUNT: u32 = FOREGROUND_BLOCK_COUNT + 2048;
+/// Written slots beyond those of the foreground volumes, for their overwrites and for the log.
+const EXTRA_SLOT_COUNT: u32 = 8192;
 const SNAPSHOT_NAME: &str = "base";
 
 #[derive(Args, Clone)]
@@ -59,18 +57,36 @@ pub struct Arguments {
     /// Foreground requests per second
     #[arg(long, value_name = "COUNT", default_value_t = 2000, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
-    /// Duration of the measurements before and after the reclamation
+    /// Further request rates at which the workload is measured before the reclamation
+    #[arg(long, value_name = "COUNT,...", value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
+    other_rates: Vec<u32>,
+    /// Size of each of the ten foreground volumes, whose rows are scattered over the whole table
+    #[arg(long, value_name = "SIZE", default_value = "400MiB", value_parser = parse_size)]
+    volume_size: u64,
+    /// Duration of each measurement other than that of the reclamation
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     duration: Duration,
 }
 
 impl Arguments {
+    fn count_volume_blocks(&self) -> u32 {
+        self.volume_size.div_ceil(BLOCK_BYTES as u64).clamp(16, 1 << 24) as u32
+    }
+
+    fn count_foreground_blocks(&self) -> u32 {
+        FOREGROUND_VOLUME_COUNT * self.count_volume_blocks()
+    }
+
+    fn count_spare_slots(&self) -> u32 {
+        self.count_foreground_blocks() + EXTRA_SLOT_COUNT
+    }
+
     pub(super) async fn run(self, output: OutputFormat) -> Result<()> {
         let mut reports = Vec::new();
         for &copy_count in &self.copies {
             let _spinner = start_spinner("Measuring");
             let (arguments, contents) = (self.clone(), Contents::new(self.density, copy_count));
-            let copy_bytes = to_bytes(contents.count_copies() + SPARE_COUNT);
+            let copy_bytes = to_bytes(contents.count_copies() + self.count_spare_slots());
             let quota_bytes = (copy_bytes as f64 / FILL) as u64;
             let layout = ClusterLayout {
                 node_count: 3,
@@ -107,27 +123,25 @@ impl Scenario<'_> {
         let Self { arguments, contents, cluster, testbed, nodes, .. } = self;
         self.create_synthetic_copies()?;
         let targets = list_targets("foreground", FOREGROUND_VOLUME_COUNT, &list_gateways(cluster)?);
-        testbed.create_volumes(&targets, to_bytes(FOREGROUND_VOLUME_BLOCKS))?;
+        testbed.create_volumes(&targets, to_bytes(arguments.count_volume_blocks()))?;
         let mut generator = LoadGenerator::connect(&targets, 1, rand::random())?;
         testbed.block_on(cluster.start_process(&nodes[1]))?;
         let restart = self.restart_node(&mut generator)?;
         generator.fill_volumes(1.0)?;
         let cached_count = contents.count_cached_copies();
-        let required_count = contents.count_copies() - cached_count + FOREGROUND_BLOCK_COUNT;
+        let required_count = contents.count_copies() - cached_count + arguments.count_foreground_blocks();
         self.verify_counts(required_count, cached_count)?;
 
         generator.run_phase(self.create_phase(arguments.duration / 2))?;
+        let spread = self.measure_spread_workloads(&mut generator)?;
         let before = generator.run_phase(self.create_phase(arguments.duration))?;
         let memory_under_load = measure_memory(&nodes[0])?;
         let remaining_count = required_count - contents.count_deleted_copies();
-        let mut counters = self.fetch_summaries()?.remove(0).counters;
-        let during = self.run_under_load(&mut generator, || {
-            self.reclaim_copies(required_count, remaining_count)
+        let (during, counters) = self.measure_counters(|| {
+            self.run_under_load(&mut generator, || {
+                self.reclaim_copies(required_count, remaining_count)
+            })
         })?;
-        for (name, total) in self.fetch_summaries()?.remove(0).counters {
-            counters.entry(name).and_modify(|count| *count = total.saturating_sub(*count));
-        }
-        counters.retain(|_, count| *count > 0);
         let after = generator.run_phase(self.create_phase(arguments.duration))?;
         let memory_after_reclamation = measure_memory(&nodes[0])?;
         ensure_no_errors([&before, &during, &after])?;
@@ -143,6 +157,7 @@ impl Scenario<'_> {
             reclaimed_count: cached_count + contents.count_deleted_copies(),
             quota_bytes: self.quota_bytes,
             restart,
+            spread,
             before,
             memory_under_load,
             during,
@@ -151,6 +166,35 @@ impl Scenario<'_> {
             memory_after_reclamation,
             restart_after_reclamation,
         })
+    }
+
+    /// Runs the main workload at each rate, and then the uniform ones, which miss every cache.
+    fn measure_spread_workloads(&self, generator: &mut LoadGenerator) -> Result<Vec<Measurement>> {
+        let Arguments { rate, ref other_rates, duration, .. } = self.arguments;
+        let uniform = [Workload::RandomWrite { page_count: 1 }, Workload::RandomRead { page_count: 1 }];
+        (other_rates.iter().map(|&rate| (Workload::Workstation, rate)))
+            .chain(uniform.map(|workload| (workload, rate)))
+            .chain([(Workload::Workstation, rate)])
+            .map(|(workload, rate)| {
+                let pacing = Pacing::OpenLoop { requests_per_second: rate.into() };
+                let (report, counters) = self.measure_counters(|| {
+                    Ok(generator.run_phase(Phase { workload, pacing, duration })?)
+                })?;
+                ensure_no_errors([&report])?;
+                Ok(Measurement { workload, report, counters })
+            })
+            .collect()
+    }
+
+    /// Also returns the increase of the first node's counters.
+    fn measure_counters<T>(&self, action: impl FnOnce() -> Result<T>) -> Result<(T, Counters)> {
+        let mut counters = self.fetch_summaries()?.remove(0).counters;
+        let result = action()?;
+        for (name, total) in self.fetch_summaries()?.remove(0).counters {
+            counters.entry(name).and_modify(|count| *count = total.saturating_sub(*count));
+        }
+        counters.retain(|_, count| *count > 0);
+        Ok((result, counters))
     }
 
     /// Leaves the large nodes stopped.
@@ -172,7 +216,7 @@ impl Scenario<'_> {
         let cluster_id = self.cluster.directory().certificate().cluster_id;
         let config = StoreConfig::new(cluster_id, GROUP_COUNT, self.quota_bytes, 0);
         let get_copy = |copy_index| contents.get_copy(&volume_ids, copy_index);
-        fill_nodes(nodes, &config, contents.count_copies(), SPARE_COUNT, get_copy)
+        fill_nodes(nodes, &config, contents.count_copies(), self.arguments.count_spare_slots(), get_copy)
     }
 
     fn restart_node(&self, generator: &mut LoadGenerator) -> Result<Restart> {
@@ -180,7 +224,7 @@ impl Scenario<'_> {
         kill_node(node)?;
         let start_time = Instant::now();
         self.testbed.block_on(self.cluster.start_process(node))?;
-        generator.fill_volumes(1.0 / f64::from(FOREGROUND_VOLUME_BLOCKS))?;
+        generator.fill_volumes(1.0 / f64::from(self.arguments.count_volume_blocks()))?;
         Ok(Restart { seconds: start_time.elapsed().as_secs_f64(), memory: measure_memory(node)? })
     }
 

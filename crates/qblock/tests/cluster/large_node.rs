@@ -9,6 +9,7 @@ use serde_json::Value;
 fn reclaims_exactly_the_released_copies_under_load_and_across_restart() {
     let output = Command::new(env!("CARGO_BIN_EXE_qblock"))
         .args("bench large-node --copies 120000 --rate 200 --duration 1s --json".split(' '))
+        .args(["--volume-size", "64MiB"])
         .args(["--directory", env!("CARGO_TARGET_TMPDIR")])
         .output()
         .unwrap();
