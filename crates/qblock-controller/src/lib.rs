@@ -9,6 +9,7 @@ mod encoding;
 mod log;
 mod machine;
 mod memory_log;
+mod missing_copies;
 mod placement;
 #[cfg(feature = "raft")]
 mod raft;

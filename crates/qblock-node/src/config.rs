@@ -16,6 +16,8 @@ pub struct NodeConfig {
     /// The advertised address, failure domains and configured quota.
     pub description: NodeDescription,
     pub store: StoreConfig,
+    /// Equal for the nodes whose files share a filesystem, if that is known.
+    pub filesystem_id: Option<u64>,
     pub cluster: ClusterConfig,
     pub membership: MembershipConfig,
     /// Period of digest comparison, scrub and the other checks that no event triggers.
@@ -49,6 +51,7 @@ impl NodeConfig {
         Self {
             description,
             store,
+            filesystem_id: None,
             cluster,
             membership: MembershipConfig::default(),
             maintenance_interval: Duration::from_secs(5),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qblock_protocol::message::control::{NodeReport, SpaceReport};
+use qblock_protocol::message::control::{FilesystemReport, NodeReport, SpaceReport};
 use qblock_protocol::{BLOCK_BYTES, ClusterState};
 use qblock_store::{SpaceClass, SpaceUsage, Store};
 use serde::Serialize;
@@ -131,7 +131,8 @@ impl NodeContext {
 
     /// Returns the space, backlogs, reasons for waiting and counters.
     pub fn create_report(&self) -> NodeReport {
-        self.store.probe_filesystem();
+        let filesystem = create_filesystem_report(&self.store, self.config.filesystem_id);
+        let missing_copy_bytes = self.membership.list_missing_copy_bytes(self);
         let mut counters = BTreeMap::new();
         flatten_counters(String::new(), json!(*self.counters.borrow()), &mut counters);
         flatten_counters(String::new(), json!(self.store.get_counters()), &mut counters);
@@ -154,6 +155,8 @@ impl NodeContext {
             needs_map: self.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
             max_state_bytes: Some(self.store.get_max_snapshot_bytes() / 16 * 15),
+            missing_copy_bytes,
+            filesystem,
             min_quota_bytes: self.store.get_min_quota_bytes(),
             pool_bytes: sum_pool_bytes(&self.store, &self.cluster.state()),
             counters,
@@ -175,8 +178,19 @@ impl NodeContext {
             cached_bytes: convert_slots_to_bytes(usage.cached_slots),
             unreferenced_bytes: convert_slots_to_bytes(usage.unreferenced_slots),
             available_bytes: convert_slots_to_bytes(available_slots),
+            write_limit_bytes: convert_slots_to_bytes(
+                self.store.get_slot_limit(SpaceClass::NewBlock),
+            ),
         }
     }
+}
+
+/// Also applies the filesystem's free space to the store's capacity.
+fn create_filesystem_report(store: &Store, id: Option<u64>) -> Option<FilesystemReport> {
+    let free_bytes = store.probe_filesystem()?;
+    let SpaceUsage { effective_quota_bytes, file_bytes, .. } = store.get_usage();
+    let growth_bytes = effective_quota_bytes.saturating_sub(file_bytes);
+    Some(FilesystemReport { id: id?, free_bytes, growth_bytes })
 }
 
 fn sum_pool_bytes(store: &Store, state: &ClusterState) -> BTreeMap<String, u64> {

@@ -70,6 +70,8 @@ pub struct SpaceUsage {
     pub reserved_slots: u32,
     /// Free slots that only a write-back may take.
     pub retained_slots: u32,
+    /// Free slots that only a repair or a replacement may take.
+    pub missing_copy_slots: u32,
     /// Dropped slots that become reusable when the drop is durable.
     pub unreferenced_slots: u32,
     /// Keys in the record table, with or without payload.

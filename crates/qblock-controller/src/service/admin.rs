@@ -7,7 +7,7 @@ use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, MAX_CONTROL_WAIT, NodeCommand,
     PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{GroupId, NodeMode, Revision, Role};
+use qblock_protocol::{GroupId, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
 use tokio::time::Instant;
 
@@ -234,7 +234,11 @@ impl Leader {
     fn check_state_size(&self) -> Result<(), ControlError> {
         let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
         let state_bytes = machine.state().estimate_encoded_bytes();
-        for node in machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed) {
+        // A node that cannot store the state stops before it has joined a group.
+        let is_member = |node: &&NodeEntry| {
+            node.mode != NodeMode::Removed && machine.state().get_group_count(node.node_id) > 0
+        };
+        for node in machine.cluster().iter_nodes().filter(is_member) {
             let report = monitor.get_report(node.node_id);
             let max_bytes = report.and_then(|report| report.max_state_bytes).unwrap_or(u64::MAX);
             ensure_argument!(

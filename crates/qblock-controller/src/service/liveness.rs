@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::leader::Leader;
 use super::rates::RateEstimator;
+use crate::missing_copies::assign_missing_copies;
 
 #[derive(Default)]
 pub(super) struct NodeMonitor {
@@ -18,6 +19,8 @@ pub(super) struct NodeMonitor {
     hold_times: BTreeMap<NodeId, Instant>,
     /// Computed at most once per tick, because every heartbeat's reply includes it.
     space_summary: Option<SpaceSummary>,
+    /// Computed together with `space_summary`.
+    missing_copy_bytes: BTreeMap<NodeId, u64>,
     pub rates: RateEstimator,
 }
 
@@ -127,7 +130,19 @@ impl Leader {
         *self.nodes.borrow_mut().space_summary.insert(summary)
     }
 
+    /// Adds the node's share of the missing copies to the summary.
+    pub fn get_node_space_summary(&self, node_id: NodeId) -> SpaceSummary {
+        let summary = self.get_space_summary();
+        let missing_copy_bytes = self.nodes.borrow().missing_copy_bytes.get(&node_id).copied();
+        SpaceSummary { missing_copy_bytes: missing_copy_bytes.unwrap_or(0), ..summary }
+    }
+
     fn compute_space_summary(&self) -> SpaceSummary {
+        let missing_copy_bytes = {
+            let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+            assign_missing_copies(machine.cluster(), |node_id| monitor.get_report(node_id))
+        };
+        self.nodes.borrow_mut().missing_copy_bytes = missing_copy_bytes;
         let (candidates, is_report_missing) = self.list_candidates();
         let spaces = || candidates.iter().map(|candidate| candidate.space);
         let capacity_bytes: f64 = spaces().map(|space| space.capacity_bytes as f64).sum();
@@ -136,6 +151,7 @@ impl Leader {
         SpaceSummary {
             mean_fill: if capacity_bytes > 0.0 { filled_bytes / capacity_bytes } else { 0.0 },
             min_fill: spaces().map(|space| space.get_fill()).reduce(f64::min).unwrap_or(0.0),
+            missing_copy_bytes: 0,
             has_free_space: is_report_missing
                 || spaces().any(|space| space.available_bytes >= STRIPE_BYTES as u64),
         }

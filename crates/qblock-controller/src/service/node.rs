@@ -64,7 +64,7 @@ impl Leader {
             update,
             encoded_state,
             witnesses: self.replica.list_witnesses(witness.member),
-            space: self.get_space_summary(),
+            space: self.get_node_space_summary(witness.member.node_id),
         })
     }
 

@@ -8,10 +8,11 @@ use qblock_protocol::{GroupId, NodeMode, ReplicaSetChange};
 use qblock_store::{Reservation, SpaceClass, WriteError};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::groups::schedule_release;
 use super::join::{Join, JoinError};
+use super::missing_copies::update_missing_copies;
 use crate::context::NodeContext;
 
 /// Joins are not stored: after a restart, the copies of a join that had not begun its change are
@@ -35,6 +36,11 @@ impl Joins {
         (self.0.borrow().iter())
             .flat_map(|join| join.offer.iter_group_ids().map(|id| (id, join.offer.change)))
             .collect()
+    }
+
+    pub fn count_replacement_slots(&self) -> u32 {
+        (self.0.borrow().iter().filter(|join| join.offer.reason == ChangeReason::Replacement))
+            .fold(0, |slot_count, join| join.offer.count_slots().saturating_add(slot_count))
     }
 
     pub fn count_groups(&self) -> usize {
@@ -73,7 +79,10 @@ fn find_or_start_join(node: &Rc<NodeContext>, offer: &Offer) -> Option<Rc<JoinHa
         return Some(Rc::clone(join));
     }
     let member = membership.identity.get_checked_member()?;
+    update_missing_copies(node, membership);
+    let is_space_unknown = membership.missing_copies.borrow().is_assignment_pending(Instant::now());
     if member != offer.change.joining
+        || (is_space_unknown && offer.reason != ChangeReason::Replacement)
         || node.cluster.state().get_node(member.node_id)?.mode != NodeMode::Active
         || joins.0.borrow().len() >= membership.config.max_concurrent_batches
         || offer.iter_group_ids().any(|group_id| joins.contains_group(group_id))
@@ -96,6 +105,9 @@ async fn run_join(node: Rc<NodeContext>, handle: Rc<JoinHandle>) {
         }),
         Err(error) => Err(error),
     };
+    if result.is_ok() && offer.reason == ChangeReason::Replacement {
+        node.membership.missing_copies.borrow_mut().record_restored_slots(offer.count_slots());
+    }
     handle.status.get_or_init(|| match result {
         Ok(()) => OfferStatus::Completed,
         Err(
@@ -105,6 +117,7 @@ async fn run_join(node: Rc<NodeContext>, handle: Rc<JoinHandle>) {
         Err(error) => OfferStatus::Failed(error.to_string()),
     });
     node.membership.joins.0.borrow_mut().retain(|other| !Rc::ptr_eq(other, &handle));
+    update_missing_copies(&node, &node.membership);
     schedule_release(&node, offer.iter_group_ids());
     handle.ended.notify_waiters();
 }

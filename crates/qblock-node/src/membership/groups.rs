@@ -37,6 +37,10 @@ impl LocalGroups {
         self.entries.iter().map(|(&group_id, &group)| (group_id, group))
     }
 
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Iterates over the groups with a change in progress.
     pub fn iter_changing(&self) -> impl Iterator<Item = GroupEntry> {
         self.changing_ids.iter().map(|group_id| self.entries[group_id])

@@ -142,7 +142,7 @@ fn apply_reply(node: &NodeContext, reply: HeartbeatReply) {
     reply.witnesses.into_iter().for_each(|witness| check_witness(node, witness));
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
     node.cluster.merge_state(whole_state.unwrap_or(reply.update));
-    node.membership.planner.cluster_space.set(Some(reply.space));
+    node.membership.handle_space_summary(node, reply.space);
     node.membership.wakeups.planner.notify_one();
     node.membership.wakeups.purge.notify_one();
 }

@@ -15,6 +15,7 @@ mod heartbeat;
 mod identity;
 mod join;
 mod metadata;
+mod missing_copies;
 mod outcome;
 mod parent_blocks;
 mod partners;
@@ -30,10 +31,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use qblock_protocol::message::change::ChangeId;
+use qblock_protocol::message::control::SpaceSummary;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{GroupEntry, Member, NodeId};
+use qblock_protocol::{BLOCK_BYTES, GroupEntry, Member, NodeId};
 use qblock_rpc::Router;
-use qblock_store::{Recovery, Store};
+use qblock_store::{Recovery, SpaceClass, Store};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -43,16 +45,20 @@ pub use self::config::MembershipConfig;
 use self::config::MembershipCounters;
 use self::groups::LocalGroups;
 pub(crate) use self::metadata::{Metadata, MetadataChange};
+use self::missing_copies::{MissingCopies, update_missing_copies};
 use self::planner::PlannerSignals;
 pub(crate) use self::planner::ReclamationForecast;
 pub(crate) use self::witness::save_witnesses;
 use crate::NodeError;
 use crate::context::NodeContext;
 use crate::identity::Identity;
+use crate::replica::Replica;
 use crate::service::Session;
 
 /// Number of times that [`retry_on_timeout`] sends a request.
 const CALL_ATTEMPT_COUNT: usize = 3;
+/// A node with few groups keeps at most this fraction of its slots for the size of one.
+const MIN_GROUP_DIVISOR: usize = 32;
 
 pub(crate) struct Membership {
     config: MembershipConfig,
@@ -61,6 +67,7 @@ pub(crate) struct Membership {
     groups: RefCell<LocalGroups>,
     abort_deadlines: RefCell<BTreeMap<ChangeId, Instant>>,
     joins: Joins,
+    missing_copies: RefCell<MissingCopies>,
     planner: PlannerSignals,
     /// Records without payload that the last urgent purge had to keep, such as those of clones.
     unpurgeable_count: Cell<u32>,
@@ -81,6 +88,7 @@ struct Wakeups {
 impl Membership {
     pub fn new(config: MembershipConfig, store: Store, identity: Rc<Identity>) -> Self {
         Self {
+            missing_copies: RefCell::new(MissingCopies::new(config.heartbeat_interval)),
             config,
             store,
             identity,
@@ -116,6 +124,34 @@ impl Membership {
 
     pub fn get_recovered_sequence(&self) -> u64 {
         self.identity.boot.get().sequence
+    }
+
+    /// Applies a heartbeat's reply.
+    fn handle_space_summary(&self, replica: &Replica, space: SpaceSummary) {
+        let mut slot_count = space.missing_copy_bytes.div_ceil(BLOCK_BYTES as u64);
+        // A group cannot be divided, so the last one needs its whole size on a single node.
+        if slot_count > 0 {
+            let limit_slots = replica.store.get_slot_limit(SpaceClass::NewBlock) as usize;
+            slot_count += (limit_slots / self.groups.borrow().len().max(MIN_GROUP_DIVISOR)) as u64;
+        }
+        self.missing_copies.borrow_mut().record_assignment(Instant::now(), slot_count);
+        update_missing_copies(replica, self);
+        self.planner.cluster_space.set(Some(space));
+    }
+
+    /// Withholds the space of new missing copies (R17). Call it after storing a copy.
+    pub fn check_missing_copies(&self, replica: &Replica, required_slots: u32) {
+        if self.missing_copies.borrow().is_recount_due(required_slots) {
+            update_missing_copies(replica, self);
+        }
+    }
+
+    /// Returns this node's share of each absent partner's copies.
+    pub fn list_missing_copy_bytes(&self, replica: &Replica) -> Vec<(Member, u64)> {
+        update_missing_copies(replica, self);
+        (self.missing_copies.borrow().iter_shares())
+            .map(|(member, slot_count)| (member, slot_count * BLOCK_BYTES as u64))
+            .collect()
     }
 
     pub fn wake_planner(&self) {

@@ -25,6 +25,7 @@ impl NodeContext {
     pub fn check_high_water(&self) {
         let usage = self.store.get_usage();
         self.check_grant_drift(&usage);
+        self.membership.check_missing_copies(self, usage.required_slots);
         if usage.surplus_slots + usage.cached_slots > 0 && self.is_above_high_water(&usage) {
             self.events.demotion_needed.notify_one();
         }

@@ -82,8 +82,12 @@ impl NodeContext {
     pub(super) fn count_recoverable_rows(&self) -> u32 {
         let usage = self.store.get_usage();
         (usage.count_free_rows().saturating_sub(usage.retained_slots))
-            .saturating_sub(self.count_unrecoverable_rows(None))
-            .saturating_sub(self.count_unconfirmed_rows() - self.count_confirmable_rows())
+            .saturating_sub(self.count_withheld_rows())
+    }
+
+    fn count_withheld_rows(&self) -> u32 {
+        (self.count_unrecoverable_rows(None))
+            .saturating_add(self.count_unconfirmed_rows() - self.count_confirmable_rows())
     }
 
     /// Sends `holder` a grant if it has none or one is due. Returns whether it uses this node's
@@ -242,6 +246,7 @@ pub(crate) async fn run_row_grants(node: Rc<NodeContext>) {
             }
         }
         node.check_unconfirmed_rows();
+        node.store.set_withheld_rows(node.count_withheld_rows());
         tokio::select! {
             biased;
             Some(Ok(holder)) = renewals.join_next() => {

@@ -129,7 +129,8 @@ impl Scenario<'_> {
         let restart = self.restart_node(&mut generator)?;
         generator.fill_volumes(1.0)?;
         let cached_count = contents.count_cached_copies();
-        let required_count = contents.count_copies() - cached_count + arguments.count_foreground_blocks();
+        let required_count =
+            contents.count_copies() - cached_count + arguments.count_foreground_blocks();
         self.verify_counts(required_count, cached_count)?;
 
         generator.run_phase(self.create_phase(arguments.duration / 2))?;
@@ -171,7 +172,8 @@ impl Scenario<'_> {
     /// Runs the main workload at each rate, and then the uniform ones, which miss every cache.
     fn measure_spread_workloads(&self, generator: &mut LoadGenerator) -> Result<Vec<Measurement>> {
         let Arguments { rate, ref other_rates, duration, .. } = self.arguments;
-        let uniform = [Workload::RandomWrite { page_count: 1 }, Workload::RandomRead { page_count: 1 }];
+        let uniform =
+            [Workload::RandomWrite { page_count: 1 }, Workload::RandomRead { page_count: 1 }];
         (other_rates.iter().map(|&rate| (Workload::Workstation, rate)))
             .chain(uniform.map(|workload| (workload, rate)))
             .chain([(Workload::Workstation, rate)])
@@ -216,7 +218,13 @@ impl Scenario<'_> {
         let cluster_id = self.cluster.directory().certificate().cluster_id;
         let config = StoreConfig::new(cluster_id, GROUP_COUNT, self.quota_bytes, 0);
         let get_copy = |copy_index| contents.get_copy(&volume_ids, copy_index);
-        fill_nodes(nodes, &config, contents.count_copies(), self.arguments.count_spare_slots(), get_copy)
+        fill_nodes(
+            nodes,
+            &config,
+            contents.count_copies(),
+            self.arguments.count_spare_slots(),
+            get_copy,
+        )
     }
 
     fn restart_node(&self, generator: &mut LoadGenerator) -> Result<Restart> {

@@ -1,19 +1,21 @@
 //! Relocation, rebalancing and replacement (R7, R13).
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_client::ErrorKind;
+use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand, VolumeCommand};
 use qblock_protocol::{BLOCK_BYTES, FailureDomains, Settings};
-use qblock_sim::{Cluster, ClusterOptions, RequestError};
+use qblock_sim::{Cluster, ClusterOptions, RequestError, RuleAction, wait_until};
 use qblock_store::SpaceUsage;
 use tokio::time::sleep;
 
 use crate::support::{
-    OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles, drain_node,
-    get_first_page, get_group, get_usage, read_block, set_slot_count, shorten_grace_period,
-    sum_counters, wait_for_reason, wait_until_member, write_block,
+    OBSERVATION_PERIOD, READER, TIMEOUT, VOLUME, WRITER, create_volume_and_assign_roles,
+    drain_node, get_first_page, get_group, get_usage, read_block, set_slot_count,
+    shorten_grace_period, sum_counters, wait_for_reason, wait_until_member, write_block,
 };
 
 /// The smallest capacity at which the percentage limits apply instead of the reserve's floor.
@@ -230,5 +232,90 @@ fn causes_no_relocation_by_replacing_rack_while_receivers_below_high_water_have_
 
         assert_ne!(sum_counters(&cluster, "received_bytes_replacement"), 0);
         assert_eq!(sum_counters(&cluster, "received_bytes_high_water"), relocated_bytes);
+    });
+}
+
+#[test]
+fn keeps_receivers_below_high_water_while_other_groups_of_full_node_have_an_empty_one() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.membership.rebalance_delay = Duration::MAX,
+        ..create_options(vec![2 * SLOT_COUNT; 4], 4)
+    };
+    Cluster::run(options, async |cluster| {
+        fill_cluster(&cluster, 0.5).await.unwrap();
+        cluster.wait_until_healed().await;
+
+        for (name, fill) in [("node-1", 0.955), ("node-2", 0.955), ("node-0", 1.15)] {
+            let required_slots = f64::from(get_usage(&cluster, name).required_slots);
+            set_slot_count(&cluster, name, (required_slots / fill) as u32).await;
+            sleep(Duration::from_secs(if fill < 1.0 { 10 } else { 0 })).await;
+        }
+
+        let high_water = Settings::default().high_water;
+        for _ in 0..3000 {
+            sleep(Duration::from_millis(10)).await;
+            let fills = ["node-1", "node-2"].map(|name| get_fill(&cluster, name));
+            assert!(fills.iter().all(|&fill| fill < high_water), "fills={fills:?}");
+        }
+        assert!(get_fill(&cluster, "node-0") < high_water);
+    });
+}
+
+/// Loses node-3 and delays its replacement until new blocks have filled the cluster.
+fn check_replacement_after_cluster_has_filled(lose_node: impl AsyncFnOnce(&Rc<Cluster>)) {
+    Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
+        fill_cluster(&cluster, 0.55).await.unwrap();
+        let lost_member = cluster.borrow_state().find_node("node-3").unwrap().to_member();
+        let delay_rule = cluster.network().add_rule(RuleAction::Drop, move |message| {
+            (message.decode_request::<OfferGroups>())
+                .is_some_and(|request| request.offer.change.leaving == lost_member)
+        });
+        lose_node(&cluster).await;
+
+        let mut block_indexes = (1 << 20..).step_by(BLOCK_STRIDE as usize);
+        let mut refusal_count = 0;
+        while refusal_count < 64 {
+            let pages = block_indexes.by_ref().take(16).map(get_first_page);
+            let results = join_all(pages.map(|pages| cluster.write(WRITER, VOLUME, pages))).await;
+            refusal_count += results.iter().filter(|result| result.is_err()).count();
+        }
+        cluster.network().remove_rule(delay_rule);
+
+        wait_until(TIMEOUT, || {
+            let state = cluster.borrow_state();
+            let groups =
+                state.iter_groups().filter(|(_, group)| group.members.contains(&lost_member));
+            let nodes = cluster.list_running_nodes();
+            let usages = nodes.iter().map(|node| node.store().get_usage());
+            let slots = usages.map(|usage| (usage.required_slots, usage.missing_copy_slots));
+            match groups.count() {
+                0 => Ok(()),
+                count => {
+                    Err(format!("{count} groups lack a member; slots={:?}", Vec::from_iter(slots)))
+                }
+            }
+        })
+        .await;
+        let fill = sum_slots(&cluster, |usage| usage.required_slots)
+            / sum_slots(&cluster, |usage| usage.capacity_slots);
+        assert!(fill > 0.93, "new blocks were refused at fill={fill}");
+    });
+}
+
+#[test]
+fn keeps_space_from_new_blocks_for_copies_of_wiped_node() {
+    check_replacement_after_cluster_has_filled(async |cluster| {
+        cluster.wipe_disk("node-3");
+        cluster.start_process("node-3");
+    });
+}
+
+#[test]
+fn keeps_space_from_new_blocks_for_copies_of_removed_node() {
+    check_replacement_after_cluster_has_filled(async |cluster| {
+        cluster.kill_process("node-3");
+        cluster.remove_node("node-3").await.unwrap();
+        // Until the heartbeats have spread the removal, the node counts as one that may return.
+        sleep(Duration::from_secs(3)).await;
     });
 }

@@ -9,6 +9,7 @@ use qblock_node::NodeConfig;
 use qblock_protocol::message::block::ReadCopy;
 use qblock_protocol::message::change::{ChangeReason, FetchCurrentBlock, OfferGroups};
 use qblock_protocol::message::control::ListCandidates;
+use qblock_protocol::message::rows::GrantRows;
 use qblock_protocol::{BLOCK_BYTES, BLOCKS_PER_STRIPE, GroupId};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{Instant, sleep};
@@ -171,9 +172,14 @@ fn repairs_blocks_with_one_reachable_copy_first() {
     Cluster::run(create_options_with_many_groups(), async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         // Without space, the node learns of all missed blocks before it fetches the first.
+        sleep(OBSERVATION_PERIOD).await;
+        // The partners keep the rows that it has granted under its earlier quota.
+        let grant_rule =
+            cluster.network().add_rule(RuleAction::Drop, Message::is_request::<GrantRows>);
         set_slot_count(&cluster, "node-0", 8).await;
         sleep(OBSERVATION_PERIOD).await;
         cluster.kill_process("node-0");
+        cluster.network().remove_rule(grant_rule);
         write_blocks(&cluster, BLOCKS_PER_STRIPE as u64).await;
         cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ListCandidates>);
         cluster.start_process("node-0");

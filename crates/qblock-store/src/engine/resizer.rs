@@ -56,13 +56,14 @@ impl Engine {
         }
     }
 
-    /// Applies the filesystem's free space to the capacity, unless a file is changing its length.
-    pub fn probe_filesystem(&self) {
-        if let Ok(_guard) = self.resize_lock.try_lock()
-            && let Ok(available_bytes) = self.disk.get_available_bytes()
-        {
+    /// Returns the filesystem's free space, and applies it to the capacity unless a file is changing
+    /// its length.
+    pub fn probe_filesystem(&self) -> Option<u64> {
+        let available_bytes = self.disk.get_available_bytes().ok()?;
+        if self.resize_lock.try_lock().is_ok() {
             self.update_state(|state| state.set_filesystem_available_bytes(available_bytes));
         }
+        Some(available_bytes)
     }
 
     pub(super) async fn run_shrinker(self: Rc<Self>) -> Result<(), StoreFailed> {

@@ -80,10 +80,11 @@ impl State {
     fn count_needed_rows(&self) -> u32 {
         let required = self.index.totals().required;
         let free_slots = self.space.quota_slots.saturating_sub(required.slot_count);
-        let unreserved_slots = free_slots.saturating_sub(self.space.totals.reserved_slots.get());
-        let spare_count = unreserved_slots / 16 + self.config.reserve_share_slots;
-        (required.entry_count + free_slots / 4 * 9)
-            .max(self.count_admitted_rows().saturating_add(spare_count))
+        let withheld_count = self.space.withheld_rows.saturating_add(self.space.retained_slots);
+        // A partner that is down keeps its grant, which leaves one partner to provide for.
+        let free_count =
+            (free_slots / 4 * 9).max(withheld_count.saturating_add(free_slots / 4 * 5));
+        (required.entry_count + self.config.reserve_share_slots).saturating_add(free_count)
     }
 
     /// Returns a larger share of the quota, in rows, if the table needs one and slots are free.
@@ -109,7 +110,7 @@ impl State {
         if capacity <= base_count || self.space.promised_rows.is_none() {
             return None;
         }
-        let needed_count = self.count_needed_rows();
+        let needed_count = self.count_needed_rows().max(self.count_admitted_rows());
         let margin_count = needed_count / SHRINK_MARGIN_DIVISOR;
         if needed_count.saturating_add(4 * margin_count) <= base_count {
             return Some(base_count);

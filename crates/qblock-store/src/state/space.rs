@@ -29,6 +29,10 @@ pub(crate) struct Space {
     /// Rows that stay free for keys that partners hold or may create. `None` until the node has
     /// restored its grants.
     pub promised_rows: Option<u32>,
+    /// The part of `promised_rows` that only the return of a partner can free.
+    pub withheld_rows: u32,
+    /// Slots that stay free for the third copies of groups that lack a member (R17).
+    pub missing_copy_slots: u32,
     pub(super) quota_bytes: u64,
     /// The division of the effective quota. The table's share is at least its present length.
     pub(super) quota_slots: u32,
@@ -69,6 +73,7 @@ impl State {
             cached_slots: totals.cached_slots,
             reserved_slots: self.count_promised_slots(),
             retained_slots: self.space.retained_slots,
+            missing_copy_slots: self.space.missing_copy_slots,
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
             promised_row_count: self.space.promised_rows.unwrap_or(0),
@@ -89,7 +94,17 @@ impl State {
         if class == SpaceClass::NewBlock {
             admitted_slots = admitted_slots.saturating_sub(self.count_used_overwrite_share());
         }
-        self.get_slot_limit(class).saturating_sub(admitted_slots)
+        self.get_slot_limit(class).saturating_sub(admitted_slots + self.count_repair_slots(class))
+    }
+
+    /// Returns the slots that `class` leaves to the copies that this node or its partners lack (R17).
+    fn count_repair_slots(&self, class: SpaceClass) -> u32 {
+        match class {
+            SpaceClass::NewBlock | SpaceClass::Relocation => {
+                self.space.missing_copy_slots + self.index.totals().required.incomplete_count
+            }
+            _ => 0,
+        }
     }
 
     pub fn count_transient_slots(&self) -> u32 {
@@ -261,7 +276,8 @@ impl State {
         let totals = self.index.totals();
         let transient_slots =
             self.get_reserved_slots() + totals.pending_slots + totals.discarded_slots;
-        transient_slots + self.count_withheld_slots(class)
+        // The missing copies are counted twice while they are being restored.
+        transient_slots + self.count_withheld_slots(class) + self.space.missing_copy_slots
             >= excess_slots.saturating_add(lacking_slots)
     }
 

@@ -69,6 +69,11 @@ impl Store {
         self.engine.update_state(|state| state.space.retained_slots = slot_count);
     }
 
+    /// Keeps `slot_count` slots from new blocks and relocations, for missing third copies (R17).
+    pub fn set_missing_copy_slots(&self, slot_count: u32) {
+        self.engine.update_state(|state| state.space.missing_copy_slots = slot_count);
+    }
+
     /// Returns the slots that are reserved for credits, new blocks and overwrites.
     pub fn count_write_reservations(&self) -> u32 {
         let totals = &self.engine.state().space.totals;
@@ -80,6 +85,11 @@ impl Store {
     /// Keeps `row_count` rows from reservations and joins, for the keys of partners (R16).
     pub fn set_promised_rows(&self, row_count: u32) {
         self.engine.update_state(|state| state.space.promised_rows = Some(row_count));
+    }
+
+    /// Has the table make up for `row_count` promised rows that depend on an absent partner.
+    pub fn set_withheld_rows(&self, row_count: u32) {
+        self.engine.update_state(|state| state.space.withheld_rows = row_count);
     }
 
     /// Returns the allocated rows that are free, and neither promised nor reserved.
@@ -97,9 +107,9 @@ impl Store {
         self.engine.state().is_table_growing()
     }
 
-    /// Applies the filesystem's present free space to the capacity.
-    pub fn probe_filesystem(&self) {
-        self.engine.probe_filesystem();
+    /// Applies the filesystem's present free space to the capacity, and returns it.
+    pub fn probe_filesystem(&self) -> Option<u64> {
+        self.engine.probe_filesystem()
     }
 
     pub fn get_usage(&self) -> SpaceUsage {

@@ -1,6 +1,8 @@
 //! `qblock node run`.
 
-use std::path::PathBuf;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -11,6 +13,7 @@ use qblock_protocol::Role;
 use qblock_protocol::message::control::NodeDescription;
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::GlobalOptions;
 use crate::config_file::ConfigFileOption;
@@ -57,7 +60,8 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let _lock = DataDirectoryLock::acquire(&arguments.data, directory.certificate())?;
     let network = directory.open_network()?;
     let listener = network.listen(&arguments.listen)?;
-    let config = create_config(&directory, &arguments, listener.local_address())?;
+    let mut config = create_config(&directory, &arguments, listener.local_address())?;
+    config.filesystem_id = read_filesystem_id(&arguments.data);
     tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
     let open_node = async {
         let disk = open_disk(&arguments.data, arguments.disk_backend)?;
@@ -71,6 +75,12 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         error = reporter.with_host(arguments.host).run() => Err(error),
         () = listen_for_termination()? => Ok(node.flush().await?),
     }
+}
+
+/// Identifies the filesystem of `directory` among those of all running machines.
+fn read_filesystem_id(directory: &Path) -> Option<u64> {
+    let boot_id = fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(xxh3_64_with_seed(&boot_id, fs::metadata(directory).ok()?.dev()))
 }
 
 fn create_config(

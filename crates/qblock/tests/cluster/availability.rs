@@ -83,7 +83,6 @@ fn reads_every_block_after_all_processes_are_killed_under_load() {
 fn reads_every_block_after_crash_while_full_member_misses_writes_of_several_volumes() {
     let cluster = start_cluster();
     // No node can take over node-0's groups, and repair fills it as soon as it returns.
-    cluster.run("node set-quota node-0 16MiB");
     cluster.run("maintenance hold --host node-0");
     cluster.kill_process("node-0");
     let mut volumes = ["a", "b", "c", "d"].map(|name| VerifiedVolume::create(&cluster, name, 8));
@@ -93,12 +92,13 @@ fn reads_every_block_after_crash_while_full_member_misses_writes_of_several_volu
         volume.write(0, &volume.read(0, MIB).unwrap()).unwrap();
         volume
     });
-    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
+    cluster.run("node set-quota node-0 16MiB");
     cluster.start_process("node-0");
     wait_until(
         || cluster.run_json("node list")[0].take(),
         |node| node["available_bytes"] == 0 && node["repair_backlog_count"].as_u64() > Some(100),
     );
+    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
 
     kill_all_under_load(&cluster, &mut volumes);
 

@@ -60,11 +60,13 @@ pub(super) struct Goal {
     pub max_fill: f64,
     /// Slots to relocate, under R13's comparison. `None` moves all groups without it.
     pub excess_slots: Option<u32>,
+    /// Whether the goal applies only if no replica set has a receiver for the preferred one.
+    pub is_fallback: bool,
 }
 
 impl Goal {
     fn for_all_groups(reason: ChangeReason, max_fill: f64) -> Self {
-        Self { reason, max_fill, excess_slots: None }
+        Self { reason, max_fill, excess_slots: None, is_fallback: false }
     }
 }
 
@@ -86,7 +88,13 @@ pub(super) fn list_pressure_goals(
 ) -> Vec<Goal> {
     let create_goal = |reason, max_fill, expected_fill| {
         let excess_slots = space.count_slots_above(expected_fill);
-        (excess_slots > 0).then_some(Goal { reason, max_fill, excess_slots: Some(excess_slots) })
+        let is_fallback = max_fill > settings.high_water;
+        (excess_slots > 0).then_some(Goal {
+            reason,
+            max_fill,
+            excess_slots: Some(excess_slots),
+            is_fallback,
+        })
     };
     let target_fill = space.write_limit.min(space.get_fill() - MIN_RECLAIMED_FRACTION);
     let goals = match pressure {
@@ -124,6 +132,7 @@ pub(super) fn find_rebalance_goal(
         reason: ChangeReason::Rebalance,
         max_fill: max_fill.min(settings.low_water),
         excess_slots: Some(space.count_slots_above(expected_fill)),
+        is_fallback: false,
     })
 }
 

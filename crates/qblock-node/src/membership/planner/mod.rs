@@ -31,7 +31,8 @@ use self::demand::{
     Demand, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
 };
 use self::growth::FillHistory;
-use self::offers::{Offers, count_needed_slots};
+use self::offers::Offers;
+pub(super) use self::offers::count_needed_slots;
 use self::receivers::{Obstacle, OfferRequest};
 pub(crate) use self::reclamation::ReclamationForecast;
 use super::groups::release_groups;
@@ -197,8 +198,9 @@ impl Planner {
             .collect();
         // Members of one set that chose it at the same time would compete for its groups.
         demands.shuffle(&mut self.random);
-        demands
-            .sort_by_cached_key(|demand| (demand.goal.reason, Reverse(self.estimate_risk(demand))));
+        demands.sort_by_cached_key(|demand| {
+            (demand.goal.reason, demand.goal.is_fallback, Reverse(self.estimate_risk(demand)))
+        });
         demands
     }
 
@@ -226,6 +228,12 @@ impl Planner {
             let has_last_copy = self.estimate_risk(&demand).is_some_and(|(count, _)| count > 0);
             if is_last_offer && is_last_copy_waiting && !has_last_copy {
                 break;
+            }
+            // A receiver below high water that is only busy is worth waiting for.
+            if demand.goal.is_fallback
+                && obstacles.get(&demand.goal.reason) >= Some(&Obstacle::SpaceWithheld)
+            {
+                continue;
             }
             match self.start_offer(demand) {
                 Ok(true) => return true,

@@ -24,7 +24,7 @@ const MAX_DEFERRAL_INTERVAL_COUNT: u32 = 4;
 type OfferResult = Result<(OfferStatus, SpaceReport), CallError>;
 
 /// Returns the slots that the entries take once their missing payloads are repaired.
-pub(super) fn count_needed_slots(counts: EntryCounts) -> u32 {
+pub(in crate::membership) fn count_needed_slots(counts: EntryCounts) -> u32 {
     counts.slot_count + counts.incomplete_count
 }
 

@@ -97,7 +97,7 @@ impl OfferRequest<'_> {
     /// R13 compares each fill relative to the node's own write limit, because a small node refuses
     /// writes at a low fill.
     fn get_max_fill(&self, receiver: &Receiver, slot_count: u32) -> f64 {
-        let Goal { reason, max_fill, excess_slots } = self.demand.goal;
+        let Goal { reason, max_fill, excess_slots, .. } = self.demand.goal;
         if excess_slots.is_none() {
             return max_fill;
         }

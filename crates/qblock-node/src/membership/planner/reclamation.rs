@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::change::ChangeReason;
 use qblock_protocol::{FailureDomains, ReplicaSetChange};
-use qblock_store::SpaceClass;
+use qblock_store::{SpaceClass, SpaceUsage};
 use tokio::time::Instant;
 
 use super::candidates::get_fetch_interval;
@@ -58,8 +58,9 @@ impl NodeContext {
 
     /// Returns whether all missed blocks fit below the repair limit once `freed_slots` are free.
     fn can_repair_missed_blocks(&self, freed_slots: u32) -> bool {
-        let capacity_slots = self.store.get_usage().capacity_slots;
+        let SpaceUsage { capacity_slots, missing_copy_slots, .. } = self.store.get_usage();
         let needed_slots = count_needed_slots(self.store.get_required_counts())
+            + missing_copy_slots
             + UNREPORTED_SLOTS.min(capacity_slots / CAPACITY_PER_UNREPORTED_SLOT);
         needed_slots.saturating_sub(freed_slots) <= self.store.get_slot_limit(SpaceClass::Repair)
     }

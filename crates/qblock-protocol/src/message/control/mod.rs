@@ -30,8 +30,8 @@ pub use self::group::{
     RaiseEpochs, RaiseEpochsReply, RecordOutcomes, ReportResolved,
 };
 pub use self::node::{
-    FetchWitnesses, Heartbeat, HeartbeatReply, NodeDescription, NodeReport, RegisterNode,
-    SpaceReport, SpaceSummary,
+    FetchWitnesses, FilesystemReport, Heartbeat, HeartbeatReply, NodeDescription, NodeReport,
+    RegisterNode, SpaceReport, SpaceSummary,
 };
 pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{

@@ -91,6 +91,9 @@ pub struct NodeReport {
     pub needs_map: bool,
     /// Size of the largest encoded cluster state that the node can store.
     pub max_state_bytes: Option<u64>,
+    /// This node's share of the copies of each absent partner: half the size of their groups.
+    pub missing_copy_bytes: Vec<(Member, u64)>,
+    pub filesystem: Option<FilesystemReport>,
     /// Size below which the node's files cannot shrink.
     pub min_quota_bytes: u64,
     /// Sentences for the operator that say what the node is waiting for.
@@ -112,6 +115,16 @@ impl NodeReport {
     }
 }
 
+/// The filesystem that holds a node's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FilesystemReport {
+    /// Equal for the nodes that share the filesystem.
+    pub id: u64,
+    pub free_bytes: u64,
+    /// The part of `free_bytes` that the node counts toward its capacity.
+    pub growth_bytes: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceReport {
     /// Size of the slots that the quota and the filesystem allow. The limits are fractions of it.
@@ -125,6 +138,8 @@ pub struct SpaceReport {
     pub unreferenced_bytes: u64,
     /// Size of the new blocks that the node would still admit.
     pub available_bytes: u64,
+    /// Size of the required copies at which it refuses new blocks.
+    pub write_limit_bytes: u64,
 }
 
 impl SpaceReport {
@@ -151,4 +166,6 @@ pub struct SpaceSummary {
     pub min_fill: f64,
     /// Whether any node admits a stripe of new blocks, or has yet to report to this leader.
     pub has_free_space: bool,
+    /// In a heartbeat's reply, the space that the node must keep for missing third copies (R17).
+    pub missing_copy_bytes: u64,
 }

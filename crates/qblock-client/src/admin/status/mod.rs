@@ -1,5 +1,7 @@
 //! Collects the facts behind `qblock status`, from the controllers or else from the nodes.
 
+mod filesystems;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -11,6 +13,7 @@ use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 
+use self::filesystems::divide_shared_filesystems;
 use super::health::assess_health;
 use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
 
@@ -206,6 +209,7 @@ impl Status {
         mut reports: BTreeMap<NodeId, NodeReport>,
         source: ReportSource,
     ) -> Self {
+        divide_shared_filesystems(&mut reports);
         let memberships = count_memberships(state);
         self.nodes = (state.iter_nodes())
             .map(|node| {
