@@ -9,10 +9,11 @@ mod health;
 mod locate;
 mod push;
 mod rebuild;
+mod snapshot_usage;
 mod status;
 mod usage;
 
-use std::cell::Ref;
+use std::cell::{Ref, RefCell};
 use std::future::pending;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ pub use self::fsck::{BlockCounts, CopyChecker, FsckReport, GroupCheck};
 pub use self::health::Health;
 pub use self::locate::{BlockLocation, CopyLocation};
 pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildReport};
+use self::snapshot_usage::RetainedBytesCache;
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
 
@@ -82,11 +84,12 @@ pub enum AdminError {
 #[derive(Clone)]
 pub struct Admin {
     cluster: Rc<Cluster>,
+    retained_bytes: Rc<RefCell<RetainedBytesCache>>,
 }
 
 impl Admin {
     pub fn new(cluster: Rc<Cluster>) -> Self {
-        Self { cluster }
+        Self { cluster, retained_bytes: Rc::default() }
     }
 
     pub fn cluster(&self) -> &Rc<Cluster> {

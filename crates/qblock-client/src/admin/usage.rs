@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join;
+use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::VolumeTraffic;
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeActivity, VolumeUsage};
-use qblock_protocol::{ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId};
+use qblock_protocol::{
+    ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId, compute_device_bytes,
+};
 use qblock_quorum::CallError;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
@@ -31,9 +33,9 @@ pub struct UsageReport {
 pub struct UsageSummary {
     pub name: String,
     pub size_bytes: u64,
-    /// Blocks written since the latest snapshot or revert.
+    /// The volume's own blocks that its current content uses.
     pub exclusive_bytes: u64,
-    /// Blocks in the volume's sealed layers.
+    /// Blocks that only its snapshots use, and which deleting them all would free.
     pub snapshot_bytes: u64,
     /// Blocks in the layers of other volumes on which this clone is based.
     pub shared_bytes: u64,
@@ -94,12 +96,20 @@ impl Admin {
                 }
             }
         };
-        let ((), traffic) = join(sample_nodes, self.measure_traffic(interval)).await;
+        let ((), traffic, retained_bytes) = join3(
+            sample_nodes,
+            self.measure_traffic(interval),
+            self.measure_retained_bytes(volume_id),
+        )
+        .await;
         unreachable_nodes.sort();
         let state = self.cluster.state();
         let volumes = (state.iter_volumes())
             .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
-            .map(|volume| summarize_usage(&state, volume, &totals, traffic.get(&volume.name)));
+            .map(|volume| {
+                let retained_bytes = retained_bytes.get(&volume.volume_id).copied().unwrap_or(0);
+                summarize_usage(&state, volume, &totals, retained_bytes, traffic.get(&volume.name))
+            });
         Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes })
     }
 
@@ -184,6 +194,7 @@ fn summarize_usage(
     state: &ClusterState,
     volume: &VolumeEntry,
     totals: &BTreeMap<VolumeId, Totals>,
+    retained_bytes: u64,
     traffic: Option<&VolumeTraffic>,
 ) -> UsageSummary {
     let no_totals = Totals::default();
@@ -205,11 +216,14 @@ fn summarize_usage(
     let compute_mean_seconds = |get_microseconds: fn(&VolumeTraffic) -> u64| {
         traffic.map(|sum| get_microseconds(sum) as f64 / 1e6 / sum.request_count as f64)
     };
+    // The scan and the counters are from different moments.
+    let snapshot_bytes =
+        sum_layers(volume, &|layer_id| layer_id < volume.head_layer_id).min(retained_bytes);
     UsageSummary {
         name: volume.name.clone(),
-        size_bytes: volume.size_bytes,
-        exclusive_bytes: sum_layers(volume, &|layer_id| layer_id >= volume.head_layer_id),
-        snapshot_bytes: sum_layers(volume, &|layer_id| layer_id < volume.head_layer_id),
+        size_bytes: compute_device_bytes(volume.size_bytes),
+        exclusive_bytes: sum_layers(volume, &|_| true) - snapshot_bytes,
+        snapshot_bytes,
         shared_bytes,
         growth_bytes_per_second: growth_bytes / REPLICA_COUNT as f64,
         reads_per_second: reads,

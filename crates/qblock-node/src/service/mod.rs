@@ -11,6 +11,7 @@ mod read;
 mod reservation_fence;
 mod retention;
 mod session;
+mod snapshot_usage;
 mod space_queue;
 mod stage;
 mod state;
@@ -55,6 +56,7 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(inspect::handle_list_copies)
         .route(inspect::handle_locate_block)
         .route(inspect::handle_get_node_report)
+        .route(snapshot_usage::handle_measure_snapshots)
         .route(inspect::handle_get_volume_usage);
     membership::add_routes(repair::add_routes(rows::add_routes(router)))
 }

@@ -1,15 +1,22 @@
 //! Messages that report what one node holds. None of them is a vote or changes a record.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::control::NodeReport;
-use crate::{BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeId, define_methods};
+use crate::{
+    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeEntry, VolumeId,
+    define_methods,
+};
 
 define_methods! {
     220: ListCopies => CopyPage, [Admin, Node];
     221: LocateBlock => Vec<CopyReport>, [Admin];
     222: GetNodeReport => NodeReport, [Admin, Controller, Monitor];
     223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller, Monitor];
+    224: MeasureSnapshots => SnapshotUsagePage, [Admin, Monitor];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,4 +103,29 @@ pub struct VolumeActivity {
     pub read_bytes: u64,
     pub write_count: u64,
     pub written_bytes: u64,
+}
+
+/// Scans the entries of `volumes`, in order, for the required copies that only snapshots can see.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MeasureSnapshots {
+    /// The caller's entries, because the node may not know the latest snapshot yet.
+    pub volumes: Vec<Arc<VolumeEntry>>,
+    /// The scan of the first volume starts above this block.
+    pub after: Option<BlockIndex>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SnapshotUsagePage {
+    /// One for each volume that the scan has reached.
+    pub usages: Vec<SnapshotUsage>,
+    /// The next request's `after`, if the scan of the last of them is unfinished.
+    pub next: Option<BlockIndex>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotUsage {
+    /// Size of the copies that a snapshot sees and the head does not.
+    pub retained_bytes: u64,
+    /// The part that only one snapshot sees, by that snapshot's layer.
+    pub exclusive_bytes: BTreeMap<LayerId, u64>,
 }

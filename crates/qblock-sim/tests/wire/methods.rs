@@ -60,7 +60,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         PrepareRebuild, RestoreState, RemoveController;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
     rows: GrantRows, RequestRows;
-    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage;
+    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies;
     relay: PollRelay, DeliverPacket;

@@ -1,7 +1,7 @@
 //! `qblock snapshot`.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, slice};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
@@ -22,7 +22,7 @@ pub enum Command {
         #[arg(value_name = "NAME@SNAPSHOT")]
         name: SnapshotName,
     },
-    /// List the snapshots of a volume
+    /// List the snapshots of a volume, and the space that deleting each would free
     List {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -102,12 +102,16 @@ impl fmt::Display for SnapshotName {
 struct SnapshotReport<'a> {
     name: &'a str,
     size_bytes: u64,
+    /// The space that deleting only this snapshot would free; `None` if no node replied.
+    exclusive_bytes: Option<u64>,
     created_unix_seconds: u64,
     clones: Vec<&'a str>,
 }
 
 async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
     let volume = admin.fetch_volume(name).await?;
+    let usage =
+        admin.measure_snapshots(slice::from_ref(&volume)).await.and_then(|mut usages| usages.pop());
     let state = admin.cluster().state();
     let snapshots = volume.snapshots.iter().map(|snapshot| {
         let parent = Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id });
@@ -115,6 +119,8 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
         SnapshotReport {
             name: &snapshot.name,
             size_bytes: compute_device_bytes(snapshot.size_bytes),
+            exclusive_bytes: (usage.as_ref())
+                .map(|usage| usage.exclusive_bytes.get(&snapshot.layer_id).copied().unwrap_or(0)),
             created_unix_seconds: snapshot.created_unix_seconds,
             clones: clones.map(|clone| clone.name.as_str()).collect(),
         }
@@ -124,10 +130,11 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
             [
                 snapshot.name.into(),
                 format_size(snapshot.size_bytes),
+                snapshot.exclusive_bytes.map_or("unknown".into(), format_size),
                 format_timestamp(snapshot.created_unix_seconds),
                 snapshot.clones.len().to_string(),
             ]
         });
-        format_table(["NAME", "SIZE", "CREATED", "CLONES"], rows)
+        format_table(["NAME", "SIZE", "DELETION FREES", "CREATED", "CLONES"], rows)
     })
 }

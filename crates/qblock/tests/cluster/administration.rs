@@ -40,7 +40,7 @@ fn keeps_snapshot_content_through_clone_and_revert() {
     assert_eq!(cluster.run_json("snapshot list golden")[0]["clones"], json!(["desk"]));
     assert_eq!(cluster.wait_until_replicated()["block_count"], 48);
     let usage = &cluster.run_json("volume usage --interval 10ms")["volumes"][0];
-    assert_eq!([&usage["exclusive_bytes"], &usage["snapshot_bytes"]], [MIB, 2 * MIB]);
+    assert_eq!([&usage["exclusive_bytes"], &usage["snapshot_bytes"]], [2 * MIB, MIB]);
     let usage = &cluster.run_json("volume usage desk --interval 10ms")["volumes"][0];
     assert_eq!([&usage["exclusive_bytes"], &usage["shared_bytes"]], [0, 2 * MIB]);
     let in_snapshot = cluster.run_json("block locate golden@v1 0");

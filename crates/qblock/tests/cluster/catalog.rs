@@ -1,11 +1,11 @@
-//! Open volumes, locks, sizes and the log of administrative changes, through NBD and the commands.
+//! Open volumes, locks, sizes, usage, pools and the log of administrative changes, through NBD and the commands.
 
 use std::fs;
 
 use qblock::launcher::Signal;
 use serde_json::json;
 
-use crate::support::{TestCluster, generate_data};
+use crate::support::{MIB, TestCluster, generate_data, wait_until};
 
 #[test]
 fn protects_volume_of_reading_guest_and_locks_its_gateway_across_restart() {
@@ -80,4 +80,108 @@ fn never_reports_volume_as_missing_after_controllers_have_lost_their_disks() {
     for command in ["volume list", "volume info disk", "snapshot create disk@base", "pool list"] {
         cluster.assert_fails(command, "not ready");
     }
+}
+
+#[test]
+fn counts_under_snapshots_only_blocks_that_their_deletion_frees() {
+    let cluster = TestCluster::start("--nodes 4 --quota 128MiB");
+    let volume = cluster.create_volume("disk", "32MiB");
+    volume.write_all(0, &generate_data(1, 24 * MIB));
+    cluster.run("snapshot create disk@first");
+    volume.write_all(0, &generate_data(2, MIB));
+    cluster.run("snapshot create disk@second");
+    volume.write_all(0, &generate_data(3, 3 * MIB));
+    volume.trim(23 * MIB, MIB).unwrap();
+    let wait_for_usage = |expected_mib: [usize; 2]| {
+        let measure_usage =
+            || cluster.run_json("volume usage disk --interval 10ms")["volumes"][0].take();
+        wait_until(measure_usage, |usage| {
+            [&usage["exclusive_bytes"], &usage["snapshot_bytes"]]
+                == expected_mib.map(|size| size * MIB)
+        });
+    };
+    let list_freed_bytes = || {
+        let snapshots = cluster.run_json("snapshot list disk");
+        Vec::from_iter(
+            snapshots.as_array().unwrap().iter().map(|row| row["exclusive_bytes"].clone()),
+        )
+    };
+
+    cluster.wait_until_replicated();
+    wait_for_usage([23, 5]);
+    assert_eq!(list_freed_bytes(), [MIB, MIB]);
+    cluster.run("snapshot delete disk@second --yes");
+    wait_for_usage([23, 4]);
+    assert_eq!(list_freed_bytes(), [4 * MIB]);
+    cluster.run("snapshot delete disk@first --yes");
+    wait_for_usage([23, 0]);
+}
+
+#[test]
+fn stops_runaway_guest_at_quota_of_its_pool_while_another_pool_keeps_writing() {
+    let cluster = TestCluster::start("--nodes 3 --quota 256MiB");
+    cluster.run("pool create render --quota 8MiB");
+    cluster.run("pool create office --quota 1GiB");
+    cluster.run("volume create runaway --size 1GiB --pool render");
+    cluster.run("volume create desk --size 1GiB --pool office");
+    let [runaway, desk] = ["runaway", "desk"].map(|name| cluster.open_volume(0, name));
+    let (data, mut written_bytes) = (generate_data(1, MIB), 0);
+
+    let write_new_blocks = || {
+        desk.write_all(written_bytes, &data);
+        let result = runaway.write(written_bytes, &data);
+        written_bytes += if result.is_ok() { MIB } else { 0 };
+        result.err().map(|error| error.to_string()).unwrap_or_default()
+    };
+    let error = wait_until(write_new_blocks, |error| !error.is_empty());
+
+    assert!(error.contains("\"render\"") && error.contains("quota_bytes=8388608"), "error={error}");
+    assert!(written_bytes >= 7 * MIB, "written_bytes={written_bytes}");
+    let pools = cluster.run_json("pool list");
+    assert_eq!([&pools[0]["is_full"], &pools[1]["is_full"]], [false, true]);
+    // A request that overwrites and extends is refused as a whole.
+    runaway.write(written_bytes - MIB, &generate_data(2, 2 * MIB)).unwrap_err();
+    runaway.assert_content(written_bytes - MIB, &[&data[..], &[0; MIB]].concat());
+    runaway.write_all(0, &generate_data(3, MIB));
+    desk.write_all(written_bytes + MIB, &data);
+    runaway.trim(0, written_bytes).unwrap();
+    wait_until(|| runaway.write(0, &data).is_ok(), |&is_written| is_written);
+}
+
+#[test]
+fn names_cause_of_each_refused_pool_limit_and_rename_value() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("pool create office");
+    cluster.run("volume create disk --size 1MiB");
+    cluster.run("snapshot create disk@base");
+    cluster.run("volume clone disk@base clone --pool office");
+    cluster.run("volume set clone --max-iops 100 --max-bandwidth 1MiB/s");
+    cluster.run("volume set clone --max-iops 0");
+    let info = cluster.run_json("volume info clone");
+    assert_eq!(
+        json!([info["pool"], info["max_iops"], info["max_bandwidth"]]),
+        json!(["office", null, MIB])
+    );
+
+    for (command, expected_text) in [
+        ("pool create office", "already exists"),
+        ("pool create a/b", "contains '@' or '/'"),
+        ("pool create other --quota 100", "add a unit"),
+        ("pool set office --quota much", "expected a size"),
+        ("pool set missing --quota 1GiB", "no pool is named"),
+        ("pool delete office", "still has volume \"clone\""),
+        ("volume create other --size 1MiB --pool missing", "no pool is named"),
+        ("volume clone disk@base other --pool missing", "no pool is named"),
+        ("volume set disk", "--max-iops"),
+        ("volume set disk --max-iops 1.5", "--max-iops"),
+        ("volume set disk --max-bandwidth 100", "add a unit"),
+        ("volume set disk --pool missing", "no pool is named"),
+        ("volume rename disk clone", "already exists"),
+        ("volume rename disk a@b", "contains '@' or '/'"),
+        ("volume unlock missing", "no volume is named"),
+    ] {
+        cluster.assert_fails(command, expected_text);
+    }
+    cluster.run("volume set clone --no-pool");
+    cluster.run("pool delete office");
 }

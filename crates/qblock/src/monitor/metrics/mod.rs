@@ -191,7 +191,11 @@ impl Metrics {
             "Size of the head layer",
             volume.exclusive_bytes as f64,
         );
-        add_gauge("volume_snapshot_bytes", "Size of sealed layers", volume.snapshot_bytes as f64);
+        add_gauge(
+            "volume_snapshot_bytes",
+            "Size of the blocks that only snapshots use",
+            volume.snapshot_bytes as f64,
+        );
         add_gauge("volume_growth_bytes_per_second", "Net growth", volume.growth_bytes_per_second);
         add_gauge("volume_reads_per_second", "Reads that reach nodes", volume.reads_per_second);
         add_gauge("volume_writes_per_second", "Writes that reach nodes", volume.writes_per_second);
