@@ -107,7 +107,11 @@ def build_tests(mutants: list[Mutant]) -> dict[str, str]:
     command = ["cargo", "test", "--no-run", "--message-format=json-render-diagnostics"]
     for suite in sorted({mutant.test.split()[0] for mutant in mutants}):
         crate, target = suite.split("/")
-        command += ["--package", f"qblock-{crate}", "--test", target]
+        command += ["--package", f"qblock-{crate}"]
+        if target != "lib":
+            command += ["--test", target]
+        elif "--lib" not in command:
+            command.append("--lib")
     command += ["--target-dir", str(TARGET_DIRECTORY)]
     build = subprocess.run(
         command, cwd=COPY_DIRECTORY, stdout=subprocess.PIPE, text=True, check=False
@@ -118,7 +122,8 @@ def build_tests(mutants: list[Mutant]) -> dict[str, str]:
     for message in map(json.loads, build.stdout.splitlines()):
         if message.get("executable"):
             crate = Path(message["manifest_path"]).parent.name.removeprefix("qblock-")
-            executables[f"{crate}/{message['target']['name']}"] = message["executable"]
+            target = "lib" if "lib" in message["target"]["kind"] else message["target"]["name"]
+            executables[f"{crate}/{target}"] = message["executable"]
     return executables
 
 

@@ -31,8 +31,6 @@ pub struct ClientConfig {
     pub third_reservation_timeout: Duration,
     /// The same for a member that is out of space. It may never repair the blocks that it misses.
     pub exhausted_member_timeout: Duration,
-    /// Size of a node's overwrite share, in blocks.
-    pub reserve_share_blocks: u32,
     /// Smallest number of credits requested from a node that receives writes.
     pub min_credit_count: u32,
     /// Interval at which credits beyond the recent demand are returned.
@@ -59,7 +57,6 @@ impl Default for ClientConfig {
             space_timeout: SPACE_TIMEOUT,
             third_reservation_timeout: Duration::from_millis(20),
             exhausted_member_timeout: Duration::from_secs(2),
-            reserve_share_blocks: 32,
             min_credit_count: 8,
             credit_return_interval: Duration::from_secs(2),
             detach_delay: Duration::from_secs(30),

@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::read::ReadCache;
-use crate::write::{CreditLedger, MissedDiscards, ReserveShares, VersionCache};
+use crate::write::{NodeSpaces, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
 pub(crate) struct ClientContext {
@@ -19,9 +19,7 @@ pub(crate) struct ClientContext {
     pub holder: Holder,
     /// Notified when the controllers' record of the open volumes may be outdated.
     pub open_volumes_changed: Notify,
-    pub credits: Rc<CreditLedger>,
-    pub shares: ReserveShares,
-    pub missed_discards: MissedDiscards,
+    pub spaces: Rc<NodeSpaces>,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
     pub counters: RefCell<ClientCounters>,
@@ -32,9 +30,7 @@ impl ClientContext {
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             open_volumes_changed: Notify::new(),
-            credits: CreditLedger::new(Rc::clone(&cluster), &config),
-            shares: ReserveShares::new(&config),
-            missed_discards: MissedDiscards::default(),
+            spaces: NodeSpaces::new(Rc::clone(&cluster), &config),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),
             counters: RefCell::default(),

@@ -73,7 +73,7 @@ fn get_remedy(shortage: &Shortage) -> &'static str {
         Shortage::RowGrant { .. } => {
             "if the node is down, start it or remove it; otherwise add nodes"
         }
-        Shortage::Buffers => "check the node's disk",
+        Shortage::InFlight { .. } | Shortage::Buffers => "check the node's disk",
     }
 }
 

@@ -67,9 +67,4 @@ impl NodeConfig {
             max_transfer_bytes_per_second: 1 << 30,
         }
     }
-
-    /// Returns the time within which connected nodes resolve the pending records of a failed client.
-    pub(crate) fn get_resolution_period(&self) -> Duration {
-        2 * (self.pending_timeout + self.retry_delay)
-    }
 }

@@ -22,13 +22,14 @@ use crate::NodeConfig;
 use crate::journal::{Change, Journal};
 use crate::membership::{Membership, MetadataChange};
 use crate::pacer::Pacer;
+use crate::pending_limits::PendingLimits;
 use crate::reclamation::Reclamation;
 use crate::repair::Repair;
 use crate::repair_debt::DebtLimiter;
 use crate::replica::Replica;
 use crate::report::SpaceRefusal;
 use crate::rows::Rows;
-use crate::service::{CopyFetches, Retention, SessionRegistry};
+use crate::service::{CopyFetches, WriteAdmission};
 
 pub(crate) struct NodeContext {
     pub replica: Rc<Replica>,
@@ -36,8 +37,8 @@ pub(crate) struct NodeContext {
     pub pacer: Pacer,
     pub grantor: Rc<RefCell<WindowGrantor>>,
     pub debt: RefCell<DebtLimiter>,
-    pub sessions: SessionRegistry,
-    pub retention: Retention,
+    pub admission: WriteAdmission,
+    pub pending_limits: PendingLimits,
     pub rows: Rows,
     pub reclamation: Reclamation,
     pub copy_fetches: CopyFetches,
@@ -72,11 +73,11 @@ impl NodeContext {
                 replica.store.clone(),
                 replica.identity.clone(),
             ),
-            retention: Retention::default(),
+            pending_limits: PendingLimits::new(replica.clone()),
             rows: Rows::default(),
             grantor: Rc::default(),
             debt: RefCell::default(),
-            sessions: SessionRegistry::default(),
+            admission: WriteAdmission::new(replica.clone()),
             reclamation: Reclamation::default(),
             copy_fetches: CopyFetches::default(),
             repair: Repair::default(),
@@ -95,6 +96,11 @@ impl NodeContext {
 
     fn handle_state_update(&self, update: &StateUpdate) {
         self.journal.append_state(update);
+        self.pending_limits.handle_state_update(update);
+        if !update.groups.is_empty() {
+            // Leaving a group ends the refunds of the rows that were spent until then.
+            self.admission.spend_held_rows(Duration::ZERO);
+        }
         if let Some(settings) = &update.settings {
             self.store.set_limits(&settings.value);
             self.events.demotion_needed.notify_one();

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use bytes::Bytes;
-use qblock_protocol::message::block::FenceReservations;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupId, NodeId, Revision, StateUpdate, StateUpdateV1, VolumeId,
+    AttachEpoch, ClusterState, GroupId, Member, NodeId, Revision, StateUpdate, StateUpdateV1,
+    VolumeId,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, Store};
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use crate::NodeError;
 use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
+use crate::pending_limits::{LimitChange, LimitLedger};
 use crate::rows::{LedgerChange, RowLedger};
 
 const JOURNAL_FORMAT_VERSION: u32 = 2;
@@ -32,8 +33,8 @@ enum Item<S, C, D> {
 }
 
 type OwnedItem = Item<StateUpdate, Contents, Change>;
-/// An item of format version 1. Its `Contents` and `Change` are valid in the current version.
-type ItemV1 = Item<StateUpdateV1, Contents, Change>;
+/// An item of format version 1. Its `Change` is valid in the current version.
+type ItemV1 = Item<StateUpdateV1, ContentsV1, Change>;
 type BorrowedItem<'a> = Item<&'a StateUpdate, &'a Contents, &'a Change>;
 
 #[derive(Serialize, Deserialize)]
@@ -49,9 +50,10 @@ pub(crate) enum Change {
         volume_id: VolumeId,
         merged_layer_count: u32,
     },
-    /// Upper bound of the slots that are retained, or reserved for writes (R15).
-    ReservationBound(u32),
-    ReservationFence(FenceReservations),
+    /// See [`LimitLedger::inherited_slots`].
+    InheritedSlots(u32),
+    /// Only format version 1 has it. It refused requests of an earlier wire format.
+    ReservationFence(Member, u64),
     Rows(LedgerChange),
     /// See [`Floors::set_default`].
     DefaultFloor {
@@ -59,6 +61,7 @@ pub(crate) enum Change {
         floor: AttachEpoch,
         exceptions: Option<GroupFloors>,
     },
+    Limits(LimitChange),
 }
 
 /// Everything in the journal except the cluster state.
@@ -67,11 +70,27 @@ struct Contents {
     floors: Floors,
     swept_layer_counts: BTreeMap<VolumeId, u32>,
     membership: Metadata,
-    reservation_bound: u32,
-    reservation_fences: BTreeMap<NodeId, FenceReservations>,
+    limit_ledger: LimitLedger,
     /// A snapshot has it as the changes that follow the contents.
     #[serde(skip)]
     row_ledger: RowLedger,
+}
+
+#[derive(Deserialize)]
+struct ContentsV1 {
+    floors: Floors,
+    swept_layer_counts: BTreeMap<VolumeId, u32>,
+    membership: Metadata,
+    reservation_bound: u32,
+    _reservation_fences: BTreeMap<NodeId, (Member, u64)>,
+}
+
+impl From<ContentsV1> for Contents {
+    fn from(contents: ContentsV1) -> Self {
+        let ContentsV1 { floors, swept_layer_counts, membership, reservation_bound, .. } = contents;
+        let limit_ledger = LimitLedger { inherited_slots: reservation_bound, ..Default::default() };
+        Self { floors, swept_layer_counts, membership, limit_ledger, ..Self::default() }
+    }
 }
 
 impl Contents {
@@ -94,10 +113,9 @@ impl Contents {
             Change::SweptLayers { volume_id, merged_layer_count } => {
                 self.swept_layer_counts.insert(volume_id, merged_layer_count);
             }
-            Change::ReservationBound(slot_count) => self.reservation_bound = slot_count,
-            Change::ReservationFence(fence) => {
-                self.reservation_fences.insert(fence.member.node_id, fence);
-            }
+            Change::InheritedSlots(slot_count) => self.limit_ledger.inherited_slots = slot_count,
+            Change::ReservationFence(..) => {}
+            Change::Limits(change) => self.limit_ledger.apply_change(change),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -177,12 +195,8 @@ impl Journal {
         self.contents.borrow().swept_layer_counts.get(&volume_id).copied().unwrap_or_default()
     }
 
-    pub fn get_reservation_bound(&self) -> u32 {
-        self.contents.borrow().reservation_bound
-    }
-
-    pub fn get_reservation_fence(&self, node_id: NodeId) -> Option<FenceReservations> {
-        self.contents.borrow().reservation_fences.get(&node_id).copied()
+    pub fn limit_ledger(&self) -> Ref<'_, LimitLedger> {
+        Ref::map(self.contents.borrow(), |contents| &contents.limit_ledger)
     }
 
     /// Applies `change` and queues it.
@@ -251,7 +265,7 @@ fn decode_item(stored_version: u32, bytes: &[u8]) -> postcard::Result<(OwnedItem
     let (item, remainder) = postcard::take_from_bytes::<ItemV1>(bytes)?;
     let item = match item {
         Item::State(update) => Item::State(update.into()),
-        Item::Contents(contents) => Item::Contents(contents),
+        Item::Contents(contents) => Item::Contents(contents.into()),
         Item::Change(change) => Item::Change(change),
     };
     Ok((item, remainder))
@@ -268,16 +282,17 @@ fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
 
 #[cfg(test)]
 mod tests {
+    use qblock_protocol::message::pending_limit::PendingLimit;
     use qblock_protocol::message::rows::{RowAccount, RowGrant};
     use qblock_protocol::message::session::LogPosition;
-    use qblock_protocol::{Incarnation, Member, ReservationEpoch};
+    use qblock_protocol::{Incarnation, Member};
     use qblock_store::RecoveryOutcome;
 
     use super::{
-        AttachEpoch, Bytes, Change, ClusterState, FenceReservations, GroupId, Journal,
-        LedgerChange, LogSequence, MetadataChange, NodeError, NodeId, Recovery, Revision,
-        StateUpdate, VolumeId,
+        AttachEpoch, Bytes, Change, ClusterState, GroupId, Journal, LedgerChange, LimitChange,
+        LogSequence, MetadataChange, NodeError, NodeId, Recovery, Revision, StateUpdate, VolumeId,
     };
+    use crate::pending_limits::{HeldLimit, IssuedLimit};
     use crate::rows::HeldGrant;
 
     const VOLUME_ID: VolumeId = VolumeId::new(7);
@@ -290,8 +305,10 @@ mod tests {
         2, 1, 7, 8, 9,             // floor
         2, 2, 7, 3,                // swept layers
         2, 0, 1, 4, 5, 6,          // boot
-        2, 3, 40,                  // reservation bound
-        2, 4, 2, 3, 11,            // reservation fence
+        2, 3, 40,                  // inherited slots
+        2, 7, 0, 2, 3, 2, 3, 11, 16, 5, 1, // held limit
+        2, 7, 1, 2, 3, 2, 3, 11, 5, 17, // issued limit
+        2, 7, 2, 9,                // removal of an issued limit
         2, 6, 7, 10, 1, 1, 8, 9,   // default floor with one exception
         2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
@@ -308,7 +325,8 @@ mod tests {
         1, 1, 7, 1, 8, 9,          // floors
         1, 7, 3,                   // swept layers
         0, 1, 4, 5, 6, 0, 0,       // membership
-        40, 1, 2, 2, 3, 11,        // reservation bound and fences
+        1, 2, 2, 3, 2, 3, 11, 16, 5, 1, // held limits
+        1, 2, 2, 3, 2, 3, 11, 5, 17, 40, // issued limits and inherited slots
         2, 6, 7, 10, 0,            // default floor
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 3, 1, 2, 15,         // unconfirmed rows
@@ -333,10 +351,16 @@ mod tests {
         journal.append(Change::SweptLayers { volume_id: VOLUME_ID, merged_layer_count: 3 });
         let boot = LogPosition { boot_count: 4, sequence: 5, boot_id: 6 };
         journal.append(Change::Membership(MetadataChange::AddBoot(boot)));
-        journal.append(Change::ReservationBound(40));
+        journal.append(Change::InheritedSlots(40));
         let member = Member { node_id: NodeId::new(2), incarnation: Incarnation::new(3) };
-        let epoch = ReservationEpoch::new(11);
-        journal.append(Change::ReservationFence(FenceReservations { member, epoch }));
+        let (grantor, grantee, revision) = (member, member, Revision::new(5));
+        let limit = PendingLimit { version_count: 16, revision };
+        let held = HeldLimit { grantor, grantee, sequence: 11, limit, is_suspended: true };
+        journal.append(Change::Limits(LimitChange::SetHeld(held)));
+        let issued =
+            IssuedLimit { grantor, grantee, expected_sequence: 11, revision, retained_slots: 17 };
+        journal.append(Change::Limits(LimitChange::SetIssued(issued)));
+        journal.append(Change::Limits(LimitChange::RemoveIssued(NodeId::new(9))));
         let (floor, exceptions) = (FLOOR.next(), Some([(GROUP_ID, FLOOR)].into()));
         journal.append(Change::DefaultFloor { volume_id: VOLUME_ID, floor, exceptions });
         let account = RowAccount { grantor: member, holder: member, account_id: 12 };
@@ -383,6 +407,7 @@ mod tests {
         assert_eq!(journal.get_floor(VOLUME_ID, GROUP_ID), FLOOR);
         assert_eq!(journal.get_floor(VOLUME_ID, GroupId::ZERO), FLOOR.next());
         assert_eq!(journal.get_swept_layer_count(VOLUME_ID), 3);
+        assert_eq!(journal.limit_ledger().inherited_slots, 40);
     }
 
     #[test]

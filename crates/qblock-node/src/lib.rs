@@ -17,6 +17,7 @@ mod log;
 mod membership;
 mod node;
 mod pacer;
+mod pending_limits;
 mod reclamation;
 mod repair;
 mod repair_debt;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use qblock_disk::{Disk, WatchedDisk};
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::rows::RowGrant;
-use qblock_protocol::{AttachEpoch, GroupId, Member, NodeId, VolumeId};
+use qblock_protocol::{AttachEpoch, GroupEntry, GroupId, Member, NodeId, VolumeId};
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{Listener, Network, RelayNetwork};
 use qblock_store::Store;
@@ -44,7 +44,6 @@ impl Node {
         let node = NodeContext::new(config, store, cluster, journal);
         node.restore_row_ledger();
         membership::start(&node, &recovery).await?;
-        node.restore_retained_slots();
         Ok(Self(node, network, disk))
     }
 
@@ -54,8 +53,7 @@ impl Node {
         let node = &self.0;
         let mut tasks = JoinSet::new();
         tasks.spawn_local(self.clone().serve_requests(listener));
-        tasks.spawn_local(service::run_session_expiry(node.clone()));
-        tasks.spawn_local(service::run_retention(node.clone()));
+        tasks.spawn_local(run_write_admission(node.clone()));
         tasks.spawn_local(service::run_floor_merging(node.clone()));
         tasks.spawn_local(rows::run_row_grants(node.clone()));
         tasks.spawn_local(rows::run_row_requests(node.clone()));
@@ -133,12 +131,22 @@ impl Node {
 
     /// Returns the number of reserved slots that back the unspent credits of open connections.
     pub fn count_credits(&self) -> u32 {
-        self.0.sessions.count_credits()
+        self.0.admission.count_credits()
     }
 
     /// Returns the rows that a partner has granted to this node, and how many of them it has spent.
     pub fn get_held_grant(&self, grantor_id: NodeId) -> Option<RowGrant> {
         self.0.get_held_grant(grantor_id)
+    }
+
+    /// Returns the rows of a partner's grant that are neither spent nor claimed by a write.
+    pub fn count_unclaimed_rows(&self, grantor: Member) -> u32 {
+        self.0.count_unclaimed_rows(grantor)
+    }
+
+    /// Returns the limit that `grantor` has set on this node's unreplicated versions, for `group`.
+    pub fn get_pending_limit(&self, grantor: Member, group: &GroupEntry) -> u32 {
+        self.0.pending_limits.get_held_limit(grantor, group)
     }
 
     pub fn get_counters(&self) -> NodeCounters {
@@ -149,6 +157,12 @@ impl Node {
     pub fn get_report(&self) -> NodeReport {
         self.0.create_report()
     }
+}
+
+async fn run_write_admission(node: Rc<NodeContext>) {
+    let list_partners = || node.count_shared_groups().into_keys().collect();
+    let release_rows = |row_count| node.add_unconfirmed_rows(None, row_count);
+    tokio::join!(biased; node.admission.run_expiry(), node.pending_limits.run(list_partners, release_rows));
 }
 
 async fn release_idle_memory(node: Rc<NodeContext>) {

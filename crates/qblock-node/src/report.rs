@@ -146,7 +146,7 @@ impl NodeContext {
             repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
             is_out_of_space: self.is_out_of_space(),
             wait_reasons: (self.describe_repair_wait().into_iter())
-                .chain(self.describe_retention_wait())
+                .chain(self.pending_limits.describe_wait())
                 .chain(self.describe_depleted_grant())
                 .chain(self.describe_large_table())
                 .chain(self.describe_insufficient_quota())

@@ -63,6 +63,4 @@ define_identifiers! {
     AttachEpoch(u32);
     /// Version of the cluster state. The controllers increment it with each change.
     Revision(u64);
-    /// Counter of one node that rises whenever some of its reservations end without their accepts.
-    ReservationEpoch(u64);
 }

@@ -23,7 +23,7 @@ pub use geometry::{
 };
 pub use identifier::{
     AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,
-    ReservationEpoch, Revision, StripeIndex, VolumeId,
+    Revision, StripeIndex, VolumeId,
 };
 pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};

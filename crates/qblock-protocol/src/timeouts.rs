@@ -6,6 +6,14 @@ use std::time::Duration;
 
 /// Longest delay between two attempts of an operation.
 pub const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Longest delay between two attempts of a write whose space is held by work in flight.
+pub const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Time after which a node assumes that a write which waited for space has ended.
+pub const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Time for which a write waits for space that no node expects to free.
+pub const MIN_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Time after which a node reports that it is full, although a write still waits for its space.
+pub const FAILING_WRITE_AGE: Duration = Duration::from_secs(15);
 /// Age at which a node resolves a pending record itself.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Age at which a node revokes credits that are recalled, or spent without a request.
@@ -47,3 +55,8 @@ const _: () = assert!(is_ascending(&[MAX_RETRY_DELAY, PENDING_TIMEOUT]));
 // A request outlasts a dead connection, and a lack of space is not reported as an I/O error.
 const _: () =
     assert!(is_ascending(&[CALL_TIMEOUT, DEAD_PEER_TIMEOUT, SPACE_TIMEOUT, QUORUM_TIMEOUT]));
+// A write that waits for space keeps its precedence between its attempts.
+const _: () = assert!(is_ascending(&[SPACE_POLL_INTERVAL, MAX_RETRY_DELAY, REPETITION_TIMEOUT]));
+// A discard whose marks were lost frees its slots, and the status shows a full node, before `ENOSPC`.
+const _: () =
+    assert!(is_ascending(&[PENDING_TIMEOUT, MIN_SPACE_TIMEOUT, FAILING_WRITE_AGE, SPACE_TIMEOUT]));

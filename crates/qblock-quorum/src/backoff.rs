@@ -21,10 +21,16 @@ impl Backoff {
         Self { deadline: Instant::now() + timeout, delay: INITIAL_DELAY, random }
     }
 
-    /// Sleeps before the next attempt. Returns `false` if the deadline has passed.
-    pub async fn wait_for_retry(&mut self) -> bool {
+    /// Returns the delay before the next attempt, whatever the deadline.
+    pub fn next_delay(&mut self) -> Duration {
         let delay = self.delay.mul_f64(self.random.random_range(0.5..1.0));
         self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+        delay
+    }
+
+    /// Sleeps before the next attempt. Returns `false` if the deadline has passed.
+    pub async fn wait_for_retry(&mut self) -> bool {
+        let delay = self.next_delay();
         sleep_until(self.deadline.min(Instant::now() + delay)).await;
         Instant::now() < self.deadline
     }

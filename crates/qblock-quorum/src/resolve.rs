@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, CommitMark, Prepare, Proposal, ReadCopy, WriteReply,
 };
+use qblock_protocol::message::pending_limit::{LimitSuspension, SuspendPendingLimit};
 use qblock_protocol::proposer::Tally;
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, Content, GroupEpoch, Member, NodeId, PageMask, Pages,
@@ -17,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::{Cluster, QuorumError, VoteContext, Votes};
 
-/// Time after which a write-back stops waiting for a majority that needs no write-back share.
+/// Time after which a write-back stops waiting for a majority that needs no retained slot.
 const SHARE_DELAY: Duration = Duration::from_millis(250);
 
 /// A record that is committed under `ballot`.
@@ -110,13 +111,15 @@ impl Cluster {
         }
 
         let mode = if is_replicated { AcceptMode::Replicated } else { AcceptMode::Unconditional };
-        let request_accepts = async |admission| {
+        let request_accepts = async |suspensions: &[(Member, LimitSuspension)]| {
             let mut votes = Votes::new(self, header);
             for voter in context.group.iter_voters() {
                 let content = pages
                     .clone()
                     .filter(|_| !is_holder(voter))
                     .map_or(Content::Omitted, Content::Block);
+                let admission = (suspensions.iter().find(|(grantor, _)| *grantor == voter))
+                    .map_or(Admission::Repair, |&(_, suspension)| Admission::WriteBack(suspension));
                 let (committed_ballot, stored_epoch) = (None, Some(header.group_epoch));
                 let proposals =
                     vec![Proposal { key, ballot, record, content, committed_ballot, stored_epoch }];
@@ -128,26 +131,42 @@ impl Cluster {
             };
             votes.collect_majority(key, get_result).await.map(drop)
         };
-        // A full member never regains the slots of its write-back share by itself, so it spends
-        // them only if no majority accepts otherwise.
-        let mut result = None;
-        if is_replicated {
-            result = Some(request_accepts(Admission::Repair).await);
-        } else if pages.is_some() {
-            result = timeout(SHARE_DELAY, request_accepts(Admission::Repair)).await.ok();
-        }
-        match result {
-            None
-            | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. })) => {
-                request_accepts(Admission::WriteBack).await?;
+        // A full member never regains its retained slots by itself, so it spends them only if no
+        // majority accepts otherwise.
+        if is_replicated || pages.is_none() {
+            request_accepts(&[]).await?;
+        } else {
+            match timeout(SHARE_DELAY, request_accepts(&[])).await {
+                Err(_)
+                | Ok(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. })) => {
+                    request_accepts(&self.suspend_pending_limits(record, states).await).await?;
+                }
+                Ok(result) => result?,
             }
-            Some(result) => result?,
         }
         for voter in context.group.iter_voters() {
-            let mark = CommitMark { key, ballot, missed_by: None };
+            let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
             self.queue_commit_mark(&context.group, voter.node_id, mark);
         }
         Ok(Resolution { ballot, record, pages })
+    }
+
+    /// Has the member that reports `record` suspend the limit of each member in `states` that lacks
+    /// its payload (R15). Returns those members, each with the proof that lets it use its slots.
+    async fn suspend_pending_limits(
+        self: &Rc<Self>,
+        record: Record,
+        states: &[(Member, BlockState)],
+    ) -> Vec<(Member, LimitSuspension)> {
+        let reporters = states.iter().filter(|(_, state)| state.record == record);
+        let (grantee, _) = *(reporters.max_by_key(|(_, state)| has_payload(state, record)))
+            .expect("the record is the highest in states");
+        let mut suspensions = Vec::new();
+        for &(grantor, _) in states.iter().filter(|(member, _)| *member != grantee) {
+            let reply = self.call_node(grantee.node_id, &SuspendPendingLimit { grantor }).await;
+            suspensions.extend(reply.ok().flatten().map(|suspension| (grantor, suspension)));
+        }
+        suspensions
     }
 
     /// Reads `pages` of `record` from the group's members, first those that hold it in `states`.

@@ -1,57 +1,40 @@
-//! Reservations that nodes grant in advance, and the window of them that the client requests.
+//! The credits of one connection, and what its replies show about the node's free space.
 
-use std::cell::{Cell, RefCell, RefMut};
 use std::mem;
-use std::rc::{Rc, Weak};
-use std::time::Duration;
 
-use qblock_protocol::message::block::{CreditGrant, PollCreditRecall, UpdateCredits};
-use qblock_protocol::{BLOCKS_PER_STRIPE, GroupEntry, NodeId, ReservationEpoch};
-use qblock_quorum::{Cluster, NodeConnection};
-use rustc_hash::FxHashMap;
-use tokio::task::spawn_local;
-use tokio::time::sleep;
-
-use crate::ClientConfig;
+use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
 
 /// The window as a multiple of the peak number of unanswered blocks.
 const WINDOW_FACTOR: u64 = 2;
 const MAX_WINDOW: u64 = 2048;
 
-pub(crate) struct CreditLedger {
-    cluster: Rc<Cluster>,
-    min_credit_count: u32,
-    return_interval: Duration,
-    accounts: RefCell<FxHashMap<NodeId, (NodeConnection, CreditAccount)>>,
-    is_return_scheduled: Cell<bool>,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Fullness {
+    /// No recent reply has shown it.
+    #[default]
+    Unknown,
+    Free,
+    /// The node grants few or no credits.
+    Low,
+    /// The node has refused a block, and has not shown free space since.
+    Exhausted,
 }
 
 /// One request's use of a connection's credits.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct CreditUse {
     pub update: UpdateCredits,
-    /// Whether a credit was spent for each block of the request.
+    /// Whether a credit was spent for each block that needs one.
     pub is_covered: bool,
-    /// Whether the node's latest grant showed that it has free space for new blocks.
-    pub has_free_space: bool,
-    /// The epoch of the credits, if a one-phase write may rely on them.
-    pub epoch: Option<ReservationEpoch>,
+    /// Whether the credits also reserve the other members' rows, which a new key needs (R16).
+    pub has_rows: bool,
     demand_total: u64,
 }
 
-impl CreditUse {
-    /// A node that is nearly full grants less than the window, and less than a stripe.
-    pub fn is_free_space_shown_by(self, grant: &CreditGrant) -> bool {
-        let expected_count = self.update.requested_count.clamp(1, BLOCKS_PER_STRIPE as u32);
-        grant.granted_total >= self.update.spent_total + u64::from(expected_count)
-    }
-}
-
-/// The totals of one connection.
 #[derive(Default)]
-struct CreditAccount {
-    /// The latest grant, with the highest total.
-    grant: CreditGrant,
+pub(super) struct CreditAccount {
+    granted_total: u64,
+    row_total: u64,
     spent_total: u64,
     returned_total: u64,
     /// Blocks that needed space, with or without a credit.
@@ -61,209 +44,110 @@ struct CreditAccount {
     /// The window that the demand in the current interval needs, and that in the previous one.
     window: u32,
     previous_window: u32,
-    has_free_space: bool,
-    is_suspended: bool,
-    is_polling_recall: bool,
+    fullness: Fullness,
 }
 
 impl CreditAccount {
-    fn count_credits(&self) -> u64 {
-        self.grant.granted_total - self.spent_total
+    pub fn count_credits(&self) -> u64 {
+        self.granted_total - self.spent_total
     }
 
-    fn spend_credits(&mut self, block_count: u64, min_window: u32) -> CreditUse {
-        let is_covered = block_count <= self.count_credits();
+    pub fn get_fullness(&self) -> Fullness {
+        self.fullness
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.previous_window == 0 && self.window == 0
+    }
+
+    pub fn spend_credits(&mut self, block_count: u64, min_window: u32) -> CreditUse {
         let attached_count = block_count.min(self.count_credits());
         self.spent_total += attached_count;
         self.demand_total += block_count;
-        if block_count > 0 && !self.is_suspended {
+        if block_count > 0 {
             let demand = (self.demand_total - self.answered_total) * WINDOW_FACTOR;
             self.window = self.window.max(demand.min(MAX_WINDOW) as u32).max(min_window);
         }
-        let requested_count = self.window.max(self.previous_window);
         let update = UpdateCredits {
             spent_total: self.spent_total,
             returned_total: self.returned_total,
             attached_count: attached_count as u32,
-            requested_count,
+            requested_count: self.window.max(self.previous_window),
         };
         CreditUse {
             update,
-            is_covered,
-            has_free_space: self.has_free_space,
-            epoch: None,
+            is_covered: attached_count == block_count,
+            has_rows: self.spent_total <= self.row_total,
             demand_total: self.demand_total,
         }
     }
 
-    fn record_grant(&mut self, credit_use: CreditUse, grant: &CreditGrant) {
-        let granted_total = self.grant.granted_total.max(grant.granted_total);
-        self.grant = CreditGrant { granted_total, ..grant.clone() };
+    /// Applies the reply to the request that carried `credit_use`.
+    pub fn handle_grant(&mut self, credit_use: CreditUse, grant: CreditGrant) {
+        self.granted_total = self.granted_total.max(grant.granted_total);
+        self.row_total = self.row_total.max(grant.row_total);
         self.answered_total = self.answered_total.max(credit_use.demand_total);
-        self.has_free_space = credit_use.is_free_space_shown_by(grant);
+        if credit_use.update.requested_count > 0 {
+            self.fullness = match self.fullness {
+                _ if grant.has_free_space => Fullness::Free,
+                Fullness::Exhausted => Fullness::Exhausted,
+                _ => Fullness::Low,
+            };
+        }
     }
 
-    /// Requests no credits for the rest of the interval. They would take the last free slots from
-    /// this client's own staged writes.
-    fn suspend_credits(&mut self) {
-        (self.is_suspended, self.has_free_space, self.window, self.previous_window) =
-            (true, false, 0, 0);
+    /// Returns the update that gives back all credits, if there are any.
+    pub fn handle_refusal(&mut self) -> Option<CreditUse> {
+        self.fullness = Fullness::Exhausted;
+        self.handle_recall()
     }
 
-    /// Starts a new interval, and returns the result of [`Self::take_excess_credits`].
-    fn end_interval(&mut self) -> Option<CreditUse> {
+    /// Returns the update that gives back all credits, if there are any.
+    pub fn handle_recall(&mut self) -> Option<CreditUse> {
+        (self.window, self.previous_window) = (0, 0);
+        self.return_excess_credits()
+    }
+
+    /// The node did not say in time whether it is still exhausted.
+    pub fn handle_silence(&mut self) {
+        self.fullness = Fullness::Unknown;
+    }
+
+    /// Has the next update free the slots of a request that was never sent.
+    pub fn return_unsent_credits(&mut self, credit_count: u32) {
+        self.returned_total += u64::from(credit_count);
+    }
+
+    /// Starts a new interval, and returns the update that gives back the credits beyond its window.
+    pub fn end_interval(&mut self) -> Option<CreditUse> {
         self.previous_window = mem::take(&mut self.window);
-        self.has_free_space &= self.previous_window > 0;
-        self.is_suspended = false;
-        self.take_excess_credits()
+        if self.is_idle() && self.fullness == Fullness::Free {
+            self.fullness = Fullness::Unknown;
+        }
+        // The reply to the last request can have been lost or dropped together with its grant.
+        let is_grant_unknown = self.is_idle() && self.answered_total < self.demand_total;
+        self.return_excess_credits().or_else(|| is_grant_unknown.then(|| self.spend_credits(0, 0)))
     }
 
-    /// Returns the update that gives back the credits beyond the previous window.
-    fn take_excess_credits(&mut self) -> Option<CreditUse> {
+    fn return_excess_credits(&mut self) -> Option<CreditUse> {
         let excess_count = self.count_credits().saturating_sub(self.previous_window.into());
         self.spent_total += excess_count;
         self.returned_total += excess_count;
-        // The reply to the last request can have been lost or dropped together with its grant.
-        let is_idle = self.previous_window == 0 && !self.is_suspended;
-        let is_grant_unknown = is_idle && self.answered_total < self.demand_total;
-        (excess_count > 0 || is_grant_unknown).then(|| self.spend_credits(0, 0))
-    }
-}
-
-impl CreditLedger {
-    pub fn new(cluster: Rc<Cluster>, config: &ClientConfig) -> Rc<Self> {
-        Rc::new(Self {
-            cluster,
-            min_credit_count: config.min_credit_count,
-            return_interval: config.credit_return_interval,
-            accounts: RefCell::default(),
-            is_return_scheduled: Cell::new(false),
-        })
-    }
-
-    /// Spends up to `block_count` credits. The caller sends the returned update to the node.
-    pub(super) fn spend_credits(
-        self: &Rc<Self>,
-        connection: &NodeConnection,
-        group: &GroupEntry,
-        block_count: usize,
-    ) -> CreditUse {
-        self.schedule_return();
-        let mut accounts = self.accounts.borrow_mut();
-        let create_entry = || (connection.clone(), CreditAccount::default());
-        let entry = accounts.entry(connection.node_id()).or_insert_with(create_entry);
-        if entry.0.connection_id() != connection.connection_id() {
-            *entry = create_entry();
-        }
-        let epoch = entry.1.grant.get_epoch(group);
-        CreditUse { epoch, ..entry.1.spend_credits(block_count as u64, self.min_credit_count) }
-    }
-
-    /// Applies the reply to the request that carried `credit_use`.
-    pub(super) fn record_grant(
-        self: &Rc<Self>,
-        connection: &NodeConnection,
-        credit_use: CreditUse,
-        grant: &CreditGrant,
-        is_out_of_space: bool,
-    ) {
-        let Some(mut account) = self.get_account(connection) else { return };
-        account.record_grant(credit_use, grant);
-        if is_out_of_space || account.is_suspended {
-            self.return_all_credits(connection, &mut account);
-        }
-        self.poll_recall(connection, &mut account);
-        self.schedule_return();
-    }
-
-    /// Returns `None` if `connection` has been replaced.
-    fn get_account(&self, connection: &NodeConnection) -> Option<RefMut<'_, CreditAccount>> {
-        let account = RefMut::filter_map(self.accounts.borrow_mut(), |accounts| {
-            let (current, account) = accounts.get_mut(&connection.node_id())?;
-            (current.connection_id() == connection.connection_id()).then_some(account)
-        });
-        account.ok()
-    }
-
-    fn return_all_credits(
-        self: &Rc<Self>,
-        connection: &NodeConnection,
-        account: &mut CreditAccount,
-    ) {
-        account.suspend_credits();
-        if let Some(credit_use) = account.take_excess_credits() {
-            self.send_update(connection, credit_use);
-        }
-    }
-
-    /// Keeps one `PollCreditRecall` outstanding while the account has credits.
-    fn poll_recall(self: &Rc<Self>, connection: &NodeConnection, account: &mut CreditAccount) {
-        if account.count_credits() == 0 || mem::replace(&mut account.is_polling_recall, true) {
-            return;
-        }
-        let (ledger, connection) = (Rc::downgrade(self), connection.clone());
-        spawn_local(async move {
-            // `NodeConnection::call` would count the poll as load on the node.
-            let reply = connection.rpc().call(&PollCreditRecall).await;
-            let ledger = ledger.upgrade()?;
-            let mut account = ledger.get_account(&connection)?;
-            account.is_polling_recall = false;
-            if reply.ok()? {
-                ledger.return_all_credits(&connection, &mut account);
-            }
-            ledger.poll_recall(&connection, &mut account);
-            Some(())
-        });
-    }
-
-    /// A timeout closes the connection, which also returns the credits.
-    fn send_update(self: &Rc<Self>, connection: &NodeConnection, credit_use: CreditUse) {
-        // The notification precedes the next request, which would otherwise spend these credits.
-        connection.rpc().notify(&credit_use.update).ok();
-        let (ledger, connection) = (Rc::clone(self), connection.clone());
-        spawn_local(async move {
-            let call_timeout = ledger.cluster.config().call_timeout;
-            if let Ok(grant) = connection.call(&credit_use.update, call_timeout).await {
-                ledger.record_grant(&connection, credit_use, &grant, false);
-            }
-        });
-    }
-
-    fn schedule_return(self: &Rc<Self>) {
-        if !self.is_return_scheduled.replace(true) {
-            let (ledger, interval) = (Rc::downgrade(self), self.return_interval);
-            spawn_local(async move {
-                sleep(interval).await;
-                Weak::upgrade(&ledger).inspect(Self::return_excess_credits);
-            });
-        }
-    }
-
-    fn return_excess_credits(self: &Rc<Self>) {
-        self.is_return_scheduled.set(false);
-        let mut accounts = self.accounts.borrow_mut();
-        accounts.retain(|_, (connection, _)| !connection.rpc().is_closed());
-        for (connection, account) in accounts.values_mut() {
-            if let Some(credit_use) = account.end_interval() {
-                self.send_update(connection, credit_use);
-            }
-            if account.previous_window > 0 {
-                self.schedule_return();
-            }
-        }
+        (excess_count > 0).then(|| self.spend_credits(0, 0))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{CreditAccount, CreditGrant, CreditUse};
+    use super::{CreditAccount, CreditGrant, CreditUse, Fullness};
 
     const MIN_WINDOW: u32 = 8;
 
     fn grant_in_full(account: &mut CreditAccount, credit_use: CreditUse) {
         let update = credit_use.update;
         let granted_total = update.spent_total + u64::from(update.requested_count);
-        account.record_grant(credit_use, &CreditGrant { granted_total, ..Default::default() });
+        let grant = CreditGrant { granted_total, row_total: granted_total, has_free_space: true };
+        account.handle_grant(credit_use, grant);
     }
 
     #[test]
@@ -279,6 +163,20 @@ mod tests {
     }
 
     #[test]
+    fn has_rows_only_for_credits_up_to_row_total() {
+        let mut account = CreditAccount::default();
+        let grant = CreditGrant { granted_total: 8, row_total: 2, has_free_space: true };
+        account.handle_grant(CreditUse::default(), grant);
+
+        let uses = [2, 1].map(|count| account.spend_credits(count, MIN_WINDOW));
+
+        assert_eq!(
+            uses.map(|used| (used.is_covered, used.has_rows)),
+            [(true, true), (true, false)]
+        );
+    }
+
+    #[test]
     fn returns_all_credits_after_interval_without_demand() {
         let mut account = CreditAccount::default();
         let credit_use = account.spend_credits(1, MIN_WINDOW);
@@ -288,7 +186,7 @@ mod tests {
         let update = account.end_interval().expect("the credits are idle").update;
 
         assert_eq!((update.spent_total, update.requested_count), (MIN_WINDOW.into(), 0));
-        assert!(!account.spend_credits(1, MIN_WINDOW).has_free_space);
+        assert_eq!(account.get_fullness(), Fullness::Unknown);
     }
 
     #[test]
@@ -298,8 +196,20 @@ mod tests {
         account.end_interval();
 
         let credit_use = account.end_interval().expect("the node may have granted credits");
-        account.record_grant(credit_use, &CreditGrant { granted_total: 8, ..Default::default() });
+        account.handle_grant(credit_use, CreditGrant { granted_total: 8, ..Default::default() });
 
         assert_eq!(account.end_interval().map(|credit_use| credit_use.update.spent_total), Some(8));
+    }
+
+    #[test]
+    fn stays_exhausted_until_grant_shows_free_space() {
+        let mut account = CreditAccount::default();
+        account.handle_refusal();
+        let credit_use = account.spend_credits(1, MIN_WINDOW);
+
+        account.handle_grant(credit_use, CreditGrant::default());
+        assert_eq!(account.get_fullness(), Fullness::Exhausted);
+        grant_in_full(&mut account, credit_use);
+        assert_eq!(account.get_fullness(), Fullness::Free);
     }
 }

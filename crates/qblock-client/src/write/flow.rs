@@ -73,6 +73,7 @@ impl Round {
             key: block.proposal.key,
             ballot: block.proposal.ballot,
             missed_by: None,
+            is_stored_by_all: false,
         });
         self.context.cluster.limit_replica_lag(connection, &self.group, marks).await;
     }

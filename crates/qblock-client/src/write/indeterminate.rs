@@ -16,8 +16,11 @@ use crate::volume_state::VolumeState;
 const MAX_CONCURRENT_RESOLUTIONS: usize = 16;
 
 impl VolumeState {
-    pub(super) fn record_indeterminate_writes(&self, blocks: &[BlockWrite]) {
-        let entries = (blocks.iter().map(|block| &block.proposal))
+    pub(super) fn record_indeterminate_writes<'a>(
+        &self,
+        blocks: impl Iterator<Item = &'a BlockWrite>,
+    ) {
+        let entries = (blocks.map(|block| &block.proposal))
             .map(|proposal| (proposal.key.block_index, (proposal.key, proposal.ballot)));
         self.unresolved_writes.borrow_mut().extend(entries);
     }

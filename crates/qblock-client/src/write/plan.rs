@@ -25,6 +25,14 @@ pub(super) struct BlockWrite {
 }
 
 impl BlockWrite {
+    pub fn is_patch(&self) -> bool {
+        matches!(self.proposal.content, Content::Patch { .. })
+    }
+
+    pub fn is_whole_block(&self) -> bool {
+        matches!(self.proposal.content, Content::Block(_))
+    }
+
     /// Returns whether the head layer may own one more block afterwards.
     pub fn adds_payload(&self) -> bool {
         !self.is_overwrite && self.proposal.record.kind == RecordKind::Payload

@@ -1,36 +1,32 @@
-//! One phase of one stripe's write under one group epoch: the calls and their tally (R6).
+//! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15).
 
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
-use std::time::Duration;
+use std::task::{Context, Poll};
 
-use futures::future::{LocalBoxFuture, OptionFuture};
-use qblock_protocol::message::block::{AcceptMode, BlockError, VoteHeader};
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
+use futures::future::LocalBoxFuture;
+use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, VoteHeader, WriteReply};
+use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE};
 use qblock_quorum::{CallError, NodeConnection, QuorumError};
-use tokio::time::{Instant, sleep_until};
 
-use super::credits::CreditUse;
+use super::credits::{CreditUse, Fullness};
 use super::plan::{BlockWrite, StripeWrite};
-use super::voter_call::{BlockMask, Phase, VoterCall, VoterReply};
+use super::voter_call::{BlockMask, Request, StageRequest, VoterCall};
 use crate::VolumeError;
 use crate::attachment::Attachment;
 use crate::context::ClientContext;
-use crate::volume_state::VolumeState;
-
-/// Time after which a failed member is asked again while the quorum depends on a silent one.
-const RESEND_DELAY: Duration = Duration::from_millis(25);
-const MAX_RESEND_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) struct Round {
     pub context: Rc<ClientContext>,
+    pub header: VoteHeader,
     pub group: GroupEntry,
     pub blocks: StripeWrite,
     pub voters: Vec<Voter>,
-    /// Whether the write has taken two phases from its start, and so relies on no reservation (R15).
-    pub is_two_phase: bool,
-    header: VoteHeader,
+    /// `None` once the round sends accepts.
+    stage: Option<StageRequest>,
+    /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
+    is_retry: bool,
+    /// The voters that were waiting when the commit marks were queued; `None` before that.
+    pub late_voter_mask: Option<u8>,
 }
 
 pub(super) struct Voter {
@@ -38,82 +34,130 @@ pub(super) struct Voter {
     /// `None` if the node cannot be called now.
     pub connection: Option<NodeConnection>,
     pub credit_use: CreditUse,
-    /// Blocks that the member has staged, persisted or accepted, depending on the phase.
-    pub granted_mask: BlockMask,
-    /// Blocks whose content an earlier phase sent on `connection`, and that were not refused.
     pub staged_mask: BlockMask,
+    /// Blocks whose payload is durable on the member, with or without its vote.
+    pub stored_mask: BlockMask,
+    accepted_mask: BlockMask,
     pub status: VoterStatus,
 }
 
 pub(super) enum VoterStatus {
     Idle,
-    Waiting(LocalBoxFuture<'static, Result<VoterReply, CallError>>),
-    Replied(VoterReply),
+    Waiting(LocalBoxFuture<'static, Result<WriteReply, CallError>>),
+    Replied(WriteReply),
     Failed(CallError),
 }
 
+/// How much a round that lacks a quorum needs, from the least to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Health {
+    /// Only the outstanding replies.
+    Waiting,
+    /// A member has failed or the epochs have changed, but outstanding replies can still suffice.
+    Stalled,
+    /// A new round.
+    Failed,
+    /// A new round, which can start at once under newer epochs.
+    Outdated,
+}
+
 impl Voter {
-    /// Spends up to `credit_count` credits.
-    fn connect(
-        context: &ClientContext,
-        group: &GroupEntry,
-        member: Member,
-        credit_count: usize,
-    ) -> Self {
-        let (credit_use, connection, status) = match context.cluster.connect_node(member.node_id) {
-            Ok(connection) => {
-                let credit_use = context.credits.spend_credits(&connection, group, credit_count);
-                (credit_use, Some(connection), VoterStatus::Idle)
-            }
-            Err(error) => (CreditUse::default(), None, VoterStatus::Failed(error)),
+    fn connect(context: &ClientContext, member: Member) -> Self {
+        let (connection, status) = match context.cluster.connect_node(member.node_id) {
+            Ok(connection) => (Some(connection), VoterStatus::Idle),
+            Err(error) => (None, VoterStatus::Failed(error)),
         };
-        Self { member, connection, credit_use, granted_mask: 0, staged_mask: 0, status }
+        let (credit_use, staged_mask, stored_mask, accepted_mask) = Default::default();
+        Self { member, connection, credit_use, staged_mask, stored_mask, accepted_mask, status }
+    }
+
+    fn spend_credits(&mut self, context: &ClientContext, credit_count: usize) {
+        if let Some(connection) = &self.connection {
+            self.credit_use = context.spaces.spend_credits(connection, credit_count);
+        }
     }
 
     pub fn is_waiting(&self) -> bool {
         matches!(self.status, VoterStatus::Waiting(_))
     }
 
-    pub fn has_granted(&self, index: usize) -> bool {
-        self.granted_mask & (1 << index) != 0
+    pub fn has_stored(&self, index: usize) -> bool {
+        self.stored_mask & (1 << index) != 0
     }
 
     pub fn get_refusal(&self, index: usize) -> Option<BlockError> {
         let VoterStatus::Replied(reply) = &self.status else { return None };
-        reply.results[index].err().filter(|_| !self.has_granted(index))
+        reply.results[index].err()
     }
 
-    fn record_result(&mut self, result: Result<VoterReply, CallError>) {
-        for (index, result) in result.iter().flat_map(|reply| &reply.results).enumerate() {
-            self.granted_mask |= BlockMask::from(result.is_ok()) << index;
+    pub fn get_fullness(&self, context: &ClientContext) -> Fullness {
+        (self.connection.as_ref())
+            .map_or(Fullness::Unknown, |connection| context.spaces.get_fullness(connection))
+    }
+
+    fn record_result(&mut self, result: Result<WriteReply, CallError>, is_stage: bool) {
+        if let Ok(reply) = &result {
+            let results = reply.results.iter().enumerate();
+            let mask = results
+                .fold(0, |mask, (index, result)| mask | BlockMask::from(result.is_ok()) << index);
+            if is_stage {
+                self.staged_mask = mask;
+            } else {
+                self.stored_mask |= mask;
+                self.accepted_mask |= if reply.is_persisted_only { 0 } else { mask };
+            }
         }
-        self.staged_mask &= self.granted_mask;
         self.status = result.map_or_else(VoterStatus::Failed, VoterStatus::Replied);
     }
+}
+
+/// Returns the blocks that are in the masks of a majority.
+fn compute_quorum_mask(masks: impl Iterator<Item = BlockMask>) -> BlockMask {
+    const _: () = assert!(QUORUM_SIZE == 2);
+    masks.fold((0, 0), |(once, twice), mask| (once | mask, twice | once & mask)).1
 }
 
 impl Round {
     /// Connects to the current voters and spends their credits for `blocks`. Sends nothing yet.
     pub fn new(
-        volume: &VolumeState,
+        context: &Rc<ClientContext>,
         attachment: &Attachment,
         blocks: StripeWrite,
+        is_retry: bool,
     ) -> Result<Self, VolumeError> {
-        let context = Rc::clone(&volume.context);
-        let stripe_index = blocks[0].proposal.key.block_index.to_stripe_index();
-        let vote_context = context.cluster.create_vote_context(volume.volume_id, stripe_index)?;
+        let key = blocks[0].proposal.key;
+        let vote_context = context
+            .cluster
+            .create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
         let (header, group) = (vote_context.to_header(), vote_context.group);
         if header.attach_epoch != attachment.epoch {
             return Err(VolumeError::Fenced { attach_epoch: attachment.epoch });
         }
-        let credit_count = blocks.iter().filter(|block| block.needs_space()).count();
-        let mut voters = Vec::with_capacity(REPLICA_COUNT);
-        voters.extend(
-            group
-                .iter_voters()
-                .map(|member| Voter::connect(&context, &group, member, credit_count)),
-        );
-        Ok(Self { context, group, blocks, voters, is_two_phase: false, header })
+        let mut voters =
+            Vec::from_iter(group.iter_voters().map(|member| Voter::connect(context, member)));
+        // A patch needs no slot on the majority that holds its base (R2). That suffices unless one
+        // of them may be absent, or another may be unable to take the whole block.
+        let relies_on_bases = blocks.iter().any(BlockWrite::is_patch)
+            && voters.iter().all(|voter| {
+                voter.connection.as_ref().is_some_and(NodeConnection::is_ready)
+                    && !context.cluster.is_node_suspected(voter.member.node_id)
+                    && voter.get_fullness(context) != Fullness::Exhausted
+            });
+        let needs_credit =
+            |block: &&BlockWrite| block.needs_space() && !(relies_on_bases && block.is_patch());
+        let credit_count = blocks.iter().filter(needs_credit).count();
+        voters.iter_mut().for_each(|voter| voter.spend_credits(context, credit_count));
+        let context = Rc::clone(context);
+        Ok(Self {
+            context,
+            header,
+            group,
+            blocks,
+            voters,
+            stage: None,
+            is_retry,
+            late_voter_mask: None,
+        })
     }
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = (usize, &BlockWrite)> {
@@ -124,127 +168,142 @@ impl Round {
         BlockMask::MAX >> (BlockMask::BITS as usize - self.blocks.len())
     }
 
+    /// Returns the blocks that `voter` has staged or accepted, depending on the phase.
+    fn get_granted_mask(&self, voter: &Voter) -> BlockMask {
+        if self.stage.is_some() { voter.staged_mask } else { voter.accepted_mask }
+    }
+
+    fn get_quorum_mask(&self) -> BlockMask {
+        compute_quorum_mask(self.voters.iter().map(|voter| self.get_granted_mask(voter)))
+    }
+
     pub fn has_quorum(&self, index: usize) -> bool {
-        self.voters.iter().filter(|voter| voter.has_granted(index)).count() >= QUORUM_SIZE
+        self.get_quorum_mask() & (1 << index) != 0
     }
 
-    /// Starts a phase on every connected voter. The requests are sent when a result is awaited.
-    pub fn start_phase(&mut self, get_phase: impl Fn(&Voter) -> Phase) {
+    pub fn is_complete(&self) -> bool {
+        self.get_quorum_mask() == self.get_full_mask()
+    }
+
+    /// Returns whether the payloads are durable on a majority, under this ballot and group epoch.
+    fn is_replicated(&self) -> bool {
+        compute_quorum_mask(self.voters.iter().map(|voter| voter.stored_mask))
+            == self.get_full_mask()
+    }
+
+    /// Starts staging or, for `None`, accepting. The requests are sent by [`Self::poll_calls`].
+    pub fn start_phase(&mut self, stage: Option<StageRequest>) {
+        self.stage = stage;
+        (0..self.voters.len()).for_each(|voter_index| self.start_call(voter_index));
+    }
+
+    /// Asks the members again that have failed or refused. A call in flight is never repeated.
+    pub fn repeat_failed_calls(&mut self) {
+        self.is_retry |= self.stage.is_none();
         for voter_index in 0..self.voters.len() {
-            let phase = get_phase(&self.voters[voter_index]);
-            self.voters[voter_index].granted_mask = 0;
-            self.start_call(voter_index, phase);
+            let voter = &self.voters[voter_index];
+            if !voter.is_waiting() && self.get_granted_mask(voter) != self.get_full_mask() {
+                let Voter { member, stored_mask, accepted_mask, .. } = *voter;
+                let mut voter =
+                    Voter { stored_mask, accepted_mask, ..Voter::connect(&self.context, member) };
+                voter.spend_credits(&self.context, 0);
+                voter.credit_use.is_covered = false;
+                self.voters[voter_index] = voter;
+                self.start_call(voter_index);
+            }
         }
     }
 
-    fn start_call(&mut self, voter_index: usize, phase: Phase) {
-        let voter = &mut self.voters[voter_index];
-        let Some(connection) = &voter.connection else { return };
-        // An earlier phase that still waits for the handshake will never be sent.
-        if !connection.is_ready() {
-            voter.staged_mask = 0;
-        }
+    fn start_call(&mut self, voter_index: usize) {
+        let voter = &self.voters[voter_index];
+        let Some(connection) = voter.connection.clone() else { return };
+        let is_reserved = self.is_retry
+            || (voter.credit_use.is_covered && voter.credit_use.update.attached_count > 0)
+            || voter.staged_mask == self.get_full_mask();
+        let request = match self.stage {
+            Some(stage) => Request::Stage(stage),
+            None => Request::Accept(
+                if is_reserved { Admission::Reserved } else { Admission::Unreserved },
+                if self.is_replicated() { AcceptMode::Replicated } else { AcceptMode::Limited },
+            ),
+        };
         let call = VoterCall {
             context: Rc::clone(&self.context),
             header: self.header,
-            group: self.group,
+            members: self.group.members,
             member: voter.member,
-            connection: connection.clone(),
+            connection,
             credit_use: voter.credit_use,
-            phase,
+            request,
             blocks: Rc::clone(&self.blocks),
-            staged_mask: voter.staged_mask,
+            stored_mask: voter.stored_mask,
         };
+        let voter = &mut self.voters[voter_index];
         voter.credit_use.update.attached_count = 0;
-        if matches!(phase, Phase::Stage { .. } | Phase::Accept(_, AcceptMode::PersistOnly)) {
-            voter.staged_mask = BlockMask::MAX;
-        }
         voter.status = VoterStatus::Waiting(Box::pin(call.request_votes()));
     }
 
-    /// Waits until one call ends, and returns its voter's index; `None` if no call is outstanding.
-    pub async fn receive_result(&mut self) -> Option<usize> {
-        poll_fn(|task_context| {
-            let mut ended_index = None;
-            // Every call is polled, so that all requests are sent even if the first one fails.
-            for (voter_index, voter) in self.voters.iter_mut().enumerate() {
-                if let VoterStatus::Waiting(call) = &mut voter.status
-                    && let Poll::Ready(result) = call.as_mut().poll(task_context)
-                {
-                    voter.record_result(result);
-                    ended_index = Some(voter_index);
-                }
-            }
-            if ended_index.is_none() && self.voters.iter().any(Voter::is_waiting) {
-                return Poll::Pending;
-            }
-            Poll::Ready(ended_index)
-        })
-        .await
-    }
-
-    /// Waits until a majority has granted each block. Fails as soon as that needs a new round.
-    /// Failed members are asked again with `retry_phase` while the others are silent.
-    pub async fn wait_for_quorum(
-        &mut self,
-        retry_phase: Phase,
-        deadline: Instant,
-    ) -> Result<(), QuorumError> {
-        let cluster = Rc::clone(&self.context.cluster);
-        let (mut resend_time, mut resend_delay) = (None, RESEND_DELAY);
-        while !(0..self.blocks.len()).all(|index| self.has_quorum(index)) {
-            if let Some((error, is_final)) = self.find_error() {
-                if !cluster.is_header_current(self.header) {
-                    return Err(QuorumError::StateChanged);
-                }
-                if is_final || Instant::now() >= deadline {
-                    if matches!(error, QuorumError::NoQuorum { .. }) {
-                        cluster.start_group_refresh(self.header.group_id);
-                    }
-                    return Err(error);
-                }
-                resend_time.get_or_insert_with(|| Instant::now() + resend_delay);
-            }
-            let timer = resend_time.map(|time| Box::pin(sleep_until(time)));
-            tokio::select! {
-                biased;
-                _ = self.receive_result() => {}
-                // Replies that are under way can still complete the round, so they get some time.
-                () = cluster.wait_for_state_change() => {
-                    if !cluster.is_header_current(self.header) {
-                        resend_time.get_or_insert_with(|| Instant::now() + resend_delay);
-                    }
-                }
-                Some(()) = OptionFuture::from(timer) => {
-                    if !cluster.is_header_current(self.header) {
-                        return Err(QuorumError::StateChanged);
-                    }
-                    (resend_time, resend_delay) = (None, MAX_RESEND_DELAY.min(resend_delay * 2));
-                    self.restart_failed_calls(retry_phase);
-                }
+    /// Records the calls that have ended, and returns whether there were any. While the quorum is
+    /// missing, it sends the second phase to the members that have only persisted the blocks.
+    pub fn poll_calls(&mut self, task_context: &mut Context) -> bool {
+        let mut has_result = false;
+        // Every call is polled, so that all requests are sent even if the first one fails.
+        for voter in &mut self.voters {
+            if let VoterStatus::Waiting(call) = &mut voter.status
+                && let Poll::Ready(result) = call.as_mut().poll(task_context)
+            {
+                voter.record_result(result, self.stage.is_some());
+                has_result = true;
             }
         }
-        Ok(())
+        if has_result && self.start_second_phase() {
+            self.poll_calls(task_context);
+        }
+        has_result
     }
 
-    fn restart_failed_calls(&mut self, phase: Phase) {
-        let full_mask = self.get_full_mask();
+    fn start_second_phase(&mut self) -> bool {
+        let mut has_started = false;
         for voter_index in 0..self.voters.len() {
-            let voter = &mut self.voters[voter_index];
-            if !voter.is_waiting() && voter.granted_mask != full_mask {
-                *voter = Voter::connect(&self.context, &self.group, voter.member, 0);
-                voter.credit_use.is_covered = false;
-                self.start_call(voter_index, phase);
+            if matches!(&self.voters[voter_index].status, VoterStatus::Replied(reply) if reply.is_persisted_only)
+                && self.is_replicated()
+                && !self.is_complete()
+            {
+                self.start_call(voter_index);
+                has_started = true;
             }
+        }
+        self.context.counters.borrow_mut().two_phase_stripe_count += u64::from(has_started);
+        has_started
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.context.cluster.is_header_current(self.header)
+    }
+
+    /// Returns the health of an incomplete round.
+    pub fn get_health(&self) -> Health {
+        let is_current = self.is_current();
+        match self.find_error() {
+            None if is_current => Health::Waiting,
+            None => Health::Stalled,
+            Some(_) if !is_current => Health::Outdated,
+            Some((_, true)) => Health::Failed,
+            Some((_, false)) => Health::Stalled,
         }
     }
 
     /// Returns a failure that concerns a block without a quorum, and whether it ends the round.
-    fn find_error(&self) -> Option<(QuorumError, bool)> {
+    pub fn find_error(&self) -> Option<(QuorumError, bool)> {
         let blocks = self.iter_blocks().filter(|&(index, _)| !self.has_quorum(index));
         let errors = blocks.flat_map(|(index, block)| {
-            let can_grant = |voter: &&Voter| voter.is_waiting() || voter.has_granted(index);
-            let is_impossible = self.voters.iter().filter(can_grant).count() < QUORUM_SIZE;
+            let can_grant = |voter: &&Voter| match &voter.status {
+                VoterStatus::Replied(reply) if reply.results[index].is_ok() => true,
+                _ => voter.is_waiting() || self.get_granted_mask(voter) & (1 << index) != 0,
+            };
+            // A member that has only persisted the block needs every other block on a majority too.
+            let is_impossible = self.voters.iter().filter(can_grant).count() < QUORUM_SIZE
+                || !self.voters.iter().any(Voter::is_waiting);
             self.voters.iter().filter_map(move |voter| {
                 if let VoterStatus::Failed(error) = &voter.status {
                     let (group_id, source) = (self.header.group_id, error.clone());
@@ -256,5 +315,15 @@ impl Round {
             })
         });
         errors.max_by_key(|&(_, is_final)| is_final)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compute_quorum_mask;
+
+    #[test]
+    fn includes_only_blocks_of_at_least_two_masks_in_quorum_mask() {
+        assert_eq!(compute_quorum_mask([0b0111, 0b1011, 0b10101].into_iter()), 0b0111);
     }
 }

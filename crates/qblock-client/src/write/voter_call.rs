@@ -2,13 +2,14 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, RowRefusal, Stage,
-    UpdateCredits, VoteHeader,
+    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, Shortage, SlotDemand, Stage,
+    UpdateCredits, VoteHeader, WriteReply,
 };
-use qblock_protocol::{Content, GroupEntry, Member, Pages, ReservationEpoch};
+use qblock_protocol::{Content, Member, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, sleep};
@@ -17,50 +18,47 @@ use super::credits::CreditUse;
 use super::plan::StripeWrite;
 use crate::context::ClientContext;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Phase {
-    Stage { submit_time: Instant },
+#[derive(Clone, Copy)]
+pub(super) enum Request {
+    Stage(StageRequest),
     Accept(Admission, AcceptMode),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct StageRequest {
+    /// The whole write's demand on each member, in the order of the group's entry.
+    pub demands: [SlotDemand; REPLICA_COUNT],
+    pub wait_start_time: Option<Instant>,
 }
 
 /// Set of indexes into a [`StripeWrite`].
 pub(super) type BlockMask = u16;
 
-pub(super) struct VoterReply {
-    /// One result for each block.
-    pub results: Vec<Result<(), BlockError>>,
-    /// The epoch of the staged blocks, if a one-phase write may rely on them.
-    pub epoch: Option<ReservationEpoch>,
-    pub row_refusal: Option<RowRefusal>,
-}
-
 pub(super) struct VoterCall {
     pub context: Rc<ClientContext>,
     pub header: VoteHeader,
-    /// Its members can supply the rest of a patched block.
-    pub group: GroupEntry,
+    /// They can supply the rest of a patched block.
+    pub members: [Member; REPLICA_COUNT],
     pub member: Member,
     pub connection: NodeConnection,
     pub credit_use: CreditUse,
-    pub phase: Phase,
+    pub request: Request,
     pub blocks: StripeWrite,
-    /// Blocks whose content was staged on this connection.
-    pub staged_mask: BlockMask,
+    /// Blocks whose content the member has.
+    pub stored_mask: BlockMask,
 }
 
 impl VoterCall {
-    pub async fn request_votes(self) -> Result<VoterReply, CallError> {
-        let proposals = self.blocks.iter().enumerate().map(|(index, block)| {
-            if self.staged_mask & (1 << index) == 0 {
-                block.proposal.clone()
-            } else {
-                Proposal { content: Content::Omitted, ..block.proposal }
-            }
+    pub async fn request_votes(self) -> Result<WriteReply, CallError> {
+        let proposals = self.blocks.iter().enumerate().map(|(index, block)| match self.request {
+            Request::Stage(_) => block.proposal.without_pages(),
+            _ if self.stored_mask & (1 << index) == 0 => block.proposal.clone(),
+            _ => Proposal { content: Content::Omitted, ..block.proposal },
         });
         let mut reply = self.send_proposals(proposals.collect(), self.credit_use.update).await?;
         if reply.results.contains(&Err(BlockError::BlockRequired)) {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.resend_whole_blocks(&mut reply.results)).await?;
+            Box::pin(self.resend_whole_blocks(&mut reply)).await?;
         }
         Ok(reply)
     }
@@ -69,42 +67,46 @@ impl VoterCall {
         &self,
         proposals: Vec<Proposal>,
         credits: UpdateCredits,
-    ) -> Result<VoterReply, CallError> {
+    ) -> Result<WriteReply, CallError> {
         let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
         let proposal_count = proposals.len();
-        let reply = match self.phase {
-            Phase::Stage { submit_time } => {
-                let request = Stage { header, credits, age: submit_time.elapsed(), proposals };
-                context.cluster.request_vote(connection, member, &request).await?
+        let reply = match self.request {
+            Request::Stage(StageRequest { demands, wait_start_time }) => {
+                let index = self.members.iter().position(|&other| other == member);
+                let demand = demands[index.expect("a voter is a member")];
+                let age = wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
+                let request = Stage { header, credits, demand, age, proposals };
+                // Boxed to keep the future of the common case small.
+                Box::pin(context.cluster.request_vote(connection, member, &request)).await?
             }
-            Phase::Accept(admission, mode) => {
+            Request::Accept(admission, mode) => {
                 let request = Accept { header, admission, mode, credits: Some(credits), proposals };
-                context.cluster.request_vote(connection, member, &request).await?
+                let result = context.cluster.request_vote(connection, member, &request).await;
+                if let Err(CallError::Rpc(RpcError::Skipped)) = result {
+                    context.spaces.return_unsent_credits(connection, credits.attached_count);
+                }
+                result?
             }
         };
-        let is_out_of_space =
-            reply.results.iter().any(|result| matches!(result, Err(BlockError::OutOfSpace { .. })));
-        context.credits.record_grant(connection, credit_use, &reply.credits, is_out_of_space);
-        if is_out_of_space || credits.requested_count > 0 {
-            let is_full = is_out_of_space || !credit_use.is_free_space_shown_by(&reply.credits);
-            context.shares.set_node_full(member.node_id, is_full);
-        }
-        if is_out_of_space {
-            context.shares.mark_node_exhausted(member.node_id);
-        }
+        let is_out_of_space = reply.results.iter().any(|result| {
+            matches!(
+                result,
+                Err(BlockError::OutOfSpace {
+                    shortage: Shortage::Slots { .. } | Shortage::Rows { .. },
+                    ..
+                })
+            )
+        });
+        context.spaces.handle_reply(connection, credit_use, reply.credits, is_out_of_space);
         if reply.results.len() != proposal_count {
             return Err(RpcError::MalformedReply { method: "Stage or Accept" }.into());
         }
-        let epoch = reply.credits.get_epoch(&self.group);
-        Ok(VoterReply { results: reply.results, epoch, row_refusal: reply.row_refusal })
+        Ok(reply)
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
-    async fn resend_whole_blocks(
-        &self,
-        results: &mut [Result<(), BlockError>],
-    ) -> Result<(), CallError> {
-        let rebuilds = (results.iter_mut().zip(self.blocks.iter()))
+    async fn resend_whole_blocks(&self, reply: &mut WriteReply) -> Result<(), CallError> {
+        let rebuilds = (reply.results.iter_mut().zip(self.blocks.iter()))
             .filter(|(result, _)| **result == Err(BlockError::BlockRequired))
             .map(async |(result, block)| {
                 let content = Content::Block(self.build_whole_block(&block.proposal).await?);
@@ -115,8 +117,9 @@ impl VoterCall {
         if !proposals.is_empty() {
             self.context.counters.borrow_mut().resent_block_count += proposals.len() as u64;
             let credits = UpdateCredits { attached_count: 0, ..self.credit_use.update };
-            let new_results = self.send_proposals(proposals, credits).await?.results;
-            results.into_iter().zip(new_results).for_each(|(result, new)| *result = new);
+            let new_reply = self.send_proposals(proposals, credits).await?;
+            results.into_iter().zip(new_reply.results).for_each(|(result, new)| *result = new);
+            reply.is_persisted_only |= new_reply.is_persisted_only;
         }
         Ok(())
     }
@@ -129,7 +132,7 @@ impl VoterCall {
             Content::Patch { base_version, changed, pages } => (*base_version, *changed, pages),
         };
         let cluster = &self.context.cluster;
-        let mut node_ids = self.group.members.map(|member| member.node_id);
+        let mut node_ids = self.members.map(|member| member.node_id);
         node_ids.sort_by_key(|&id| (cluster.is_node_suspected(id), id == self.member.node_id));
         let read_version = async |version| {
             let request = ReadCopy { key: proposal.key, version, pages: !changed };

@@ -59,7 +59,11 @@ fn merge_states([first, second]: [BlockState; 2]) -> BlockState {
     BlockState {
         prepared: first.prepared.max(second.prepared).max(highest.ballot),
         is_committed: highest.is_committed || is_on_majority,
-        is_replicated: highest.is_replicated && !is_on_majority,
+        // The joining node stores a second payload, so the version counts against no limit (R15).
+        is_replicated: !(highest.is_committed || is_on_majority)
+            && (highest.is_replicated
+                || (highest.record.kind == RecordKind::Payload
+                    && highest.payload_status == PayloadStatus::Present)),
         ..highest
     }
 }
@@ -349,7 +353,10 @@ mod tests {
         let higher = create_pending_state(2);
 
         for states in [[lower, higher], [higher, lower]] {
-            assert_eq!(merge_states(states), BlockState { prepared: promise, ..higher });
+            assert_eq!(
+                merge_states(states),
+                BlockState { prepared: promise, is_replicated: true, ..higher }
+            );
         }
     }
 

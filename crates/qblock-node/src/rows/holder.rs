@@ -60,6 +60,10 @@ impl NodeContext {
         Some(self.rows.holder.balances.borrow().get(&grantor_id)?.borrow().grant)
     }
 
+    pub fn count_unclaimed_rows(&self, grantor: Member) -> u32 {
+        self.get_valid_balance(grantor).map_or(0, |balance| balance.borrow().count_unclaimed())
+    }
+
     pub fn list_depleted_grantors(&self) -> BTreeSet<NodeId> {
         self.rows.holder.depleted_ids.borrow().clone()
     }

@@ -1,134 +1,143 @@
-//! The acceptor: prepare, accept and commit marks (R1, R3).
+//! The acceptor: prepare, accept and commit marks (R1, R3, R15).
 
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, Commit, Prepare, Proposal, VoteHeader, VoteResult,
-    WriteReply,
+    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, Prepare, Proposal, VoteHeader,
+    VoteResult, WriteReply,
 };
-use qblock_protocol::{BlockState, Content, RecordKind};
-use qblock_store::{AcceptKind, LogSequence, Reservation, WriteError};
+use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
+use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use super::Session;
-use super::admission::{ClaimResult, verify_content};
-use super::validation::{validate_ballot, validate_blocks, validate_proposals};
-use crate::context::NodeContext;
+use super::patches::{count_patch_bytes, expand_patch, is_patch_too_large};
+use super::reserve::{
+    BUSY, check_spare_row, claim_rows, convert_write_error, count_refusals, is_new_key,
+    lacks_payload, reserve_slot, select_class, takes_credit,
+};
+use super::session::BlockSpace;
+use super::validation::{validate_ballot, validate_blocks};
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
-use crate::rows::RowClaim;
+use crate::replica::Replica;
+
+/// Checks a prepare or proposal against reachability and the promise, and returns the state.
+pub(super) fn check_ballot(
+    replica: &Replica,
+    volume: &VolumeEntry,
+    key: BlockKey,
+    ballot: Ballot,
+) -> Result<BlockState, BlockError> {
+    if !replica.entries.is_reachable_in(volume, key) {
+        return Err(BlockError::Unreachable);
+    }
+    let state = replica.entries.get_block_state(key);
+    state.check_ballot(ballot, volume.attach_epoch)?;
+    Ok(state)
+}
 
 pub(super) async fn handle_prepare(
     session: Rc<Session>,
     request: Prepare,
 ) -> VoteResult<Result<BlockState, BlockError>> {
-    let node = &session.node;
+    let node = &*session.node;
     let Prepare { header, key, ballot, stored_epoch } = request;
     validate_blocks(header, node.config.store.group_count, [key.block_index].into_iter())?;
-    node.check_header(header)?;
-    let claim = node.claim_rows_if_new(header, key, stored_epoch);
-    node.wait_for_log_space(1, 0).await;
-    let volume = node.check_header(header)?;
+    node.voter.check_header(header)?;
+    let is_new = || is_new_key(&node.store, header, key, stored_epoch);
+    let claim = is_new().then(|| claim_rows(node, header.group_id, true));
+    node.log.wait_for_space(1, 0).await;
+    let volume = node.voter.check_header(header)?;
     validate_ballot(&volume, key, ballot)?;
     node.counters.borrow_mut().prepare_count += 1;
-    let result = node.check_ballot(&volume, key, ballot).and_then(|state| {
-        let claim = node.check_new_key(header, key, stored_epoch, claim, || false)?;
-        node.store.prepare(key, ballot, state).map_err(|error| node.convert_write_error(error))?;
-        claim.spend_rows(key);
-        Ok(node.get_block_state(key))
+    let result = check_ballot(node, &volume, key, ballot).and_then(|state| {
+        let mut spent_claim = None;
+        if is_new() {
+            check_spare_row(node)?;
+            // Without a claim, the key was purged while the request waited.
+            spent_claim = Some(claim.ok_or(BUSY)??);
+        }
+        node.store.prepare(key, ballot, state).map_err(|error| convert_write_error(node, error))?;
+        spent_claim.into_iter().for_each(|claim| claim.spend_rows(key));
+        Ok(node.entries.get_block_state(key))
     });
-    Ok(node.cast_vote(node.store.get_block_sequence(key), result).await)
+    Ok(node.voter.cast_vote(node.store.get_block_sequence(key), result).await)
 }
 
-/// Waits for slots and log space first, then checks the header and accepts all proposals in one
-/// step. A request that is refused as a whole has therefore changed no record.
+/// One [`Accept`] between its arrival and its reply.
+struct Acceptance<'a> {
+    session: &'a Session,
+    header: VoteHeader,
+    admission: Admission,
+    mode: AcceptMode,
+    arrival_time: Instant,
+}
+
+/// Waits for log space and slots first, then checks the header and accepts all proposals in one
+/// step. A request that is refused as a whole has therefore changed no record. With credits and
+/// log space, the only wait that suspends it is the one for the sync.
 pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
-    let node = &session.node;
-    let start_time = Instant::now();
+    let node = &*session.node;
     let Accept { header, admission, mode, credits, mut proposals } = request;
-    if let Some(update) = credits {
-        session.space.borrow_mut().credits.apply_update(update, start_time);
+    let arrival_time = Instant::now();
+    let acceptance = Acceptance { session: &session, header, admission, mode, arrival_time };
+    let (_, mut credit_slots) =
+        session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
+    let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(node, proposal)).sum();
+    node.log.queue_for_space(proposals.len() * (1 + MUTATIONS_PER_COMMIT), data_bytes).await;
+    node.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
+    // These marks can free the slots that the proposals need.
+    for proposal in &proposals {
+        proposal
+            .committed_ballot
+            .map(|ballot| node.entries.apply_commit_mark(proposal.key, ballot));
     }
-    let credits = credits.unwrap_or_default();
-    let volume = session.check_write_header(header, &proposals, credits)?;
-    validate_proposals(header, node.config.store.group_count, &volume, &proposals)?;
-    let mut credit_slots = session.space.borrow_mut().credits.take_spent_slots(credits);
-    let write_guard = session.write_locks.lock_write(&proposals).await;
-    let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
-    let data_bytes = proposals.iter().map(|proposal| session.get_patch_bytes(proposal)).sum();
-    node.queue_for_log_space(mutation_count, data_bytes).await;
-    node.apply_carried_marks(&proposals).await;
 
-    let mut reservations = SmallVec::<[_; 1]>::with_capacity(proposals.len());
+    let mut spaces = SmallVec::<[_; 2]>::with_capacity(proposals.len());
     let mut patch_bytes = 0;
+    let is_fully_covered = credit_slots.slot_count() as usize == proposals.len();
     for proposal in &mut proposals {
-        let reservation = session.admit_proposal(proposal, admission, &mut credit_slots).await;
-        if reservation.as_ref().is_ok_and(|slots| slots.slot_count() > 0)
-            && node.is_patch_too_large(proposal, patch_bytes)
-        {
-            // Boxed to keep the future of the common case small.
-            Box::pin(node.expand_patch(proposal)).await;
-        }
-        reservations.push(reservation);
-        patch_bytes += session.get_patch_bytes(proposal);
+        // A patch has a credit only if the sender has spent one for every block.
+        let has_credit = credit_slots.slot_count() > 0
+            && (takes_credit(&node.store, proposal) || is_fully_covered);
+        let slot = credit_slots.split_off(has_credit.into());
+        spaces.push(acceptance.admit_proposal(proposal, slot, patch_bytes).await);
+        patch_bytes += count_patch_bytes(node, proposal);
     }
-    let claims: SmallVec<[_; 1]> = proposals
-        .iter()
-        .map(|proposal| session.claim_accept_rows(header, mode, proposal))
-        .collect();
-    node.wait_for_log_space(proposals.len(), patch_bytes).await;
+    drop(credit_slots);
+    node.log.wait_for_space(proposals.len(), patch_bytes).await;
 
-    let volume = node.check_header(header).inspect_err(|_| {
-        for (proposal, reservation) in proposals.iter().zip(reservations.drain(..)) {
-            session.hold_refused_slot(proposal, reservation.unwrap_or_default());
-        }
-    })?;
-    let fence_result = node.check_reservation_fences(header.group_id, mode);
-    let kind = node.select_accept_kind(header, mode);
-    if mode != AcceptMode::Replicated {
-        let is_whole_block = |proposal: &&Proposal| {
-            proposal.record.kind == RecordKind::Payload && session.get_patch_bytes(proposal) == 0
-        };
-        node.store.prefer_consecutive_slots(proposals.iter().filter(is_whole_block).count());
-    }
-    let mut sequence = LogSequence::default();
-    let mut written_bytes = 0;
-    let mut results = Vec::with_capacity(proposals.len());
-    for ((proposal, reservation), claim) in proposals.into_iter().zip(reservations).zip(claims) {
-        let Proposal { key, ballot, record, stored_epoch, .. } = proposal;
-        let claim = fence_result.and(node.check_ballot(&volume, key, ballot)).and_then(|_| {
-            let has_slot = || {
-                reservation.as_ref().is_ok_and(|slots| slots.slot_count() > 0)
-                    || session.has_staged_slot(key, record.version)
-            };
-            node.check_new_key(header, key, stored_epoch, claim, has_slot)
-        });
-        let result = match claim {
-            Ok(claim) => (session.accept_proposal(proposal, admission, kind, reservation))
-                .inspect(|_| claim.spend_rows(key)),
-            Err(error) => {
-                session.hold_refused_slot(&proposal, reservation.unwrap_or_default());
-                Err(error)
-            }
-        };
-        results.push(result.map(|(proposal_sequence, content_bytes)| {
+    let volume = node.voter.check_header(header)?;
+    let kind = acceptance.select_kind(&proposals);
+    let is_whole_block = |proposal: &&Proposal| matches!(proposal.content, Content::Block(_));
+    let block_count = proposals.iter().filter(is_whole_block).count();
+    node.store.prefer_consecutive_slots(block_count);
+    let (mut sequence, mut written_bytes) = (LogSequence::default(), 0);
+    let mut results = BlockResults::with_capacity(proposals.len());
+    for (proposal, space) in proposals.iter().zip(spaces) {
+        let result = acceptance.accept_proposal(&volume, proposal, kind, space);
+        results.push(result.map(|proposal_sequence| {
             sequence = sequence.max(proposal_sequence);
-            written_bytes += content_bytes;
+            written_bytes += proposal.content.count_page_bytes();
         }));
     }
-    node.count_refusals(&results);
+    drop(proposals);
+    count_refusals(node, &results);
     if results.iter().any(Result::is_ok) {
-        node.record_write(header.volume_id, written_bytes);
+        node.activity.record_write(header.volume_id, written_bytes);
+    }
+    // A patch changes neither the used slots nor the used rows.
+    if block_count > 0 || patch_bytes == 0 {
         node.check_high_water();
+        node.pending_limits.record_slot_demand(block_count as u32);
     }
 
-    if matches!(mode, AcceptMode::OnePhase(_)) {
-        node.record_unsynced_slots(sequence, results.len() as u32);
-    }
-    drop((credit_slots, write_guard));
-    let credits = session.refill_credits(Instant::now());
-    let vote = node.cast_vote(sequence, WriteReply { credits, results, row_refusal: None }).await;
-    node.pacer.record_foreground_latency(start_time.elapsed());
+    let is_persisted_only = matches!(kind, AcceptKind::PersistOnly { .. });
+    let reply =
+        WriteReply { credits: session.refill_credits(arrival_time), results, is_persisted_only };
+    let vote = node.voter.cast_vote(sequence, reply).await;
+    node.pacer.record_foreground_latency(arrival_time.elapsed());
     Ok(vote)
 }
 
@@ -140,9 +149,10 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
         }
     }
     for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
-        node.queue_for_log_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        node.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
         for mark in marks {
-            if node.apply_commit_mark(mark.key, mark.ballot)
+            node.admission.settle_rows(mark);
+            if node.entries.apply_commit_mark(mark.key, mark.ballot)
                 && let Some(partner_id) = mark.missed_by
             {
                 node.queue_hint(partner_id, mark.key);
@@ -151,106 +161,102 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     }
 }
 
-impl NodeContext {
-    fn select_accept_kind(&self, header: VoteHeader, mode: AcceptMode) -> AcceptKind {
-        match mode {
-            AcceptMode::Unconditional | AcceptMode::OnePhase(_) => AcceptKind::Ordinary,
-            AcceptMode::PersistOnly => AcceptKind::PersistOnly {
-                floor: self.journal.get_floor(header.volume_id, header.group_id),
-            },
-            AcceptMode::Replicated => AcceptKind::Replicated,
-        }
-    }
-
-    /// Applies the commit marks that `proposals` carry. They can free the slots that these need.
-    pub(super) async fn apply_carried_marks(&self, proposals: &[Proposal]) {
-        for proposal in proposals {
-            if let Some(ballot) = proposal.committed_ballot {
-                self.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
-                self.apply_commit_mark(proposal.key, ballot);
-            }
-        }
-    }
-}
-
-impl Session {
-    /// Verifies the content and returns a slot for it, unless it needs none or has one staged.
+impl Acceptance<'_> {
+    /// Verifies the content, and returns the space that storing it takes. `earlier_bytes` is the
+    /// size of the request's earlier patches.
     async fn admit_proposal(
         &self,
-        proposal: &Proposal,
-        admission: Admission,
-        credit_slots: &mut Reservation,
-    ) -> Result<Reservation, BlockError> {
-        let node = &self.node;
-        let (key, version) = (proposal.key, proposal.record.version);
-        verify_content(proposal)?;
-        let mut reservation = Reservation::default();
-        if !self.is_staged(key, version)
-            && !matches!(admission, Admission::WriteBack | Admission::Repair)
-        {
-            reservation = node.take_credit_slot(proposal, credit_slots);
-        }
-        if reservation.slot_count() == 0
-            && matches!(proposal.content, Content::Block(_))
-            && node.lacks_payload(proposal)
-            && !self.has_staged_slot(key, version)
-        {
-            return self.reserve_slot(proposal, admission).await;
-        }
-        Ok(reservation)
-    }
-
-    /// Renews the claim of a staged key, because the group's members can have changed since.
-    fn claim_accept_rows(
-        &self,
-        header: VoteHeader,
-        mode: AcceptMode,
-        proposal: &Proposal,
-    ) -> ClaimResult {
+        proposal: &mut Proposal,
+        credit_slot: Reservation,
+        earlier_bytes: usize,
+    ) -> Result<BlockSpace, BlockError> {
+        let node = &*self.session.node;
         let Proposal { key, record, stored_epoch, .. } = *proposal;
-        if let Some(block) = self.space.borrow_mut().staged.get_mut(&(key, record.version)) {
-            block.claim = None;
+        let staged = self.session.space.borrow_mut().take_staged(key, record.version);
+        if proposal.content.get_pages().is_some_and(|pages| pages.verify(key).is_err()) {
+            return Err(BlockError::BlockRequired);
         }
-        // Every member has reserved a row together with the slot.
-        if matches!(mode, AcceptMode::OnePhase(_)) && record.kind == RecordKind::Payload {
-            return Ok(Some(RowClaim::default()));
+        let mut space = staged.unwrap_or_default();
+        let is_expanded = is_patch_too_large(node, proposal, earlier_bytes);
+        if !space.has_slot() {
+            space.slot = credit_slot;
         }
-        self.node.claim_rows_if_new(header, key, stored_epoch)
+        let is_admitted = space.has_slot() || self.admission != Admission::Unreserved;
+        if !space.has_slot()
+            && (is_expanded || matches!(proposal.content, Content::Block(_)))
+            && lacks_payload(&node.store, proposal)
+        {
+            // Boxed to keep the future of the common case small.
+            space.slot = Box::pin(self.reserve_slot(proposal)).await?;
+        }
+        if is_expanded && space.has_slot() {
+            Box::pin(expand_patch(node, proposal)).await;
+        }
+        // A staged claim is renewed, because the group's members can have changed since.
+        let had_claim = space.claim.take().is_some();
+        if is_new_key(&node.store, self.header, key, stored_epoch) {
+            space.claim = Some(claim_rows(node, self.header.group_id, is_admitted || had_claim)?);
+        }
+        Ok(space)
     }
 
-    /// Returns the size of the pages that accepting `proposal` writes to the log.
-    fn get_patch_bytes(&self, proposal: &Proposal) -> usize {
-        match &proposal.content {
-            Content::Block(_) => 0,
-            Content::Patch { pages, .. } => pages.data().len(),
-            Content::Omitted => {
-                let (key, version) = (proposal.key, proposal.record.version);
-                match self.space.borrow().staged.get(&(key, version)) {
-                    Some(block) => block.patch_bytes,
-                    None => self.node.store.get_pending_patch_bytes(key, version),
-                }
+    async fn reserve_slot(&self, proposal: &Proposal) -> Result<Reservation, BlockError> {
+        let node = &*self.session.node;
+        let class = select_class(&node.store, proposal, self.admission);
+        let mut result = reserve_slot(&node.store, class).await;
+        if let Admission::WriteBack(suspension) = self.admission
+            && result.is_err()
+            && node.pending_limits.is_suspension_current(suspension)
+        {
+            result = reserve_slot(&node.store, SpaceClass::WriteBack).await;
+        }
+        result.map_err(|error| convert_write_error(node, error))
+    }
+
+    /// A write beyond a partner's pending limit is only persisted (R15).
+    fn select_kind(&self, proposals: &[Proposal]) -> AcceptKind {
+        let (node, VoteHeader { volume_id, group_id, .. }) = (&self.session.node, self.header);
+        let has_payload = |proposal: &&Proposal| proposal.record.kind == RecordKind::Payload;
+        let version_count = proposals.iter().filter(has_payload).count() as u32;
+        match self.mode {
+            AcceptMode::Replicated => AcceptKind::Replicated,
+            AcceptMode::Limited
+                if version_count > 0
+                    && !node.pending_limits.permits_versions(group_id, version_count) =>
+            {
+                AcceptKind::PersistOnly { floor: node.journal.get_floor(volume_id, group_id) }
             }
+            AcceptMode::Limited | AcceptMode::Unconditional => AcceptKind::Ordinary,
         }
     }
 
-    /// Returns the sequence that must be durable before the reply, and the size of the content.
+    /// Returns the sequence that must be durable before the reply.
     fn accept_proposal(
         &self,
-        proposal: Proposal,
-        admission: Admission,
-        kind: AcceptKind,
-        reservation: Result<Reservation, BlockError>,
-    ) -> Result<(LogSequence, usize), BlockError> {
-        let node = &self.node;
-        let Proposal { key, ballot, record, .. } = proposal;
-        let staged = self.take_staged(key, record.version);
-        match reservation.and_then(|slot| self.store_proposal(proposal, kind, slot, staged)) {
-            Err(_) if admission == Admission::Repair && kind == AcceptKind::Replicated => {
+        volume: &VolumeEntry,
+        proposal: &Proposal,
+        mut kind: AcceptKind,
+        space: Result<BlockSpace, BlockError>,
+    ) -> Result<LogSequence, BlockError> {
+        let node = &*self.session.node;
+        let Proposal { key, ballot, record, .. } = *proposal;
+        let state = check_ballot(node, volume, key, ballot)?;
+        // A write-back adds no unreplicated version: its content comes from another member.
+        if matches!(self.admission, Admission::WriteBack(_) | Admission::Repair)
+            && (matches!(proposal.content, Content::Block(_))
+                || (state.record == record && (state.is_committed || state.is_replicated)))
+        {
+            kind = AcceptKind::Replicated;
+        }
+        match space.and_then(|space| self.store_proposal(proposal, kind, space)) {
+            Err(_)
+                if self.admission == Admission::Repair && self.mode == AcceptMode::Replicated =>
+            {
                 let sequence = (node.store.accept_without_payload(key, ballot, record))
-                    .map_err(|error| node.convert_write_error(error))?;
+                    .map_err(|error| convert_write_error(node, error))?;
                 node.counters.borrow_mut().accepted_without_payload_count += 1;
-                node.queue_payload_repair(key);
-                Ok((sequence, 0))
+                node.events.report_incomplete_key(key);
+                Ok(sequence)
             }
             result => result,
         }
@@ -258,29 +264,33 @@ impl Session {
 
     fn store_proposal(
         &self,
-        proposal: Proposal,
+        proposal: &Proposal,
         kind: AcceptKind,
-        mut reservation: Reservation,
-        staged: Option<(Content, Reservation)>,
-    ) -> Result<(LogSequence, usize), BlockError> {
-        let Proposal { key, ballot, record, mut content, .. } = proposal;
-        if let Some((staged_content, staged_slot)) = staged {
-            reservation.merge(staged_slot);
-            if matches!(content, Content::Omitted) {
-                content = staged_content;
-            }
+        mut space: BlockSpace,
+    ) -> Result<LogSequence, BlockError> {
+        let node = &*self.session.node;
+        let Proposal { key, ballot, record, ref content, stored_epoch, .. } = *proposal;
+        if !is_new_key(&node.store, self.header, key, stored_epoch) {
+            space.claim = None;
+        } else if space.claim.is_none() {
+            // The key was purged while the request waited.
+            return Err(BUSY);
+        } else if !space.has_slot() {
+            check_spare_row(node)?;
         }
-        match self.node.store.accept_as(kind, key, ballot, record, &content, &mut reservation) {
-            Ok(sequence) => Ok((sequence, content.count_page_bytes())),
-            Err(error) => {
-                // The write stays admitted (R2), so its slot is kept for the repeated proposal.
-                if reservation.slot_count() > 0
-                    && matches!(error, WriteError::BlockRequired { .. } | WriteError::Busy { .. })
-                {
-                    self.insert_staged(key, record.version, content, reservation).ok();
+        let result = node.store.accept_as(kind, key, ballot, record, content, &mut space.slot);
+        match &result {
+            Ok(_) => {
+                if let Some(claim) = space.claim {
+                    node.admission.hold_rows(key, ballot, claim, self.arrival_time);
                 }
-                Err(self.node.convert_write_error(error))
             }
+            // The write stays admitted (R2), so its space is kept for the repeated proposal.
+            Err(WriteError::BlockRequired { .. } | WriteError::Busy { .. }) => {
+                self.session.space.borrow_mut().stage_block(proposal, space, self.arrival_time);
+            }
+            Err(_) => {}
         }
+        result.map_err(|error| convert_write_error(node, error))
     }
 }

@@ -1,225 +1,190 @@
-//! Decides whether a proposal may be stored, and from which space (R2, R3, R14).
+//! The space that clients hold on this node, and the order in which they receive more (R2).
 
-use qblock_protocol::message::block::{
-    Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
-};
-use qblock_protocol::{
-    Ballot, BallotRejected, BlockKey, BlockState, Content, GroupEpoch, RecordKind, VolumeEntry,
-};
-use qblock_store::{Reservation, SpaceClass, WriteError};
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
 
-use super::Session;
-use crate::context::NodeContext;
-use crate::membership::ReclamationForecast;
+use qblock_protocol::message::block::{CommitMark, CreditGrant};
+use qblock_protocol::{Ballot, BlockKey, Version};
+use qblock_store::SpaceClass;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+use super::credits::Credits;
+use super::new_keys::NewKeys;
+use super::session::SessionSpace;
+use super::space_queue::SpaceQueue;
+use crate::replica::Replica;
 use crate::rows::RowClaim;
 
-/// The sender retries, or completes the write on the other members.
-const BUSY: BlockError = BlockError::OutOfSpace {
-    shortage: Shortage::Buffers,
-    is_reclamation_expected: true,
-    is_repair_expected: true,
-};
+/// Shortest time between two searches of all sessions for space.
+const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
+/// Credits that are unused for this multiple of `credit_timeout` are revoked even if there is space.
+const IDLE_TIMEOUT_FACTOR: u32 = 8;
+const RECALL_POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// `None` if the key was not new.
-pub(super) type ClaimResult = Result<Option<RowClaim>, RowRefusal>;
-
-pub(super) fn verify_content(proposal: &Proposal) -> Result<(), BlockError> {
-    (proposal.content.get_pages())
-        .map_or(Ok(()), |pages| pages.verify(proposal.key))
-        .map_err(|_| BlockError::BlockRequired)
+pub(crate) struct WriteAdmission {
+    replica: Rc<Replica>,
+    sessions: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
+    new_keys: RefCell<NewKeys<RowClaim>>,
+    pub(super) space_queue: RefCell<SpaceQueue>,
+    last_reclaim_time: Cell<Option<Instant>>,
+    credits_recalled: Notify,
 }
 
-impl NodeContext {
-    /// Checks a prepare or proposal against reachability and the promise, and returns the state.
-    pub(super) fn check_ballot(
-        &self,
-        volume: &VolumeEntry,
-        key: BlockKey,
-        ballot: Ballot,
-    ) -> Result<BlockState, BlockError> {
-        if !self.is_reachable_in(volume, key) {
-            return Err(BlockError::Unreachable);
+impl WriteAdmission {
+    pub fn new(replica: Rc<Replica>) -> Self {
+        Self {
+            replica,
+            sessions: RefCell::default(),
+            new_keys: RefCell::default(),
+            space_queue: RefCell::default(),
+            last_reclaim_time: Cell::default(),
+            credits_recalled: Notify::new(),
         }
-        let state = self.get_block_state(key);
-        state.check_ballot(ballot, volume.attach_epoch)?;
-        Ok(state)
     }
 
-    /// Returns whether the proposed record has a payload that this node does not hold.
-    pub(super) fn lacks_payload(&self, proposal: &Proposal) -> bool {
-        proposal.record.kind == RecordKind::Payload
-            && !self.store.has_payload(proposal.key, proposal.record.version)
+    pub(super) fn register_session(&self, space: &Rc<RefCell<SessionSpace>>) {
+        self.sessions.borrow_mut().push(Rc::downgrade(space));
     }
 
-    /// Takes the slot of the credit that the sender spent for `proposal`, if it spent one.
-    pub(super) fn take_credit_slot(
-        &self,
-        proposal: &Proposal,
-        credit_slots: &mut Reservation,
-    ) -> Reservation {
-        if proposal.record.kind != RecordKind::Payload && self.store.has_slot(proposal.key) {
-            return Reservation::default();
+    pub fn count_credits(&self) -> u32 {
+        let mut credit_count = 0;
+        self.visit_sessions(|space| credit_count += space.credits.count_unspent());
+        credit_count
+    }
+
+    /// Returns whether a claim without a credit would take one of the rows on which credits rely.
+    pub(super) fn are_rows_needed_by_credits(&self, unclaimed_rows: u32) -> bool {
+        let mut row_count = 0;
+        // The reservations include all credits, and are known without visiting the sessions.
+        if unclaimed_rows <= self.replica.store.count_write_reservations() {
+            self.visit_sessions(|space| row_count += space.credits.count_rows());
         }
-        credit_slots.split_off(1)
+        (1..=row_count).contains(&unclaimed_rows)
     }
 
-    /// Returns whether storing `key` may add a key to the group, which needs a row on every member.
-    pub(super) fn is_new_key(
+    /// Grants the requested credits that can be reserved without waiting. They serve new keys too
+    /// while every partner's grant, of which `count_unclaimed_rows` returns the least, covers them.
+    pub(super) fn refill_credits(
         &self,
-        header: VoteHeader,
-        key: BlockKey,
-        stored_epoch: Option<GroupEpoch>,
-    ) -> bool {
-        stored_epoch < Some(header.group_epoch) && self.store.get_state(key).is_none()
-    }
-
-    /// Admits a new key that has no reservation.
-    pub(super) fn check_spare_row(&self) -> Result<(), BlockError> {
-        if self.store.count_spare_rows() > 0 { Ok(()) } else { Err(self.refuse_for_space(false)) }
-    }
-
-    /// Claims the other members' rows if `key` is new (R16).
-    pub(super) fn claim_rows_if_new(
-        &self,
-        header: VoteHeader,
-        key: BlockKey,
-        stored_epoch: Option<GroupEpoch>,
-    ) -> ClaimResult {
-        let is_new = self.is_new_key(header, key, stored_epoch);
-        is_new.then(|| self.claim_rows(header.group_id)).transpose()
-    }
-
-    /// Checks that every member has a row for `key`, in the step that stores it. Returns the rows
-    /// that storing it spends.
-    pub(super) fn check_new_key(
-        &self,
-        header: VoteHeader,
-        key: BlockKey,
-        stored_epoch: Option<GroupEpoch>,
-        claim: ClaimResult,
-        has_reservation: impl FnOnce() -> bool,
-    ) -> Result<RowClaim, BlockError> {
-        if !self.is_new_key(header, key, stored_epoch) {
-            return Ok(RowClaim::default());
+        credits: &mut Credits,
+        count_unclaimed_rows: impl FnOnce() -> u32,
+        now: Instant,
+    ) -> CreditGrant {
+        if credits.needs_refill() {
+            let Replica { store, config, .. } = &*self.replica;
+            // The last slots stay free for staged writes, so credits alone cannot fill a node.
+            let free_slots = (store.count_available_slots(SpaceClass::NewBlock))
+                .saturating_sub(config.store.reserve_share_slots)
+                .saturating_sub(self.space_queue.borrow().count_awaited_slots(now));
+            credits.refill(
+                free_slots,
+                |count| store.try_reserve(SpaceClass::NewBlock, count).ok(),
+                now,
+            );
+            let grant = credits.get_grant();
+            if grant.row_total < grant.granted_total
+                && store.count_write_reservations() <= count_unclaimed_rows()
+            {
+                credits.cover_with_rows();
+            }
         }
-        if !has_reservation() {
-            self.check_spare_row()?;
-        }
-        // Without a claim, the key was purged while the request waited.
-        claim?.ok_or(BUSY)
+        credits.get_grant()
     }
 
-    async fn reserve_in_class(&self, class: SpaceClass) -> Result<Reservation, WriteError> {
-        match self.store.try_reserve(class, 1) {
-            // Boxed to keep the future of the common case small.
-            Err(WriteError::Busy { .. }) => Box::pin(self.store.reserve(class, 1)).await,
-            result => result,
+    /// Returns `false` if the connection ends or the poll times out first.
+    pub(super) async fn wait_for_recall(&self, space: &RefCell<SessionSpace>) -> bool {
+        let deadline = Instant::now() + RECALL_POLL_TIMEOUT;
+        let connection = space.borrow().connection.clone();
+        while !space.borrow().credits.is_recalled() {
+            tokio::select! {
+                biased;
+                () = connection.wait_until_closed() => return false,
+                () = sleep_until(deadline) => return false,
+                () = self.credits_recalled.notified() => {}
+            }
         }
+        true
+    }
+
+    /// Recalls all unspent credits and expires staged blocks. Call it when a request finds no space.
+    pub(super) fn reclaim_space(&self, now: Instant) {
+        if self.last_reclaim_time.get().is_some_and(|time| now < time + RECLAIM_INTERVAL) {
+            return;
+        }
+        self.last_reclaim_time.set(Some(now));
+        let timeout = self.replica.config.credit_timeout;
+        self.expire_space(|credits| credits.is_recall_overdue(timeout, now), now);
+        self.visit_sessions(|space| space.credits.recall_unspent(now));
+        self.credits_recalled.notify_waiters();
+    }
+
+    /// Keeps the claim of a key that was just stored until its commit marks settle it.
+    pub(super) fn hold_rows(&self, key: BlockKey, ballot: Ballot, claim: RowClaim, now: Instant) {
+        if let Some(earlier) = self.new_keys.borrow_mut().insert_claim(key, ballot, claim, now) {
+            earlier.spend_rows(key);
+        }
+    }
+
+    pub(super) fn count_held_rows(&self) -> u32 {
+        self.new_keys.borrow().count_claims() as u32
+    }
+
+    pub(super) fn settle_rows(&self, mark: &CommitMark) {
+        if let Some(claim) = self.new_keys.borrow_mut().handle_commit_mark(mark) {
+            claim.spend_rows(mark.key);
+        }
+    }
+
+    /// Counts the rows that were held for `min_age` as missed by the other members. Only spent rows
+    /// are renewed or refunded.
+    pub fn spend_held_rows(&self, min_age: Duration) {
+        let claims = self.new_keys.borrow_mut().take_claims(min_age, Instant::now());
+        claims.into_iter().for_each(|(key, claim)| claim.spend_rows(key));
+    }
+
+    /// Frees the space of clients that have stopped.
+    pub async fn run_expiry(&self) {
+        let Replica { config, scheduler, .. } = &*self.replica;
+        loop {
+            scheduler.wait_for_interval(config.maintenance_interval).await;
+            let (now, idle_timeout) = (Instant::now(), config.credit_timeout * IDLE_TIMEOUT_FACTOR);
+            // A client never returns credits whose grant it did not receive.
+            self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
+            self.spend_held_rows(config.pending_timeout);
+        }
+    }
+
+    /// A client relies on its credits until their connection ends (R2), so the node revokes them
+    /// by closing it.
+    fn expire_space(&self, is_revoked: impl Fn(&Credits) -> bool, now: Instant) {
+        let Replica { config, counters, .. } = &*self.replica;
+        self.visit_sessions(|space| {
+            let is_obsolete = |key, version| self.is_reservation_obsolete(key, version);
+            let expired_count = space.expire_staged(config.stage_timeout, is_obsolete, now);
+            self.replica.store.record_abandoned_blocks(expired_count);
+            space.credits.expire_spent(config.credit_timeout, now);
+            if is_revoked(&space.credits) && !space.connection.is_closed() {
+                tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
+                space.connection.close();
+                counters.borrow_mut().credit_revocation_count += 1;
+            }
+        });
+    }
+
+    /// Returns whether `version` can need no slot here: the node has stored it, has committed
+    /// a successor, or has left the group.
+    pub(super) fn is_reservation_obsolete(&self, key: BlockKey, version: Version) -> bool {
+        let Replica { store, voter, .. } = &*self.replica;
+        voter.get_voting_group(voter.compute_group_id(key)).is_none()
+            || store.has_payload(key, version)
+            || store.get_committed_record(key).is_some_and(|(_, record)| record.version >= version)
     }
 
     /// No session's space may be borrowed during the call.
-    pub(super) fn convert_write_error(&self, error: WriteError) -> BlockError {
-        match error {
-            WriteError::OutOfSpace { is_reclamation_expected, .. } => {
-                self.refuse_for_space(is_reclamation_expected)
-            }
-            WriteError::BallotConflict { ballot, .. } => BallotRejected { promise: ballot }.into(),
-            WriteError::TableFull { .. } => self.refuse_for_space(false),
-            WriteError::BlockRequired { .. } | WriteError::NotReserved { .. } => {
-                BlockError::BlockRequired
-            }
-            WriteError::Busy { .. } | WriteError::Failed(_) => BUSY,
-        }
-    }
-
-    pub(super) fn refuse_for_space(&self, is_local_reclamation_expected: bool) -> BlockError {
-        self.reclaim_session_space();
-        let forecast = self.request_reclamation(is_local_reclamation_expected);
-        let usage = self.store.get_usage();
-        let lacks_rows =
-            self.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
-        let shortage = if lacks_rows {
-            Shortage::Rows {
-                used_rows: usage.row_count,
-                granted_rows: usage.promised_row_count,
-                max_rows: usage.max_row_count,
-            }
-        } else {
-            let used_slots = usage.required_slots + usage.reserved_slots;
-            Shortage::Slots { used_slots, capacity_slots: usage.capacity_slots }
-        };
-        BlockError::OutOfSpace {
-            shortage,
-            is_reclamation_expected: forecast != ReclamationForecast::None,
-            is_repair_expected: forecast == ReclamationForecast::Sufficient,
-        }
-    }
-
-    pub(super) fn count_refusals(&self, results: &[Result<(), BlockError>]) {
-        for error in results.iter().filter_map(|result| result.err()) {
-            let mut counters = self.counters.borrow_mut();
-            match error {
-                BlockError::Rejected(_)
-                | BlockError::Unreachable
-                | BlockError::ReservationFenced => {
-                    counters.rejected_ballot_count += 1;
-                }
-                BlockError::OutOfSpace { is_reclamation_expected, .. } => {
-                    counters.out_of_space_count += 1;
-                    if !is_reclamation_expected {
-                        self.record_space_refusal();
-                    }
-                }
-                BlockError::BlockRequired => counters.block_required_count += 1,
-            }
-        }
-    }
-}
-
-impl Session {
-    /// Reserves the slot for the whole block of `proposal`.
-    pub(super) async fn reserve_slot(
-        &self,
-        proposal: &Proposal,
-        admission: Admission,
-    ) -> Result<Reservation, BlockError> {
-        let node = &self.node;
-        let replaces_payload = proposal.committed_ballot.is_some()
-            || matches!(proposal.content, Content::Patch { .. });
-        let class = match admission {
-            _ if node.store.has_slot(proposal.key) => SpaceClass::Overwrite,
-            // The repair of the version that this node missed would take the same slot.
-            Admission::Unreserved if replaces_payload => SpaceClass::MissedOverwrite,
-            Admission::Unreserved => SpaceClass::NewBlock,
-            Admission::Reserved => SpaceClass::AdmittedWrite,
-            Admission::WriteBack | Admission::Repair => SpaceClass::Repair,
-        };
-        let mut result = node.reserve_in_class(class).await;
-        if result.is_err() && admission == Admission::WriteBack {
-            result = node.reserve_in_class(SpaceClass::WriteBack).await;
-        }
-        if let Err(WriteError::OutOfSpace {
-            class: SpaceClass::NewBlock,
-            is_reclamation_expected,
-            ..
-        }) = &mut result
-        {
-            *is_reclamation_expected &= self.has_other_transient_slots(proposal);
-        }
-        result.map_err(|error| node.convert_write_error(error))
-    }
-
-    /// Releasing the new blocks that this connection has staged would not make its request fit.
-    /// Those of another write that was refused do count, because its `Release` can arrive late.
-    fn has_other_transient_slots(&self, proposal: &Proposal) -> bool {
-        let store = &self.node.store;
-        let staged_count = (self.space.borrow().staged.iter())
-            .filter(|&(&(key, _), block)| block.has_slot && !store.has_slot(key))
-            .filter(|&(&(key, version), block)| {
-                !block.is_write_refused
-                    || (key.volume_id, version) == (proposal.key.volume_id, proposal.record.version)
-            })
-            .count();
-        store.count_transient_slots() as usize > staged_count
+    fn visit_sessions(&self, mut visit: impl FnMut(&mut SessionSpace)) {
+        (self.sessions.borrow_mut())
+            .retain(|space| space.upgrade().map(|space| visit(&mut space.borrow_mut())).is_some());
     }
 }

@@ -6,26 +6,28 @@ mod copies;
 mod credits;
 mod floor;
 mod inspect;
+mod new_keys;
 mod patches;
 mod read;
-mod reservation_fence;
-mod retention;
+mod reserve;
 mod session;
 mod snapshot_usage;
 mod space_queue;
 mod stage;
 mod state;
 mod validation;
-mod write_lock;
 
 use std::rc::Rc;
 
+use qblock_protocol::message::pending_limit::{
+    RenewPendingLimit, SetPendingLimit, SuspendPendingLimit,
+};
 use qblock_rpc::Router;
 
+pub(crate) use self::admission::WriteAdmission;
 pub(crate) use self::copies::CopyFetches;
 pub(crate) use self::floor::run_floor_merging;
-pub(crate) use self::retention::{Retention, run_retention};
-pub(crate) use self::session::{Session, SessionRegistry, run_session_expiry};
+pub(crate) use self::session::Session;
 use crate::context::NodeContext;
 use crate::{membership, repair, repair_debt, rows};
 
@@ -45,9 +47,17 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(accept::handle_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)
-        .route(reservation_fence::handle_fence_reservations)
-        .route(credits::handle_update_credits)
-        .route(credits::handle_poll_credit_recall)
+        .route(async |session: Rc<Session>, request: SetPendingLimit| {
+            session.node.pending_limits.handle_set_limit(request).await
+        })
+        .route(async |session: Rc<Session>, request: SuspendPendingLimit| {
+            session.node.pending_limits.handle_suspend(request).await
+        })
+        .route(async |session: Rc<Session>, request: RenewPendingLimit| {
+            session.node.pending_limits.handle_renewal_request(request);
+        })
+        .route(stage::handle_update_credits)
+        .route(stage::handle_poll_credit_recall)
         .route(repair_debt::handle_request_skips)
         .route(floor::handle_raise_floor)
         .route(copies::handle_read_copy)

@@ -66,7 +66,7 @@ fn revokes_idle_credits_early_only_when_client_ignores_their_recall() {
 
         let first_result = cluster.send_stage(0, &proposal).await;
 
-        let shortage = Shortage::Slots { used_slots: 64 - RESERVE_SLOTS, capacity_slots: 64 };
+        let shortage = Shortage::InFlight { needed_slots: 1, settled_slots: 8 };
         let refusal = Err(BlockError::OutOfSpace {
             shortage,
             is_reclamation_expected: true,
@@ -110,25 +110,8 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
                 requested_count: 32,
             });
             let reply = cluster.connection(0).call(&accept).await.unwrap().unwrap().value;
-            assert_eq!(reply.results, [Ok(()); 16]);
+            assert_eq!(reply.results[..], [Ok(()); 16]);
             granted_total = reply.credits.granted_total;
         }
-    });
-}
-
-#[test]
-fn keeps_slot_of_lost_accept_when_later_accept_is_repeated() {
-    run_test(200, async |cluster| {
-        request_credits(cluster.connection(0), 2).await;
-        let mut accept =
-            cluster.create_accept(Admission::Reserved, vec![cluster.create_proposal(1, 2)]);
-        accept.credits =
-            Some(UpdateCredits { spent_total: 2, attached_count: 1, ..Default::default() });
-
-        for _ in 0..2 {
-            cluster.connection(0).call(&accept).await.unwrap().unwrap();
-        }
-
-        assert_eq!(cluster.get_usage(0).reserved_slots, 1);
     });
 }

@@ -1,6 +1,5 @@
 use qblock_protocol::message::block::{
-    AcceptMode, Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError,
-    VoteResult,
+    Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError, VoteResult,
 };
 use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record};
 
@@ -89,10 +88,10 @@ fn resolves_absent_record_under_floor_ballot_despite_commit_mark() {
         let (record, content) = (Record::ABSENT, Content::Omitted);
         let proposal =
             Proposal { key, ballot, record, content, committed_ballot: None, stored_epoch: None };
-        let admission = Admission::WriteBack;
+        let admission = Admission::Repair;
         cluster.send_accept(0, admission, &proposal).await.unwrap();
 
-        let marks = vec![CommitMark { key, ballot, missed_by: None }];
+        let marks = vec![CommitMark { key, ballot, missed_by: None, is_stored_by_all: false }];
         cluster.connection(0).call(&Commit { marks, witnesses: Vec::new() }).await.unwrap();
 
         let is_resolved = |index| {
@@ -108,9 +107,9 @@ fn keeps_vote_of_floor_for_key_whose_payload_is_persisted() {
     run_test(32, async |cluster| {
         detach_uncleanly(cluster).await;
         raise_floor(cluster).await.unwrap();
-        let (mode, proposal) = (AcceptMode::PersistOnly, cluster.create_proposal(0, 1));
+        let proposal = cluster.create_proposal(0, 1);
 
-        cluster.send_accept_in_mode(0, Admission::Unreserved, mode, &proposal).await.unwrap();
+        cluster.persist_proposal(&proposal).await.unwrap();
 
         let state = cluster.node(0).store().get_state(proposal.key).unwrap();
         assert_eq!((state.ballot, state.record), (Ballot::from_fence(NEXT_EPOCH), Record::ABSENT));

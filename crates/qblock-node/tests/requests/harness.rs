@@ -10,10 +10,11 @@ use qblock_controller::{MemoryLog, ServiceConfig};
 use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, Commit, CommitMark, Prepare, Proposal, Stage,
-    UpdateCredits, VoteHeader,
+    Accept, AcceptMode, Admission, BlockError, Commit, CommitMark, Prepare, Proposal, SlotDemand,
+    Stage, UpdateCredits, VoteHeader,
 };
 use qblock_protocol::message::control::NodeDescription;
+use qblock_protocol::message::pending_limit::{LimitSuspension, SuspendPendingLimit};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, ClusterId, Content, GroupId, LayerId,
@@ -219,10 +220,36 @@ impl TestCluster {
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 
-    pub async fn send_stage(&self, index: usize, proposal: &Proposal) -> Result<(), BlockError> {
-        let (credits, proposals) = (UpdateCredits::default(), vec![proposal.clone()]);
+    /// Has one node set the limit of another to 0.
+    pub async fn suspend_limit(
+        &self,
+        grantee_index: usize,
+        grantor_index: usize,
+    ) -> LimitSuspension {
         let request =
-            Stage { header: self.create_header(), credits, age: Duration::ZERO, proposals };
+            SuspendPendingLimit { grantor: self.nodes[grantor_index].get_member().unwrap() };
+        self.connections[grantee_index].call(&request).await.unwrap().unwrap()
+    }
+
+    /// Has node 0 run the first of two phases.
+    pub async fn persist_proposal(&self, proposal: &Proposal) -> Result<(), BlockError> {
+        self.suspend_limit(0, 1).await;
+        self.send_accept_in_mode(0, Admission::Unreserved, AcceptMode::Limited, proposal).await
+    }
+
+    pub async fn send_stage(&self, index: usize, proposal: &Proposal) -> Result<(), BlockError> {
+        self.send_stage_with_demand(index, proposal, SlotDemand::default()).await
+    }
+
+    pub async fn send_stage_with_demand(
+        &self,
+        index: usize,
+        proposal: &Proposal,
+        demand: SlotDemand,
+    ) -> Result<(), BlockError> {
+        let (credits, proposals) = (UpdateCredits::default(), vec![proposal.without_pages()]);
+        let request =
+            Stage { header: self.create_header(), credits, demand, age: Duration::ZERO, proposals };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 
@@ -245,7 +272,12 @@ impl TestCluster {
     pub async fn write_blocks(&self, indexes: &[usize], block_indexes: Range<u32>, sequence: u64) {
         for block_index in block_indexes {
             let proposal = self.create_proposal(block_index, sequence);
-            let mark = CommitMark { key: proposal.key, ballot: proposal.ballot, missed_by: None };
+            let mark = CommitMark {
+                key: proposal.key,
+                ballot: proposal.ballot,
+                missed_by: None,
+                is_stored_by_all: indexes == ALL_NODES,
+            };
             let commit = Commit { marks: vec![mark], witnesses: Vec::new() };
             for &index in indexes {
                 self.send_accept(index, Admission::Unreserved, &proposal).await.unwrap();

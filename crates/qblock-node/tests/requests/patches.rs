@@ -33,7 +33,7 @@ fn stores_whole_blocks_when_pending_patches_exceed_their_share_of_log() {
 
         let vote = cluster.connection(0).call(&request).await.unwrap().unwrap();
 
-        assert_eq!(vote.value.results, [Ok(()); 4]);
+        assert_eq!(vote.value.results[..], [Ok(()); 4]);
         assert_eq!(cluster.node(0).get_counters().expanded_patch_count, 3);
         let node = cluster.recover_node(0).await;
         for (Proposal { key, record, .. }, pages) in patches {

@@ -1,17 +1,15 @@
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Admission, BlockError, Proposal, Release, Shortage};
+use qblock_protocol::message::block::{
+    Admission, BlockError, Proposal, Release, Shortage, SlotDemand,
+};
 use qblock_protocol::{Content, PageMask};
 use tokio::time::sleep;
 
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, create_pages, run_test, wait_until};
 
-fn omit_content(proposal: &Proposal) -> Proposal {
-    Proposal { content: Content::Omitted, ..proposal.clone() }
-}
-
 #[test]
-fn accepts_staged_content_after_node_has_filled() {
+fn accepts_staged_block_after_node_has_filled() {
     run_test(32, async |cluster| {
         let proposal = cluster.create_proposal(100, 1);
         cluster.send_stage(0, &proposal).await.unwrap();
@@ -19,7 +17,7 @@ fn accepts_staged_content_after_node_has_filled() {
         assert_eq!(cluster.node(0).store().get_state(proposal.key), None);
         cluster.write_blocks(&ALL_NODES, 0..32 - RESERVE_SLOTS - 1, 1).await;
 
-        let result = cluster.send_accept(0, Admission::Unreserved, &omit_content(&proposal)).await;
+        let result = cluster.send_accept(0, Admission::Unreserved, &proposal).await;
 
         assert_eq!(result, Ok(()));
         assert!(cluster.node(0).store().has_payload(proposal.key, proposal.record.version));
@@ -28,7 +26,7 @@ fn accepts_staged_content_after_node_has_filled() {
 }
 
 #[test]
-fn refuses_late_accept_after_release_or_timeout() {
+fn frees_staged_slots_after_release_or_timeout() {
     run_test(32, async |cluster| {
         let proposals = [0, 1].map(|block_index| cluster.create_proposal(block_index, 1));
         for proposal in &proposals {
@@ -39,11 +37,7 @@ fn refuses_late_accept_after_release_or_timeout() {
         cluster.connection(0).call(&Release { versions }).await.unwrap();
         assert_eq!(cluster.get_usage(0).reserved_slots, 1);
         wait_until(|| cluster.get_usage(0).reserved_slots == 0).await;
-
-        for proposal in &proposals {
-            let result = cluster.send_accept(0, Admission::Reserved, &omit_content(proposal)).await;
-            assert_eq!(result, Err(BlockError::BlockRequired));
-        }
+        assert_eq!(cluster.node(0).store().get_counters().drops.abandoned, 2);
     });
 }
 
@@ -55,11 +49,12 @@ fn expects_no_reclamation_when_own_staged_blocks_fill_the_node() {
         }
 
         let proposal = cluster.create_proposal(100, 1);
+        let demand = SlotDemand { new_count: 32 - RESERVE_SLOTS + 1, overwrite_count: 0 };
         // The first refusal makes the node look for a relocation, of which three nodes have none.
-        cluster.send_stage(0, &proposal).await.unwrap_err();
+        cluster.send_stage_with_demand(0, &proposal, demand).await.unwrap_err();
         sleep(Duration::from_millis(20)).await;
 
-        let result = cluster.send_stage(0, &proposal).await;
+        let result = cluster.send_stage_with_demand(0, &proposal, demand).await;
 
         assert_eq!(
             result,
@@ -90,17 +85,17 @@ fn reserves_slot_for_patch_only_on_member_without_its_base() {
 }
 
 #[test]
-fn accepts_omitted_content_whose_stage_still_waits_for_file_growth() {
+fn keeps_no_slot_for_stage_that_its_accept_has_overtaken() {
     run_test(64, async |cluster| {
         let proposal = cluster.create_proposal(0, 1);
-        let omitted = omit_content(&proposal);
 
         let results = tokio::join!(
             biased;
+            cluster.send_accept(0, Admission::Unreserved, &proposal),
             cluster.send_stage(0, &proposal),
-            cluster.send_accept(0, Admission::Unreserved, &omitted),
         );
 
         assert_eq!(results, (Ok(()), Ok(())));
+        assert_eq!(cluster.get_usage(0).reserved_slots, 0);
     });
 }

@@ -1,13 +1,9 @@
-//! The first phase of a write that a member has not reserved (R15).
+//! The first phase of a write beyond a pending limit (R15).
 
 use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, Proposal};
 use qblock_protocol::{Content, PageMask, Record};
 
 use crate::harness::{ALL_NODES, TestCluster, create_pages, run_test, wait_until};
-
-async fn persist_proposal(cluster: &TestCluster, proposal: &Proposal) -> Result<(), BlockError> {
-    cluster.send_accept_in_mode(0, Admission::Unreserved, AcceptMode::PersistOnly, proposal).await
-}
 
 fn create_patch(cluster: &TestCluster, base: &Proposal, sequence: u64) -> Proposal {
     let content = Content::Patch {
@@ -23,7 +19,7 @@ async fn accept_absent_record(cluster: &TestCluster, proposal: &Proposal) -> Pro
     let ballot = proposal.ballot.to_next_round(1);
     let absent =
         Proposal { ballot, record: Record::ABSENT, content: Content::Omitted, ..*proposal };
-    cluster.send_accept(0, Admission::WriteBack, &absent).await.unwrap();
+    cluster.send_accept(0, Admission::Repair, &absent).await.unwrap();
     absent
 }
 
@@ -33,7 +29,7 @@ fn keeps_payload_and_promise_but_reports_predecessor_after_power_loss() {
         cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
         let proposal = cluster.create_proposal(0, 2);
 
-        persist_proposal(cluster, &proposal).await.unwrap();
+        cluster.persist_proposal(&proposal).await.unwrap();
 
         let node = cluster.recover_node(0).await;
         let state = node.store().get_state(proposal.key).unwrap();
@@ -45,7 +41,7 @@ fn keeps_payload_and_promise_but_reports_predecessor_after_power_loss() {
 #[test]
 fn frees_persisted_payload_that_no_accept_follows() {
     run_test(64, async |cluster| {
-        persist_proposal(cluster, &cluster.create_proposal(0, 1)).await.unwrap();
+        cluster.persist_proposal(&cluster.create_proposal(0, 1)).await.unwrap();
         assert_eq!(cluster.get_usage(0).required_slots, 1);
 
         wait_until(|| cluster.get_usage(0).required_slots == 0).await;
@@ -60,7 +56,7 @@ fn keeps_earlier_vote_when_version_is_persisted_under_higher_ballot() {
         cluster.send_accept(0, Admission::Unreserved, &proposal).await.unwrap();
         let retry = Proposal { ballot: cluster.create_proposal(0, 3).ballot, ..proposal.clone() };
 
-        persist_proposal(cluster, &retry).await.unwrap();
+        cluster.persist_proposal(&retry).await.unwrap();
 
         let state = cluster.node(0).store().get_state(proposal.key).unwrap();
         assert_eq!((state.ballot, state.record), (proposal.ballot, proposal.record));
@@ -71,10 +67,10 @@ fn keeps_earlier_vote_when_version_is_persisted_under_higher_ballot() {
 fn keeps_persisted_payload_when_earlier_resolution_commits() {
     run_test(64, async |cluster| {
         let proposal = cluster.create_proposal(0, 1);
-        persist_proposal(cluster, &proposal).await.unwrap();
+        cluster.persist_proposal(&proposal).await.unwrap();
         let absent = accept_absent_record(cluster, &proposal).await;
         let retry = Proposal { ballot: cluster.create_proposal(0, 2).ballot, ..proposal.clone() };
-        persist_proposal(cluster, &retry).await.unwrap();
+        cluster.persist_proposal(&retry).await.unwrap();
 
         cluster.node(0).store().commit(absent.key, absent.ballot).unwrap();
 
@@ -105,10 +101,10 @@ fn refuses_to_persist_patch_of_base_without_commit_mark() {
         cluster.send_accept(0, Admission::Unreserved, &base).await.unwrap();
         let patch = create_patch(cluster, &base, 2);
 
-        assert_eq!(persist_proposal(cluster, &patch).await, Err(BlockError::BlockRequired));
+        assert_eq!(cluster.persist_proposal(&patch).await, Err(BlockError::BlockRequired));
 
         let patch = Proposal { committed_ballot: Some(base.ballot), ..patch };
-        assert_eq!(persist_proposal(cluster, &patch).await, Ok(()));
+        assert_eq!(cluster.persist_proposal(&patch).await, Ok(()));
     });
 }
 

@@ -103,8 +103,8 @@ fn accepts_without_payload_on_full_node_only_if_version_is_replicated() {
                 .await
         };
         let mut block_index = 100;
-        while write_back(block_index, Admission::WriteBack, AcceptMode::Unconditional).await.is_ok()
-        {
+        let admission = Admission::WriteBack(cluster.suspend_limit(1, 0).await);
+        while write_back(block_index, admission, AcceptMode::Unconditional).await.is_ok() {
             block_index += 1;
         }
         write_back(block_index, Admission::Repair, AcceptMode::Unconditional).await.unwrap_err();
@@ -174,7 +174,7 @@ fn rejects_write_back_below_fence() {
         let proposal = cluster.create_proposal(0, 1);
         cluster.change_volume(&[0], |volume| volume.attach_epoch = AttachEpoch::new(2)).await;
 
-        let admission = Admission::WriteBack;
+        let admission = Admission::Repair;
         let result = cluster.send_accept(0, admission, &proposal).await;
 
         assert!(matches!(result, Err(BlockError::Rejected(_))), "result={result:?}");

@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::demand::{describe_accept, describe_read, describe_read_copy, describe_read_through};
+use super::pending_limit::LimitSuspension;
 use super::session::{LogPosition, Witness};
 use crate::{
-    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEntry,
-    GroupEpoch, GroupId, LayerId, Member, Method, NodeId, PageMask, Pages, REPLICA_COUNT, Record,
-    ReservationEpoch, Revision, StateUpdate, StripeIndex, Version, VolumeId, define_methods,
+    AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
+    GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version,
+    VolumeId, define_methods,
 };
 
 define_methods! {
@@ -26,7 +27,6 @@ define_methods! {
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway], describe_read_copy;
     20: CacheCopy => bool, [Admin, Gateway];
-    21: FenceReservations => bool, [Node];
     22: ReadThrough => Option<Pages>, [Admin, Gateway], describe_read_through;
     23: PollCreditRecall => bool, [Admin, Gateway];
 }
@@ -114,9 +114,6 @@ pub enum BlockError {
     /// record and must never vote on it again.
     #[error("no snapshot or volume head can see the key")]
     Unreachable,
-    /// The sender repeats the write in two phases.
-    #[error("the write relies on a reservation that another member has ended")]
-    ReservationFenced,
 }
 
 /// The resource that a node lacks for a block, with its amounts.
@@ -135,7 +132,12 @@ pub enum Shortage {
     /// Names the grantor, not the node that refuses (R16).
     #[error("its partners have spent the granted_rows={granted_rows} that it keeps for new blocks")]
     RowGrant { grantor_id: NodeId, granted_rows: u32 },
-    #[error("its log or staging memory is full at the moment")]
+    /// The write fits once the other reservations and the pending versions have ended.
+    #[error(
+        "the write has needed_slots={needed_slots}, and other writes hold the settled_slots={settled_slots} that are left"
+    )]
+    InFlight { needed_slots: u32, settled_slots: u32 },
+    #[error("its log is full at the moment")]
     Buffers,
 }
 
@@ -200,17 +202,45 @@ pub struct Proposal {
     pub stored_epoch: Option<GroupEpoch>,
 }
 
-/// Reserves space for proposals of one stripe and holds their content, without accepting them (R2).
+impl Proposal {
+    /// Returns a proposal that needs the same space, for a [`Stage`].
+    pub fn without_pages(&self) -> Self {
+        let content = match self.content {
+            Content::Omitted => Content::Omitted,
+            Content::Block(_) => Content::Block(Pages::default()),
+            Content::Patch { base_version, changed, .. } => {
+                Content::Patch { base_version, changed, pages: Pages::default() }
+            }
+        };
+        Self { content, ..*self }
+    }
+}
+
+/// Reserves space for proposals of one stripe, without their pages (R2).
 ///
-/// A later `Accept` of the same key and version on this connection may omit the content. Staged
-/// content is dropped by `Release`, by the end of the connection or after a timeout.
+/// An `Accept` of the same key and version on this connection takes the space. It is also freed by
+/// `Release`, by the end of the connection or after a timeout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stage {
     pub header: VoteHeader,
     pub credits: UpdateCredits,
-    /// Time since the write was submitted. A full node gives freed space to the oldest writes.
+    /// What all stripes of the write need on this node.
+    pub demand: SlotDemand,
+    /// Time for which the write has waited for space. Freed space goes to the longest wait.
     pub age: Duration,
     pub proposals: Vec<Proposal>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotDemand {
+    pub new_count: u32,
+    pub overwrite_count: u32,
+}
+
+impl SlotDemand {
+    pub fn add_slots(&mut self, is_overwrite: bool, slot_count: u32) {
+        *if is_overwrite { &mut self.overwrite_count } else { &mut self.new_count } += slot_count;
+    }
 }
 
 /// The space from which an accept may allocate.
@@ -221,25 +251,22 @@ pub enum Admission {
     Reserved,
     /// The ordinary limits for new blocks and overwrites apply.
     Unreserved,
-    /// Write-back or resolution (R4). May use the retained slots and the write-back share.
-    WriteBack,
-    /// A write-back that can succeed without a slot on this node. With [`AcceptMode::Replicated`]
-    /// the node may accept the record without payload (R1).
+    /// A write-back (R4) that may use the slots retained for the holder of its version.
+    WriteBack(LimitSuspension),
+    /// A write-back that leaves the retained slots free. With [`AcceptMode::Replicated`] the node
+    /// may accept the record without payload (R1).
     Repair,
 }
 
 /// Why a reader can complete the write without one member, even if another one is full (R15).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AcceptMode {
-    /// The records have no payload, or are written back.
+    /// A write-back. Another member holds the payload, if the request has content.
     Unconditional,
-    /// Every member has reserved the slots, in these epochs, in the order of the group's members.
-    OnePhase([ReservationEpoch; REPLICA_COUNT]),
-    /// The first of two phases. The node promises the ballot and makes the payload durable, but
-    /// does not accept the record. It keeps the payload until that ballot or a higher one commits.
-    PersistOnly,
+    /// The node votes within the other members' pending limits, and otherwise only persists.
+    Limited,
     /// The payload is durable on a majority: the record is committed, a member reports it as
-    /// replicated, or `PersistOnly` succeeded under the same ballot and group epoch.
+    /// replicated, or a majority has stored it under the same ballot and group epoch.
     Replicated,
 }
 
@@ -254,13 +281,16 @@ pub struct Accept {
     pub proposals: Vec<Proposal>,
 }
 
+pub type BlockResults = SmallVec<[Result<(), BlockError>; 2]>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WriteReply {
     pub credits: CreditGrant,
     /// One result for each proposal, in order.
-    pub results: Vec<Result<(), BlockError>>,
-    /// Set if a staged key lacks another member's row, so that only a one-phase accept can succeed.
-    pub row_refusal: Option<RowRefusal>,
+    pub results: BlockResults,
+    /// Set if the successes are no votes. The node has promised the ballots and made the payloads
+    /// durable, and keeps each until its ballot or a higher one commits.
+    pub is_persisted_only: bool,
 }
 
 /// A member whose grant has no row for a new key (R16).
@@ -302,24 +332,13 @@ pub struct UpdateCredits {
     pub requested_count: u32,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CreditGrant {
     pub granted_total: u64,
-    /// Applies to the connection's unspent credits, and to the blocks that the request staged.
-    pub epoch: ReservationEpoch,
-    /// Partners that have not confirmed the node's latest [`FenceReservations`].
-    pub excluded_node_ids: Vec<NodeId>,
-    /// Revision of the node's cluster state. A partner from a later one may have missed a fence.
-    pub revision: Revision,
-}
-
-impl CreditGrant {
-    /// Returns the epoch if a one-phase write to `group` may rely on it.
-    pub fn get_epoch(&self, group: &GroupEntry) -> Option<ReservationEpoch> {
-        let is_excluded = |member: &Member| self.excluded_node_ids.contains(&member.node_id);
-        (group.revision <= self.revision && !group.members.iter().any(is_excluded))
-            .then_some(self.epoch)
-    }
+    /// The credits up to this total also reserve the other members' rows for a new key (R16).
+    pub row_total: u64,
+    /// Whether the node could grant the requested credits, or at least a stripe of them.
+    pub has_free_space: bool,
 }
 
 /// Waits until the node needs the connection's unspent credits for another write. The sender must
@@ -327,7 +346,7 @@ impl CreditGrant {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PollCreditRecall;
 
-/// Drops staged content that will not be accepted.
+/// Frees the space of staged blocks that will not be accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
     pub versions: Vec<(BlockKey, Version)>,
@@ -340,6 +359,9 @@ pub struct CommitMark {
     pub ballot: Ballot,
     /// A member that is known to have refused or not received the record.
     pub missed_by: Option<NodeId>,
+    /// Whether the key may be new and all three members have stored it, so that it spends no
+    /// granted rows (R16).
+    pub is_stored_by_all: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -347,16 +369,6 @@ pub struct Commit {
     pub marks: Vec<CommitMark>,
     /// Latest positions of the other members of the marked groups.
     pub witnesses: Vec<Witness>,
-}
-
-/// Has a partner durably refuse one-phase writes that rely on `member`'s epochs below `epoch`.
-///
-/// The reply is `true` if each entry of their shared groups that was then unsettled on the partner
-/// has since received a durable commit mark (R15).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FenceReservations {
-    pub member: Member,
-    pub epoch: ReservationEpoch,
 }
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).

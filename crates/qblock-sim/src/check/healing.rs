@@ -143,7 +143,7 @@ impl Cluster {
         require!(counts.pending_count == 0, "{name} has pending records: {counts:?}");
         require!(counts.incomplete_count == 0, "{name} lacks payloads: {counts:?}");
         require!(
-            usage.reserved_slots + usage.retained_slots + usage.unreferenced_slots == 0,
+            usage.reserved_slots + usage.unreferenced_slots == 0,
             "{name} leaks a reservation: {usage:?}"
         );
         let deleted_id =

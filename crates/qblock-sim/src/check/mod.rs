@@ -5,6 +5,7 @@
 //! | `votes` | Promise 1: an acknowledgement follows the votes of two nodes |
 //! | `copies` | Promises 1, 3 and 5: votes survive crashes, drops have evidence, two copies remain |
 //! | `groups` | R6: one epoch names one replica set |
+//! | `slots` | R15: a member has a slot for each version that a reader can write back |
 //! | `rows` | R16: a member has a row for each key that it lacks |
 //! | `history` | Promises 2 and 4, R5, and the contents of snapshots, reverts and clones |
 //! | `healing` | Three copies, and no leaked slot or reservation, once the faults have ended |
@@ -14,4 +15,5 @@ pub(crate) mod groups;
 mod healing;
 pub(crate) mod history;
 pub(crate) mod rows;
+pub(crate) mod slots;
 pub(crate) mod votes;

@@ -31,7 +31,7 @@ pub(crate) fn check_rows(cluster: &Cluster) {
                 && let Some(grant) = partner.get_held_grant(member.node_id)
                 && (grant.account.grantor, grant.account.holder) == (member, holder)
             {
-                unspent_count += grant.count_unspent();
+                unspent_count += partner.count_unclaimed_rows(member);
             }
             let entries = shared_groups.flat_map(|&(group_id, _)| partner.list_entries(group_id));
             missing_keys.extend(entries.map(|(key, _)| key).filter(|&key| {
@@ -39,7 +39,7 @@ pub(crate) fn check_rows(cluster: &Cluster) {
             }));
         }
         let usage = node.store().get_usage();
-        let kept_count = usage.promised_row_count + usage.retained_slots + usage.reserved_slots;
+        let kept_count = usage.promised_row_count;
         assert!(
             missing_keys.len() as u32 + unspent_count <= kept_count.min(usage.count_free_rows()),
             "R16: {} has too few rows for unspent_count={unspent_count} and \

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, Proposal, Read, ReadReply, Stage, VoteHeader,
+    Accept, AcceptMode, Admission, Proposal, Read, ReadReply, VoteHeader,
 };
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, Content, GroupEpoch, PAGES_PER_BLOCK,
@@ -43,8 +43,6 @@ pub(crate) struct VoteLog {
     reads: FxHashMap<(u64, u64), Read>,
     /// The time at which each `Accept` and `Read` was first sent.
     request_times: FxHashMap<(u64, u64), Instant>,
-    /// The values in each staged version.
-    staged_values: FxHashMap<(BlockKey, Version), Vec<u64>>,
     /// The first version that was proposed with each written value in each block.
     first_versions: BTreeMap<(u64, BlockIndex), Version>,
     /// The highest version for which each node has voted in each block, in any layer.
@@ -80,27 +78,23 @@ impl VoteLog {
     /// Returns the records that `message` reports as accepted by its sender.
     pub(crate) fn observe_message(&mut self, message: &Message) -> Vec<Acceptance> {
         let call_id = message.get_call_id().unwrap_or_default();
-        if let Some(Stage { proposals, .. }) = message.decode_request() {
-            self.staged_values.extend(proposals.iter().map(|proposal| {
-                ((proposal.key, proposal.record.version), list_values(&proposal.content))
-            }));
-        } else if let Some(Accept { header, admission, mode, proposals, .. }) =
-            message.decode_request()
-        {
+        if let Some(Accept { header, admission, mode, proposals, .. }) = message.decode_request() {
             self.record_values(&proposals);
-            if !matches!(admission, Admission::WriteBack | Admission::Repair) {
+            if !matches!(admission, Admission::WriteBack(_) | Admission::Repair) {
                 self.record_writer_epoch(&message.sender, header.volume_id, header.attach_epoch);
             }
             let needs_payload = (admission, mode) != (Admission::Repair, AcceptMode::Replicated);
-            let voted = proposals.iter().filter(|_| mode != AcceptMode::PersistOnly);
-            let acceptances = voted.map(|&Proposal { key, ballot, record, .. }| {
+            let acceptances = proposals.iter().map(|&Proposal { key, ballot, record, .. }| {
                 let has_payload = needs_payload && record.kind == RecordKind::Payload;
                 Acceptance { key, ballot, record, has_payload, group_epoch: header.group_epoch }
             });
             self.calls.insert(call_id, acceptances.collect());
             self.request_times.entry(call_id).or_insert_with(Instant::now);
         } else if let Some(Ok(vote)) = message.decode_reply::<Accept>() {
-            let results = self.calls[&call_id].iter().zip(vote.value.results);
+            let results = self.calls[&call_id]
+                .iter()
+                .zip(vote.value.results)
+                .filter(|_| !vote.value.is_persisted_only);
             let acceptances = Vec::from_iter(
                 results.filter_map(|(acceptance, result)| result.ok().and(Some(*acceptance))),
             );
@@ -126,8 +120,7 @@ impl VoteLog {
 
     fn record_values(&mut self, proposals: &[Proposal]) {
         for Proposal { key, record, content, .. } in proposals {
-            let staged_values = self.staged_values.remove(&(*key, record.version));
-            for value in staged_values.unwrap_or_else(|| list_values(content)) {
+            for value in list_values(content) {
                 self.first_versions.entry((value, key.block_index)).or_insert(record.version);
             }
         }

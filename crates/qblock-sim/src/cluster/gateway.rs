@@ -181,10 +181,8 @@ impl Cluster {
 impl Gateway {
     fn get_client(&self) -> &Client {
         self.client.get_or_init(|| {
-            let reserve_share_blocks = self.cluster.create_store_config(0).reserve_share_slots as _;
             let config = ClientConfig {
                 name: self.name.to_string(),
-                reserve_share_blocks,
                 ..self.cluster.options.client_config.clone()
             };
             Client::new(self.view.clone(), config)

@@ -29,6 +29,7 @@ use crate::check::copies::CopyMonitor;
 use crate::check::groups::GroupLog;
 use crate::check::history::Recorder;
 use crate::check::rows::check_rows;
+use crate::check::slots::check_slots;
 use crate::check::votes::VoteLog;
 use crate::logging::initialize_logging;
 use crate::runtime::run_on_virtual_clock;
@@ -169,6 +170,7 @@ impl Cluster {
             sleep(CHECK_INTERVAL).await;
             self.copies.borrow_mut().check_cluster(self);
             check_rows(self);
+            check_slots(self);
         }
     }
 

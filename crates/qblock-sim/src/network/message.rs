@@ -4,7 +4,7 @@ use std::fmt;
 use std::rc::Rc;
 
 use qblock_protocol::Method;
-use qblock_protocol::message::{block, change, control, repair, rows, session};
+use qblock_protocol::message::{block, change, control, pending_limit, repair, rows, session};
 use qblock_rpc::{Frame, FrameKind};
 use serde::de::DeserializeOwned;
 
@@ -79,12 +79,13 @@ impl fmt::Display for Message {
         write_body! {
             session: Hello, FetchState, FetchEntries, PushState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
-                ListStripes, FenceReservations, ReadCopy, CacheCopy, ReadThrough;
+                ListStripes, ReadCopy, CacheCopy, ReadThrough;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
                 ReportOpenVolumes;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+            pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
                 ConfirmPurge, PurgeRecords;

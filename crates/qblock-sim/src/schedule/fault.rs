@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_protocol::Method;
 use qblock_protocol::message::control::NodeCommand;
-use qblock_protocol::message::{block, change, control, repair, session};
+use qblock_protocol::message::{block, change, control, pending_limit, repair, session};
 use tokio::time::{sleep, timeout};
 
 use super::{AMPLE_SLOT_COUNT, Driver, FaultKind, RESERVE_SLOT_COUNT};
@@ -26,6 +26,7 @@ const METHOD_IDS: &[u16] = &[
     block::Commit::ID,
     block::RaiseFloor::ID,
     block::ReadCopy::ID,
+    pending_limit::SetPendingLimit::ID,
     session::PushState::ID,
     control::Heartbeat::ID,
     control::PollSession::ID,

@@ -6,6 +6,7 @@ mod discard_space;
 mod fencing;
 mod model;
 mod open_volumes;
+mod pending_limits;
 mod read_copies;
 mod replication;
 mod requests;

@@ -9,13 +9,15 @@ use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, Setting};
+use qblock_protocol::timeouts::{MAX_RETRY_DELAY, MIN_SPACE_TIMEOUT};
 use qblock_sim::{Cluster, RuleAction};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
     create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
-    measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
+    get_share_slots, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
+    write_data,
 };
 
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
@@ -80,14 +82,19 @@ fn sends_no_accept_for_request_whose_last_stripe_does_not_fit() {
 }
 
 #[test]
-fn refuses_new_block_without_waiting_when_no_reclamation_is_expected() {
-    run_on_full_cluster(async |_, client, volume, end| {
-        let wait_count = client.get_counters().space_wait_count;
+fn refuses_new_block_after_minimum_wait_when_no_reclamation_is_expected() {
+    run_on_full_cluster(async |_, _, volume, end| {
+        let start_time = Instant::now();
 
-        let result = volume.write(end, "x".into()).await;
+        let error = volume.write(end, "x".into()).await.unwrap_err();
 
-        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
-        assert_eq!(client.get_counters().space_wait_count, wait_count);
+        let (duration, message) = (start_time.elapsed(), error.to_string());
+        assert!(
+            (MIN_SPACE_TIMEOUT..MIN_SPACE_TIMEOUT + 2 * MAX_RETRY_DELAY).contains(&duration),
+            "duration={duration:?}"
+        );
+        assert_eq!(error.kind(), ErrorKind::OutOfSpace);
+        assert!(message.contains("used_slots=36 of capacity_slots=48"), "message={message}");
     });
 }
 
@@ -111,7 +118,7 @@ fn applies_request_that_was_merged_with_refused_request() {
 #[test]
 fn completes_large_overwrites_that_compete_with_small_ones_on_full_cluster() {
     run_on_full_cluster(async |cluster, _, volume, _| {
-        let share_bytes = u64::from(create_config("").reserve_share_blocks) * BLOCK;
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
 
         let unfinished_count = Cell::new(3);
         let small_writers = join_all((3..8).map(async |index| {

@@ -26,7 +26,7 @@ async fn reserve_all_slots(cluster: &Cluster, class: SpaceClass) -> Reservation 
 }
 
 #[test]
-fn recalls_credits_of_idle_client_without_retaining_their_slots() {
+fn recalls_credits_of_idle_client_without_closing_its_connection() {
     let options = create_options(&[150; 3]);
     run_scenario(options, create_config("idle"), async |cluster, _, idle_volume| {
         create_volume(cluster, "other", false).await;
@@ -44,7 +44,6 @@ fn recalls_credits_of_idle_client_without_retaining_their_slots() {
 
         assert!(duration < Duration::from_millis(500), "duration={duration:?}");
         assert_eq!(node.get_counters().credit_revocation_count, 0);
-        assert_eq!(node.store().get_usage().retained_slots, 0);
     });
 }
 

@@ -29,10 +29,12 @@ pub fn create_options(node_slot_counts: &[u32]) -> ClusterOptions {
     }
 }
 
+pub fn get_share_slots() -> u32 {
+    StoreConfig::with_slot_count(ClusterId::ZERO, 1, 48, 0).reserve_share_slots
+}
+
 pub fn create_config(name: &str) -> ClientConfig {
-    let reserve_share_blocks =
-        StoreConfig::with_slot_count(ClusterId::ZERO, 1, 48, 0).reserve_share_slots;
-    ClientConfig { name: name.to_owned(), reserve_share_blocks, ..ClientConfig::default() }
+    ClientConfig { name: name.to_owned(), ..ClientConfig::default() }
 }
 
 /// Runs `scenario` with a client in `rack-0` that has opened the new 1 TiB volume `disk`.

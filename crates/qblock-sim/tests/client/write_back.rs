@@ -7,6 +7,7 @@ use futures::future::join_all;
 use qblock_client::Volume;
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::OfferGroups;
+use qblock_protocol::message::pending_limit::{SetPendingLimit, SuspendPendingLimit};
 use qblock_protocol::{Content, PageMask, Pages, Record, RecordKind, Version};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use qblock_store::SpaceClass;
@@ -14,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, STRIPE, assert_content, create_config, create_options, create_volume, generate_data,
-    get_entry, get_head_key, measure_duration, open_as, run_scenario, write_data,
+    get_entry, get_head_key, get_share_slots, measure_duration, open_as, run_scenario, write_data,
 };
 
 const FAILING_NODE: &str = "node-0";
@@ -78,6 +79,19 @@ async fn write_without_marks(
     let acknowledged_blocks = join_all(writes).await.into_iter().flatten().collect();
     network.add_rule(RuleAction::Hold, move |message| message.sender.starts_with(client_prefix));
     acknowledged_blocks
+}
+
+/// Makes every write take two phases.
+async fn suspend_all_limits(cluster: &Cluster) {
+    cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<SetPendingLimit>());
+    let nodes = cluster.list_running_nodes();
+    for grantor in &nodes {
+        let request = SuspendPendingLimit { grantor: grantor.get_member().unwrap() };
+        for grantee in nodes.iter().filter(|grantee| grantee.name != grantor.name) {
+            let node_id = grantee.get_member().unwrap().node_id;
+            grantor.cluster().call_node(node_id, &request).await.unwrap().unwrap();
+        }
+    }
 }
 
 fn kill_node_and_controllers(cluster: &Cluster, node_name: &str) {
@@ -184,7 +198,7 @@ fn leaves_share_of_full_member_free_while_other_two_can_commit() {
 
         assert_content(&open_as(cluster, "reader", "disk").await, offset, &data).await;
         let free_slots = node.store().count_available_slots(SpaceClass::WriteBack);
-        assert!(free_slots >= create_config("").reserve_share_blocks, "free_slots={free_slots}");
+        assert!(free_slots >= get_share_slots(), "free_slots={free_slots}");
     });
 }
 
@@ -239,7 +253,7 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
         assert_eq!(acknowledged_blocks.len(), 14);
         cluster.kill_process("node-2");
         // The repair of these blocks could fill node-2.
-        for index in 0..150 {
+        for index in 0..130 {
             write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
         }
 
@@ -332,6 +346,7 @@ fn reads_overwrites_of_blocks_that_full_member_lacks_after_repeated_failures() {
 #[test]
 fn reads_returned_version_from_member_that_only_persisted_it() {
     run_with_full_member(async |cluster, volume, offset| {
+        suspend_all_limits(cluster).await;
         let network = cluster.network();
         network.add_rule(RuleAction::Drop, |message| {
             let mode = message.decode_request::<Accept>().map(|accept| accept.mode);

@@ -38,7 +38,7 @@ fn takes_higher_of_two_pending_records_whichever_member_holds_it() {
             cluster.network().add_rule(RuleAction::Drop, |message| {
                 let admission = message.decode_request::<Accept>().map(|accept| accept.admission);
                 message.is_request::<Prepare>()
-                    || matches!(admission, Some(Admission::WriteBack | Admission::Repair))
+                    || matches!(admission, Some(Admission::WriteBack(_) | Admission::Repair))
             });
             let members = [&roles.first, &roles.second];
             abandon_write(&cluster, WRITER, members[1 - higher_index]).await;

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::PAGES_PER_BLOCK;
@@ -38,9 +39,11 @@ fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
         let names = create_clones(&cluster, VOLUME, 200).await;
 
         let mut max_row_count = 0;
+        let mut chunk_interval = tokio::time::interval(Duration::from_secs(20) / (2 * SLOT_COUNT));
         for step in 0..20 * u64::from(SLOT_COUNT) / 200 {
             let pages = get_pages(PARENT_BLOCK_COUNT + step..PARENT_BLOCK_COUNT + step + 1);
             for names in names.chunks(20) {
+                chunk_interval.tick().await;
                 join_all(names.iter().map(async |name| {
                     cluster.write(WRITER, name, pages.start..pages.start + 1).await.unwrap();
                     cluster.discard(WRITER, name, pages.clone()).await.unwrap();

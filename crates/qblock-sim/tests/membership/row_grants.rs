@@ -256,8 +256,7 @@ fn keeps_rows_of_released_slots_until_missed_keys_are_repaired() {
         }
         cluster.kill_process(WRITER);
 
-        wait_until_true(|| get_usage(&cluster, "node-2").retained_slots > 0).await;
-        wait_until_true(|| get_usage(&cluster, "node-2").retained_slots == 0).await;
+        wait_until_true(|| get_usage(&cluster, "node-2").reserved_slots == 0).await;
         sleep(OBSERVATION_PERIOD).await;
 
         assert_eq!(get_usage(&cluster, "node-2").row_count, 1);
@@ -316,15 +315,19 @@ fn keeps_rows_of_keys_that_partners_have_only_persisted() {
     run_with_small_member(async |cluster| {
         cluster.network().add_rule(RuleAction::Drop, |message| {
             let accept = message.decode_request::<Accept>();
-            accept.is_some_and(|accept| accept.mode != AcceptMode::PersistOnly)
+            accept.is_some_and(|accept| accept.mode != AcceptMode::Limited)
                 || message.is_request::<Prepare>()
                 || (message.is_from(WRITER) && message.is_to("node-2"))
         });
 
         let write = cluster.write(WRITER, VOLUME, 0..16 * PAGES_PER_BLOCK as u64);
         timeout(OBSERVATION_PERIOD, write).await.unwrap_err();
+        // The next claim finds the grant partly spent, and has it renewed.
+        let write =
+            cluster.write(WRITER, VOLUME, get_first_page(16).start..get_first_page(32).start);
+        timeout(OBSERVATION_PERIOD, write).await.unwrap_err();
 
-        assert_eq!(get_usage(&cluster, "node-0").row_count, 16);
+        assert_eq!(get_usage(&cluster, "node-0").row_count, 32);
         assert!(cluster.get_node("node-2").unwrap().get_counters().row_confirmation_count > 0);
     });
 }

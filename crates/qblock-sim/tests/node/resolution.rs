@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use qblock_node::NodeCounters;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
@@ -43,7 +44,11 @@ fn recovers_lost_commit_marks_without_prepare() {
         write_blocks(&cluster, 0..50).await;
 
         cluster.wait_until_healed().await;
-        assert_eq!(sum_counter(&cluster, |counters| counters.recovered_commit_mark_count), 150);
+        // A third member that has only persisted a block takes the record instead of its mark.
+        let count_marks = |counters: NodeCounters| {
+            counters.recovered_commit_mark_count + counters.repaired_record_count
+        };
+        assert_eq!(sum_counter(&cluster, count_marks), 150);
         assert_eq!(sum_counter(&cluster, |counters| counters.prepare_count), 0);
     });
 }

@@ -1,7 +1,7 @@
 //! The methods of `qblock-protocol`, without their types.
 
 use qblock_protocol::message::{
-    authority, block, change, control, inspect, lag, relay, repair, rows, session,
+    authority, block, change, control, inspect, lag, pending_limit, relay, repair, rows, session,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -50,7 +50,8 @@ macro_rules! describe_methods {
 pub const METHODS: &[MethodInfo] = describe_methods! {
     session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
-        ReadCopy, CacheCopy, FenceReservations, ReadThrough, PollCreditRecall;
+        ReadCopy, CacheCopy, ReadThrough, PollCreditRecall;
+    pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
     lag: RequestSkips;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,

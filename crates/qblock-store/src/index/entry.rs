@@ -56,6 +56,21 @@ impl Entry {
         self.iter_slots().count() as u32
     }
 
+    /// Returns the accepted versions with a payload that are not known to be replicated (R15).
+    pub fn count_unreplicated(&self) -> u32 {
+        let BlockState { record, is_committed, is_replicated, .. } = self.base;
+        let is_counted = |pending: &&Rc<PendingVersion>| {
+            pending.record.kind == RecordKind::Payload
+                && pending.accepted_ballot > Ballot::ZERO
+                && !pending.is_replicated
+        };
+        let is_base_counted = record.kind == RecordKind::Payload
+            && !(is_committed || is_replicated)
+            && (self.find_pending(record.version))
+                .is_none_or(|pending| pending.accepted_ballot == Ballot::ZERO);
+        self.pending.iter().filter(is_counted).count() as u32 + u32::from(is_base_counted)
+    }
+
     /// Returns the payload of `version` if it has `status`. The base's is an empty patch.
     pub fn find_payload(&self, version: Version, status: PayloadStatus) -> Option<PendingPayload> {
         let pending = self.pending.iter().find(|pending| {

@@ -16,6 +16,7 @@ pub(super) struct Contribution {
     pub counts: EntryCounts,
     pending_slots: u32,
     discarded_slots: u32,
+    unreplicated_count: u32,
     digest: u64,
 }
 
@@ -34,7 +35,9 @@ impl Contribution {
         let pending_slots = counts.slot_count.saturating_sub(1);
         let discarded_slots =
             (counts.slot_count > 0 && state.record.kind != RecordKind::Payload).into();
-        Self { counts, pending_slots, discarded_slots, digest: compute_entry_digest(key, &state) }
+        let (unreplicated_count, digest) =
+            (entry.count_unreplicated(), compute_entry_digest(key, &state));
+        Self { counts, pending_slots, discarded_slots, unreplicated_count, digest }
     }
 }
 
@@ -46,6 +49,7 @@ impl Add for Contribution {
             counts: self.counts + other.counts,
             pending_slots: self.pending_slots + other.pending_slots,
             discarded_slots: self.discarded_slots + other.discarded_slots,
+            unreplicated_count: self.unreplicated_count + other.unreplicated_count,
             digest: self.digest ^ other.digest,
         }
     }
@@ -68,6 +72,9 @@ pub(crate) struct Totals {
     pub pending_slots: u32,
     /// Further slots that the commit of a pending record without payload will free.
     pub discarded_slots: u32,
+    /// See [`Entry::count_unreplicated`]. The map has only the groups with such a version.
+    pub unreplicated_count: u32,
+    pub unreplicated_counts: FxHashMap<GroupId, u32>,
     groups: FxHashMap<GroupId, Box<GroupTotals>>,
     /// Counts required groups only, apart from a recount in progress.
     layers: BTreeMap<(VolumeId, LayerId), EntryCounts>,
@@ -101,6 +108,15 @@ impl Totals {
     ) {
         self.pending_slots = self.pending_slots + new.pending_slots - old.pending_slots;
         self.discarded_slots = self.discarded_slots + new.discarded_slots - old.discarded_slots;
+        if new.unreplicated_count != old.unreplicated_count {
+            self.unreplicated_count =
+                self.unreplicated_count + new.unreplicated_count - old.unreplicated_count;
+            let count = self.unreplicated_counts.entry(group_id).or_default();
+            *count = *count + new.unreplicated_count - old.unreplicated_count;
+            if *count == 0 {
+                self.unreplicated_counts.remove(&group_id);
+            }
+        }
         let group = self.groups.entry(group_id).or_insert_with(|| Box::new(EMPTY_GROUP));
         let bucket_index = compute_bucket_index(key.volume_id, key.block_index.to_stripe_index());
         group.bucket_digests[bucket_index] ^= old.digest ^ new.digest;

@@ -5,6 +5,7 @@ mod cache;
 mod compaction;
 mod drop;
 mod edit;
+mod headroom;
 mod journal;
 mod loader;
 mod log;

@@ -115,7 +115,7 @@ impl State {
     }
 
     /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
-    fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
+    pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
         let excess_slots = self.count_excess_retained_slots();
         if excess_slots == 0 || matches!(class, SpaceClass::Overwrite | SpaceClass::WriteBack) {
             return 0;
@@ -126,12 +126,12 @@ impl State {
 
     /// Returns the retained slots that do not fit the write-back share. One slot of the share stays
     /// free for the write-back of overwrites, each of which frees a slot when it commits.
-    fn count_excess_retained_slots(&self) -> u32 {
+    pub(super) fn count_excess_retained_slots(&self) -> u32 {
         (self.space.retained_slots + 1)
             .saturating_sub(self.get_share_slots(self.get_capacity_slots()))
     }
 
-    fn count_used_overwrite_share(&self) -> u32 {
+    pub(super) fn count_used_overwrite_share(&self) -> u32 {
         let slot_count =
             self.space.totals.overwrite_slots.get() + self.index.totals().pending_slots;
         slot_count.min(self.get_share_slots(self.get_capacity_slots()))
@@ -331,11 +331,11 @@ impl State {
         }
     }
 
-    fn get_share_slots(&self, capacity_slots: u32) -> u32 {
+    pub(super) fn get_share_slots(&self, capacity_slots: u32) -> u32 {
         self.config.reserve_share_slots.max(capacity_slots / SLOTS_PER_SHARE_SLOT)
     }
 
-    fn get_capacity_slots(&self) -> u32 {
+    pub(super) fn get_capacity_slots(&self) -> u32 {
         if self.space.is_growth_refused {
             return self.space.quota_slots.min(self.slots.allocator.capacity());
         }
@@ -346,7 +346,7 @@ impl State {
         self.space.totals.reserved_slots.get()
     }
 
-    fn count_admitted_slots(&self) -> u32 {
+    pub(super) fn count_admitted_slots(&self) -> u32 {
         self.index.totals().required.slot_count + self.count_promised_slots()
     }
 

@@ -1,6 +1,7 @@
 //! The public handle of a store: life cycle, durability and the metadata journal.
 
 mod block;
+mod headroom;
 mod query;
 mod space;
 

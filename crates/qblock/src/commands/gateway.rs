@@ -67,7 +67,7 @@ pub struct RunOptions {
     polling: PollingOption,
     /// Stage every write before accepting it. This adds a round trip and is only for comparing the
     /// two write paths
-    #[arg(long, env = "QBLOCK_STAGED_WRITES", value_parser = BoolishValueParser::new())]
+    #[arg(long, hide = true, env = "QBLOCK_STAGED_WRITES", value_parser = BoolishValueParser::new())]
     staged_writes: bool,
     /// Rewrite a whole block when a write changes more of its 16 pages. A lower value writes fewer
     /// bytes to the disks, but adds a read to such writes

@@ -1,0 +1,363 @@
+//! A write from its plan to its result: the one loop that repeats it, and the one collector of votes.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use qblock_protocol::NodeId;
+use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
+use qblock_quorum::{Backoff, QuorumError};
+use smallvec::SmallVec;
+use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::plan::StripeWrite;
+use super::reserve::{count_slot_demand, wait_for_space_checks};
+use super::round::{Health, Round};
+use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
+use super::voter_call::StageRequest;
+use crate::attachment::Attachment;
+use crate::context::ClientContext;
+use crate::join::try_join_stripes;
+use crate::volume_state::VolumeState;
+use crate::{VolumeError, WritePath};
+
+/// Shortest time for which a stalled round waits for its outstanding replies alone.
+const MIN_STALL_DELAY: Duration = Duration::from_millis(25);
+
+/// The proposals of one attempt, with a version that no accept has carried yet.
+pub(super) struct PlannedWrite<'a> {
+    pub attachment: Rc<Attachment>,
+    /// Keeps the client from ending the attachment.
+    pub drain_guard: Option<RwLockReadGuard<'a, ()>>,
+    pub stripes: SmallVec<[StripeWrite; 1]>,
+}
+
+struct Write<'a> {
+    volume: &'a Rc<VolumeState>,
+    /// `None` while the write holds no reservation.
+    attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>)>,
+    /// The stripes that are not committed.
+    rounds: SmallVec<[Round; 1]>,
+    /// Whether every block has had its space, after which every error is indeterminate (R2).
+    is_admitted: bool,
+    /// Boxed, because most writes never fail.
+    retries: Option<Box<Retries>>,
+}
+
+struct Retries {
+    backoff: Backoff,
+    /// The first failure since the latest refusal for space, plus the quorum timeout.
+    deadline: Option<Instant>,
+    space_wait: SpaceWait,
+    /// The first refusal for space.
+    wait_start_time: Option<Instant>,
+    poll_lock: Option<(NodeId, OwnedMutexGuard<()>)>,
+    /// Whether the staging of the present attempt has stalled before.
+    has_stalled: bool,
+}
+
+/// Except for `Rounds`, the write has released everything, and its next attempt has a new plan.
+enum Failure {
+    /// The rounds are kept, so that the calls in flight can still complete them.
+    Rounds(Health),
+    Space(SpaceRefusal),
+    NoQuorum(QuorumError),
+    /// The group epoch or the attach epoch has changed.
+    Outdated(VolumeError),
+    Final(VolumeError),
+}
+
+impl From<VolumeError> for Failure {
+    fn from(error: VolumeError) -> Self {
+        match error {
+            VolumeError::Fenced { .. } | VolumeError::Quorum(QuorumError::StateChanged) => {
+                Self::Outdated(error)
+            }
+            _ => Self::Final(error),
+        }
+    }
+}
+
+impl VolumeState {
+    /// Writes what `plan_write` returns. Its argument asks it to recognize every overwrite as one,
+    /// which can take a read. After the first accept, the only error is an indeterminate one (R2).
+    pub(super) async fn run_write<'a>(
+        self: &'a Rc<Self>,
+        plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
+    ) -> Result<(), VolumeError> {
+        let (attachment, rounds, retries) = Default::default();
+        let mut write = Write { volume: self, attachment, rounds, is_admitted: false, retries };
+        loop {
+            let Err(failure) = write.advance(&plan_write).await else { return Ok(()) };
+            // Boxed to keep the future of the common case small.
+            if let Err(error) = Box::pin(write.prepare_retry(failure)).await {
+                return Err(write.abort(error));
+            }
+            self.context.counters.borrow_mut().write_retry_count += 1;
+        }
+    }
+}
+
+impl<'a> Write<'a> {
+    /// Continues the write from where it stands.
+    async fn advance(
+        &mut self,
+        plan_write: &impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
+    ) -> Result<(), Failure> {
+        if self.attachment.is_none() {
+            let plan = plan_write(self.get_wait_start_time().is_some()).await?;
+            self.start_attempt(plan)?;
+        }
+        if !self.is_admitted {
+            Box::pin(self.finish_staging()).await?;
+        }
+        self.collect_votes(Health::Waiting).await.map_err(Failure::Rounds)?;
+        let Ok(_) = try_join_stripes(&self.rounds, async |round: &Round| {
+            round.limit_replica_lag().await;
+            Ok::<_, Infallible>(())
+        })
+        .await;
+        for round in self.rounds.drain(..) {
+            self.volume.complete_third_member(round);
+        }
+        Ok(())
+    }
+
+    fn get_wait_start_time(&self) -> Option<Instant> {
+        self.retries.as_ref()?.wait_start_time
+    }
+
+    fn start_attempt(&mut self, plan: PlannedWrite<'a>) -> Result<(), VolumeError> {
+        let context = &self.volume.context;
+        let create_round = |blocks| Round::new(context, &plan.attachment, blocks, false);
+        self.rounds = plan.stripes.into_iter().map(create_round).collect::<Result<_, _>>()?;
+        self.attachment = Some((plan.attachment, plan.drain_guard));
+        if self.rounds.iter().all(|round| {
+            context.config.write_path != WritePath::Staged && round.is_covered_by_credits()
+        }) {
+            context.counters.borrow_mut().one_round_trip_write_count +=
+                u64::from(!self.rounds.is_empty());
+            self.start_accepts();
+            return Ok(());
+        }
+        let wait_start_time = self.get_wait_start_time();
+        for index in 0..self.rounds.len() {
+            let members = self.rounds[index].group.members;
+            let demands = members.map(|member| count_slot_demand(&self.rounds, member.node_id));
+            self.rounds[index].start_phase(Some(StageRequest { demands, wait_start_time }));
+        }
+        Ok(())
+    }
+
+    fn start_accepts(&mut self) {
+        (self.is_admitted, self.retries) = (true, None);
+        self.rounds.iter_mut().for_each(|round| round.start_phase(None));
+    }
+
+    /// Admits the write once a majority has staged each block, and no third member objects.
+    async fn finish_staging(&mut self) -> Result<(), Failure> {
+        let health = self.collect_votes(Health::Waiting).await.err();
+        if health.is_none() {
+            wait_for_space_checks(&mut self.rounds).await;
+        }
+        let refusal = self.rounds.iter().filter_map(Round::find_space_refusal).min();
+        let has_stalled = self.retries.as_ref().is_some_and(|retries| retries.has_stalled);
+        let failure = match (health, refusal) {
+            (None, None) => match self.volume.check_attachment(self.get_attachment()) {
+                Ok(()) => {
+                    self.volume.context.counters.borrow_mut().staged_write_count += 1;
+                    self.start_accepts();
+                    return Ok(());
+                }
+                Err(error) => error.into(),
+            },
+            (Some(Health::Stalled), _) if !has_stalled => {
+                return Err(Failure::Rounds(Health::Stalled));
+            }
+            (Some(_), _) if !self.rounds.iter().all(Round::is_current) => {
+                Failure::Outdated(QuorumError::StateChanged.into())
+            }
+            // A slow member may yet reply. But writes that wait for each other's space must release it.
+            (Some(Health::Stalled), refusal)
+                if refusal.is_none_or(|refusal| refusal.prospect != Prospect::WorkInFlight) =>
+            {
+                return Err(Failure::Rounds(Health::Stalled));
+            }
+            (_, Some(refusal)) => {
+                self.report_error();
+                Failure::Space(refusal)
+            }
+            (Some(_), None) => Failure::NoQuorum(self.report_error()),
+        };
+        self.release_rounds();
+        Err(failure)
+    }
+
+    /// Waits until every round has its quorum, or one has a health that is worse than `tolerated`.
+    async fn collect_votes(&mut self, tolerated: Health) -> Result<(), Health> {
+        let cluster = &self.volume.context.cluster;
+        let mut state_change = pin!(cluster.wait_for_state_change());
+        poll_fn(|task_context| {
+            let mut worst_health = None;
+            for round in &mut self.rounds {
+                round.poll_calls(task_context);
+                if !round.is_complete() {
+                    worst_health = worst_health.max(Some(round.get_health()));
+                } else if self.is_admitted {
+                    round.record_commits();
+                }
+            }
+            match worst_health {
+                None => return Poll::Ready(Ok(())),
+                Some(health) if health > tolerated => return Poll::Ready(Err(health)),
+                Some(_) => {}
+            }
+            while state_change.as_mut().poll(task_context).is_ready() {
+                state_change.set(cluster.wait_for_state_change());
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Decides whether the write is repeated, and waits until it may be.
+    async fn prepare_retry(&mut self, failure: Failure) -> Result<(), VolumeError> {
+        let context = &self.volume.context;
+        let retries = self.retries.get_or_insert_with(|| Box::new(Retries::new(context)));
+        retries.has_stalled = matches!(failure, Failure::Rounds(_));
+        if let Failure::Space(refusal) = failure {
+            return retries.wait_for_space(context, refusal).await;
+        }
+        retries.poll_lock = None;
+        let is_expired =
+            Instant::now() >= *retries.deadline.get_or_insert_with(|| context.compute_deadline());
+        match failure {
+            Failure::Outdated(_) if !is_expired => Ok(()),
+            Failure::NoQuorum(_) if !is_expired => {
+                sleep(retries.backoff.next_delay()).await;
+                Ok(())
+            }
+            Failure::Rounds(health) if !is_expired => {
+                let delay = match health {
+                    Health::Outdated => Duration::ZERO,
+                    Health::Stalled => retries.backoff.next_delay().max(MIN_STALL_DELAY),
+                    _ => retries.backoff.next_delay(),
+                };
+                self.restart_rounds(health, delay).await
+            }
+            Failure::Final(error) | Failure::Outdated(error) => Err(error),
+            Failure::NoQuorum(error) => Err(error.into()),
+            Failure::Rounds(_) | Failure::Space(_) => Err(self.report_error().into()),
+        }
+    }
+
+    /// Gives the calls in flight `delay` to complete the rounds, and then repeats what has failed.
+    async fn restart_rounds(&mut self, health: Health, delay: Duration) -> Result<(), VolumeError> {
+        if health == Health::Failed {
+            self.report_error();
+        }
+        if !delay.is_zero() {
+            timeout(delay, self.collect_votes(health)).await.ok();
+        }
+        let attachment = Rc::clone(self.get_attachment());
+        for round in self.rounds.iter_mut().filter(|round| !round.is_complete()) {
+            match round.get_health() {
+                Health::Waiting => {}
+                Health::Stalled if round.is_current() => round.repeat_failed_calls(),
+                _ if self.is_admitted => round.restart_accepts(&attachment)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn get_attachment(&self) -> &Rc<Attachment> {
+        &self.attachment.as_ref().expect("rounds have an attachment").0
+    }
+
+    /// Returns the error of the worst round, and looks for newer epochs of those without a quorum.
+    fn report_error(&self) -> QuorumError {
+        let errors = self.rounds.iter().filter_map(Round::find_error).inspect(|error| {
+            if let (QuorumError::NoQuorum { group_id, .. }, true) = error {
+                self.volume.context.cluster.start_group_refresh(*group_id);
+            }
+        });
+        errors
+            .max_by_key(|&(_, is_final)| is_final)
+            .map_or(QuorumError::StateChanged, |(error, _)| error)
+    }
+
+    fn release_rounds(&mut self) {
+        self.rounds.drain(..).for_each(Round::release_staged_blocks);
+        self.attachment = None;
+    }
+
+    fn abort(mut self, error: VolumeError) -> VolumeError {
+        if !self.is_admitted {
+            self.release_rounds();
+            return error;
+        }
+        for mut round in self.rounds.drain(..) {
+            round.record_commits();
+            let blocks = round.iter_blocks().filter(|&(index, _)| !round.has_quorum(index));
+            self.volume.record_indeterminate_writes(blocks.map(|(_, block)| block));
+            if round.is_complete() {
+                self.volume.complete_third_member(round);
+            }
+        }
+        error.into_indeterminate()
+    }
+}
+
+impl Retries {
+    fn new(context: &ClientContext) -> Self {
+        Self {
+            backoff: context.create_backoff(context.compute_deadline()),
+            deadline: None,
+            space_wait: SpaceWait::new(context.config.space_timeout),
+            wait_start_time: None,
+            poll_lock: None,
+            has_stalled: false,
+        }
+    }
+
+    async fn wait_for_space(
+        &mut self,
+        context: &ClientContext,
+        refusal: SpaceRefusal,
+    ) -> Result<(), VolumeError> {
+        let SpaceRefusal { prospect, node_id, shortage } = refusal;
+        self.deadline = None;
+        self.wait_start_time.get_or_insert_with(Instant::now);
+        let is_in_flight = prospect == Prospect::WorkInFlight;
+        self.poll_lock.take_if(|(locked_id, _)| !is_in_flight || *locked_id != node_id);
+        let mut delay = self.backoff.next_delay();
+        if is_in_flight {
+            if self.poll_lock.is_none() {
+                let start_time = Instant::now();
+                self.poll_lock = Some((node_id, context.spaces.acquire_poll_lock(node_id).await));
+                self.space_wait.exclude_time(start_time.elapsed());
+                delay = delay.saturating_sub(start_time.elapsed());
+            }
+            // The marks of this client's overwrites free their slots.
+            context.cluster.send_commit_marks();
+            delay = delay.min(SPACE_POLL_INTERVAL);
+        }
+        if !self.space_wait.handle_refusal(prospect, Instant::now()) {
+            let node_name = context.cluster.state().get_node(node_id).map(|node| node.name.clone());
+            return Err(VolumeError::OutOfSpace {
+                node_name: node_name.unwrap_or_default(),
+                shortage,
+            });
+        }
+        context.counters.borrow_mut().space_wait_count += 1;
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
+        Ok(())
+    }
+}

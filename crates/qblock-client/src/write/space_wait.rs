@@ -1,0 +1,115 @@
+//! The one rule by which a write that lacks space waits or fails (R2).
+
+use std::time::Duration;
+
+use qblock_protocol::NodeId;
+use qblock_protocol::message::block::Shortage;
+use qblock_protocol::timeouts::{MIN_SPACE_TIMEOUT, QUORUM_TIMEOUT};
+use tokio::time::Instant;
+
+/// What can free the space, from the worst case to the best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Prospect {
+    /// Nothing that the node knows of. A discard or a release may still be on its way there.
+    None,
+    /// A relocation, a purge, a partner's grant or the return of a member.
+    Reclamation,
+    /// The end of other writes.
+    WorkInFlight,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SpaceRefusal {
+    pub prospect: Prospect,
+    /// The node that lacks the space.
+    pub node_id: NodeId,
+    pub shortage: Shortage,
+}
+
+impl SpaceRefusal {
+    pub fn new(node_id: NodeId, shortage: Shortage, is_reclamation_expected: bool) -> Self {
+        let prospect = match shortage {
+            Shortage::InFlight { .. } | Shortage::Buffers => Prospect::WorkInFlight,
+            _ if is_reclamation_expected => Prospect::Reclamation,
+            _ => Prospect::None,
+        };
+        let node_id = match shortage {
+            Shortage::RowGrant { grantor_id, .. } => grantor_id,
+            _ => node_id,
+        };
+        Self { prospect, node_id, shortage }
+    }
+}
+
+/// Each timeout starts with the first refusal since one with a better prospect, so that the time
+/// which a write has spent behind other writes never shortens its wait for reclamation.
+pub(super) struct SpaceWait {
+    /// The time since which no refusal was better than each prospect.
+    start_times: [Option<Instant>; 3],
+    timeouts: [Duration; 3],
+}
+
+impl SpaceWait {
+    pub fn new(reclamation_timeout: Duration) -> Self {
+        let timeouts =
+            [MIN_SPACE_TIMEOUT.min(reclamation_timeout), reclamation_timeout, QUORUM_TIMEOUT];
+        Self { start_times: [None; 3], timeouts }
+    }
+
+    /// Extends the timeouts by a time in which the write has not asked the node.
+    pub fn exclude_time(&mut self, duration: Duration) {
+        self.start_times.iter_mut().flatten().for_each(|start_time| *start_time += duration);
+    }
+
+    /// Returns whether the write is repeated.
+    pub fn handle_refusal(&mut self, prospect: Prospect, now: Instant) -> bool {
+        let mut is_repeated = true;
+        for (index, start_time) in self.start_times.iter_mut().enumerate() {
+            if index < prospect as usize {
+                *start_time = None;
+            } else {
+                is_repeated &= now < *start_time.get_or_insert(now) + self.timeouts[index];
+            }
+        }
+        is_repeated
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::timeouts::SPACE_TIMEOUT;
+
+    use super::{Duration, Instant, MIN_SPACE_TIMEOUT, Prospect, QUORUM_TIMEOUT, SpaceWait};
+
+    /// Refuses a write once per second, and returns the time at which it fails.
+    fn measure_wait(get_prospect: impl Fn(u64) -> Prospect) -> Duration {
+        let (mut wait, start_time) = (SpaceWait::new(SPACE_TIMEOUT), Instant::now());
+        let is_repeated = |&second: &u64| {
+            wait.handle_refusal(get_prospect(second), start_time + Duration::from_secs(second))
+        };
+        Duration::from_secs((0..).take_while(is_repeated).count() as u64)
+    }
+
+    #[test]
+    fn fails_after_timeout_of_prospect() {
+        assert_eq!(measure_wait(|_| Prospect::None), MIN_SPACE_TIMEOUT);
+        assert_eq!(measure_wait(|_| Prospect::Reclamation), SPACE_TIMEOUT);
+        assert_eq!(measure_wait(|_| Prospect::WorkInFlight), QUORUM_TIMEOUT);
+    }
+
+    #[test]
+    fn waits_for_reclamation_after_long_wait_for_other_writes() {
+        let get_prospect =
+            |second| if second < 30 { Prospect::WorkInFlight } else { Prospect::Reclamation };
+
+        assert_eq!(measure_wait(get_prospect), Duration::from_secs(30) + SPACE_TIMEOUT);
+    }
+
+    #[test]
+    fn fails_although_prospects_alternate() {
+        let get_prospect =
+            |second| if second % 2 == 0 { Prospect::None } else { Prospect::Reclamation };
+
+        assert_eq!(measure_wait(get_prospect), SPACE_TIMEOUT);
+    }
+}

@@ -1,0 +1,162 @@
+//! Selects the slot and the rows for one proposal, or the refusal (R2, R14, R16).
+
+use std::time::Duration;
+
+use qblock_protocol::message::block::{
+    Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
+};
+use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, GroupId, RecordKind};
+use qblock_store::{Reservation, SpaceClass, Store, WriteError};
+use tokio::time::Instant;
+
+use crate::context::NodeContext;
+use crate::membership::ReclamationForecast;
+use crate::rows::RowClaim;
+
+/// The sender retries, or completes the write on the other members.
+pub(super) const BUSY: BlockError = BlockError::OutOfSpace {
+    shortage: Shortage::Buffers,
+    is_reclamation_expected: true,
+    is_repair_expected: true,
+};
+
+/// Returns whether the proposed record has a payload that `store` does not hold.
+pub(super) fn lacks_payload(store: &Store, proposal: &Proposal) -> bool {
+    proposal.record.kind == RecordKind::Payload
+        && !store.has_payload(proposal.key, proposal.record.version)
+}
+
+/// Returns whether storing `key` may add a key to the group, which needs a row on every member.
+pub(super) fn is_new_key(
+    store: &Store,
+    header: VoteHeader,
+    key: BlockKey,
+    stored_epoch: Option<GroupEpoch>,
+) -> bool {
+    stored_epoch < Some(header.group_epoch) && store.get_state(key).is_none()
+}
+
+/// Returns whether the sender spent a credit for `proposal`, if it spent any for its request.
+/// Patches come last, because the sender leaves them out while it relies on their bases.
+pub(super) fn takes_credit(store: &Store, proposal: &Proposal) -> bool {
+    match proposal.content {
+        Content::Block(_) => true,
+        Content::Patch { .. } => false,
+        Content::Omitted => !store.has_slot(proposal.key),
+    }
+}
+
+pub(super) fn select_class(store: &Store, proposal: &Proposal, admission: Admission) -> SpaceClass {
+    let replaces_payload =
+        proposal.committed_ballot.is_some() || matches!(proposal.content, Content::Patch { .. });
+    match admission {
+        _ if store.has_slot(proposal.key) => SpaceClass::Overwrite,
+        // The repair of the version that this node missed would take the same slot.
+        Admission::Unreserved if replaces_payload => SpaceClass::MissedOverwrite,
+        Admission::Unreserved => SpaceClass::NewBlock,
+        Admission::Reserved => SpaceClass::AdmittedWrite,
+        Admission::WriteBack(_) | Admission::Repair => SpaceClass::Repair,
+    }
+}
+
+pub(super) async fn reserve_slot(
+    store: &Store,
+    class: SpaceClass,
+) -> Result<Reservation, WriteError> {
+    match store.try_reserve(class, 1) {
+        // Boxed to keep the future of the common case small.
+        Err(WriteError::Busy { .. }) => Box::pin(store.reserve(class, 1)).await,
+        result => result,
+    }
+}
+
+/// Claims the other members' rows for a new key. Only a write that `is_admitted` may take the rows
+/// on which credits rely.
+pub(super) fn claim_rows(
+    node: &NodeContext,
+    group_id: GroupId,
+    is_admitted: bool,
+) -> Result<RowClaim, RowRefusal> {
+    let group = node.cluster.state().get_group(group_id).copied();
+    let partners = group.iter().flat_map(|group| node.list_group_partners(group));
+    let grants = partners.map(|partner| (node.count_unclaimed_rows(partner), partner.node_id));
+    if let Some((unclaimed_rows, node_id)) = grants.min() {
+        let is_needed = !is_admitted && node.admission.are_rows_needed_by_credits(unclaimed_rows);
+        if is_needed || node.admission.count_held_rows() >= unclaimed_rows {
+            node.admission.spend_held_rows(Duration::ZERO);
+        }
+        if is_needed {
+            node.admission.reclaim_space(Instant::now());
+            return Err(RowRefusal {
+                is_grant_expected: true,
+                node_id,
+                granted_rows: unclaimed_rows,
+            });
+        }
+    }
+    node.claim_rows(group_id)
+}
+
+/// Admits a new key that has no slot, and so no reserved row of this node's own table.
+pub(super) fn check_spare_row(node: &NodeContext) -> Result<(), BlockError> {
+    if node.store.count_spare_rows() > 0 { Ok(()) } else { Err(refuse_for_space(node, false)) }
+}
+
+pub(super) fn convert_write_error(node: &NodeContext, error: WriteError) -> BlockError {
+    match error {
+        WriteError::OutOfSpace { is_reclamation_expected, .. } => {
+            refuse_for_space(node, is_reclamation_expected)
+        }
+        WriteError::BallotConflict { ballot, .. } => BallotRejected { promise: ballot }.into(),
+        WriteError::TableFull { .. } => refuse_for_space(node, false),
+        WriteError::BlockRequired { .. } | WriteError::NotReserved { .. } => {
+            BlockError::BlockRequired
+        }
+        WriteError::Busy { .. } | WriteError::Failed(_) => BUSY,
+    }
+}
+
+/// Starts everything that can free space, and returns the refusal.
+pub(super) fn refuse_for_space(
+    node: &NodeContext,
+    is_local_reclamation_expected: bool,
+) -> BlockError {
+    node.admission.reclaim_space(Instant::now());
+    let forecast = node.request_reclamation(is_local_reclamation_expected);
+    let usage = node.store.get_usage();
+    let lacks_rows =
+        node.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
+    let shortage = if lacks_rows {
+        Shortage::Rows {
+            used_rows: usage.row_count,
+            granted_rows: usage.promised_row_count,
+            max_rows: usage.max_row_count,
+        }
+    } else {
+        let used_slots = usage.required_slots + usage.reserved_slots;
+        Shortage::Slots { used_slots, capacity_slots: usage.capacity_slots }
+    };
+    BlockError::OutOfSpace {
+        shortage,
+        is_reclamation_expected: forecast != ReclamationForecast::None,
+        is_repair_expected: forecast == ReclamationForecast::Sufficient,
+    }
+}
+
+pub(super) fn count_refusals(node: &NodeContext, results: &[Result<(), BlockError>]) {
+    for error in results.iter().filter_map(|result| result.err()) {
+        let mut counters = node.counters.borrow_mut();
+        match error {
+            BlockError::Rejected(_) | BlockError::Unreachable => {
+                counters.rejected_ballot_count += 1
+            }
+            BlockError::OutOfSpace { is_reclamation_expected, .. } => {
+                counters.out_of_space_count += 1;
+                if !is_reclamation_expected {
+                    node.record_space_refusal();
+                }
+            }
+            BlockError::BlockRequired => counters.block_required_count += 1,
+        }
+    }
+}

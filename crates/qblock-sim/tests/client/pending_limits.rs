@@ -1,0 +1,146 @@
+//! Writes take one synced round trip without their third member, and wait for work in flight.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use qblock_protocol::message::block::{Accept, AcceptMode, Commit};
+use qblock_protocol::message::pending_limit::SetPendingLimit;
+use qblock_protocol::timeouts::SPACE_TIMEOUT;
+use qblock_sim::{Cluster, RuleAction};
+use qblock_store::SpaceClass;
+use tokio::time::sleep;
+
+use crate::space::run_on_full_cluster;
+use crate::support::{
+    BLOCK, PAGE, STRIPE, assert_content, create_config, create_options, create_volume,
+    generate_data, get_share_slots, open_as, record_requests, run_on_three_nodes, run_scenario,
+    write_data,
+};
+
+fn slow_down_disk(cluster: &Cluster, node_name: &str) {
+    let latency = Duration::from_millis(200);
+    cluster.get_disk(node_name).set_latency(latency..=latency);
+}
+
+#[test]
+fn takes_one_phase_while_member_is_down_paused_or_slow() {
+    for inject_fault in [Cluster::kill_process, Cluster::pause_process, slow_down_disk] {
+        run_on_three_nodes(async |cluster, client, volume| {
+            write_data(&volume, 0, 2 * STRIPE, 0).await;
+            cluster.wait_until_healed().await;
+            inject_fault(cluster, "node-1");
+            let accepts = record_requests::<Accept>(cluster);
+            let two_phase_count = client.get_counters().two_phase_stripe_count;
+
+            for index in 0..60 {
+                write_data(&volume, index * BLOCK, BLOCK, index).await;
+                write_data(&volume, index * BLOCK, PAGE, index + 1).await;
+                sleep(Duration::from_millis(100)).await;
+            }
+
+            let accepts = accepts.take().into_iter().filter(|(name, _)| **name == *"node-0");
+            let modes = Vec::from_iter(accepts.map(|(_, accept)| accept.mode));
+            assert_eq!(modes, [AcceptMode::Limited; 120]);
+            assert_eq!(client.get_counters().two_phase_stripe_count, two_phase_count);
+        });
+    }
+}
+
+#[test]
+fn spends_no_granted_rows_while_all_members_store_new_blocks() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let (node, grantor) =
+            (cluster.get_node("node-0").unwrap(), cluster.get_node("node-1").unwrap());
+
+        for index in 0..100 {
+            write_data(&volume, index * BLOCK, BLOCK, index).await;
+        }
+        sleep(Duration::from_secs(20)).await;
+
+        let grant = node.get_held_grant(grantor.get_member().unwrap().node_id).unwrap();
+        assert_eq!(grant.spent_total, 0);
+    });
+}
+
+/// Without the suspension, each failed client could leave the same number of versions again.
+#[test]
+fn reads_blocks_of_successive_failed_clients_after_write_back_has_used_retained_slots() {
+    run_scenario(
+        create_options(&[400, 400, 100]),
+        create_config("first"),
+        async |cluster, _, volume| {
+            write_data(&volume, 0, 2 * STRIPE, 0).await;
+            let names = Vec::from_iter((0..6).map(|index| format!("writer-{index}")));
+            let mut writers = Vec::new();
+            for name in &names {
+                create_volume(cluster, name, false).await;
+                writers.push(open_as(cluster, name, name).await);
+                writers.last().unwrap().attach().await.unwrap();
+            }
+            cluster.wait_until_healed().await;
+            let network = cluster.network();
+            network.add_rule(RuleAction::Drop, |message| {
+                message.is_request::<SetPendingLimit>()
+                    || message.sender.starts_with("writer")
+                        && (message.is_to("node-2") || message.is_request::<Commit>())
+            });
+            cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+            let store = cluster.get_node("node-2").unwrap().store().clone();
+            let slot_count = store.count_available_slots(SpaceClass::AdmittedWrite);
+            let _reservation = store.reserve(SpaceClass::LastCopyRepair, slot_count).await.unwrap();
+
+            for (name, writer) in names.iter().zip(&writers) {
+                let data = write_data(writer, 0, 6 * BLOCK, 1).await;
+                cluster.kill_process("node-0");
+
+                assert_content(&open_as(cluster, "reader", name).await, 0, &data).await;
+                cluster.start_process("node-0");
+                sleep(Duration::from_secs(10)).await;
+            }
+        },
+    );
+}
+
+#[test]
+fn completes_overwrites_that_wait_longer_than_space_timeout_for_earlier_ones() {
+    run_on_full_cluster(async |cluster, client, volume, end| {
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
+        for name in cluster.list_node_names() {
+            let latency = Duration::from_millis(900);
+            cluster.get_disk(&name).set_latency(latency..=latency);
+        }
+        let start_time = tokio::time::Instant::now();
+
+        let offsets = (0..end - share_bytes + 1).step_by(share_bytes as usize);
+        let results = join_all(offsets.map(async |offset| {
+            for seed in 0..3 {
+                volume.write(offset, generate_data(seed, share_bytes)).await?;
+            }
+            Ok::<_, qblock_client::VolumeError>(())
+        }))
+        .await;
+
+        assert!(results.iter().all(Result::is_ok), "results={results:?}");
+        assert!(start_time.elapsed() > SPACE_TIMEOUT && client.get_counters().space_wait_count > 0);
+    });
+}
+
+#[test]
+fn completes_overwrite_whose_slots_another_write_holds_beyond_space_timeout() {
+    run_on_full_cluster(async |cluster, _, volume, _| {
+        let mut reservations = Vec::new();
+        for node in cluster.list_running_nodes() {
+            let slot_count = node.store().count_available_slots(SpaceClass::Overwrite);
+            reservations
+                .push(node.store().reserve(SpaceClass::Overwrite, slot_count).await.unwrap());
+        }
+        let release = async {
+            sleep(2 * SPACE_TIMEOUT).await;
+            drop(reservations);
+        };
+
+        let (data, ()) = tokio::join!(biased; write_data(volume, 0, BLOCK, 1), release);
+
+        assert_content(volume, 0, &data).await;
+    });
+}

@@ -1,0 +1,45 @@
+//! The counts from which a node sets and obeys pending limits (R15), and forecasts free space.
+
+use qblock_protocol::GroupId;
+
+use crate::{SpaceClass, Store};
+
+impl Store {
+    /// Returns the accepted versions with a payload that are not known to be replicated.
+    pub fn count_unreplicated_versions(&self) -> u32 {
+        self.engine.state().index.totals().unreplicated_count
+    }
+
+    /// Like [`Self::count_unreplicated_versions`], for some groups.
+    pub fn sum_unreplicated_versions(&self, is_included: impl Fn(GroupId) -> bool) -> u32 {
+        let state = self.engine.state();
+        let counts = state.index.totals().unreplicated_counts.iter();
+        counts.filter(|&(&group_id, _)| is_included(group_id)).map(|(_, count)| count).sum()
+    }
+
+    /// Returns the slots of `class` that are available once all reservations and pending versions
+    /// have ended.
+    pub fn count_settled_slots(&self, class: SpaceClass) -> u32 {
+        self.engine.state().count_settled_slots(class)
+    }
+
+    /// Returns the retained slots that new blocks could otherwise take.
+    pub fn count_withheld_slots(&self) -> u32 {
+        self.engine.state().count_withheld_slots(SpaceClass::NewBlock)
+    }
+
+    /// Returns the slots that can be retained without taking any from another class.
+    pub fn count_write_back_reserve(&self) -> u32 {
+        self.engine.state().count_write_back_reserve()
+    }
+
+    /// Returns the slots that write-backs could take even if the filesystem filled up now.
+    pub fn count_retainable_slots(&self) -> u32 {
+        self.engine.state().count_retainable_slots()
+    }
+
+    /// Counts staged blocks whose accept never came.
+    pub fn record_abandoned_blocks(&self, block_count: usize) {
+        self.engine.state().space.totals.abandoned_count.update(|count| count + block_count as u64);
+    }
+}
