@@ -21,30 +21,24 @@ use tokio::sync::Notify;
 use crate::NodeConfig;
 use crate::journal::{Change, Journal};
 use crate::membership::{Membership, MetadataChange};
-use crate::pacer::Pacer;
 use crate::pending_limits::PendingLimits;
-use crate::reclamation::Reclamation;
-use crate::repair::Repair;
+use crate::repair::{HintSender, PayloadRepairer};
 use crate::repair_debt::DebtLimiter;
 use crate::replica::Replica;
 use crate::report::SpaceRefusal;
 use crate::rows::Rows;
-use crate::service::{CopyFetches, WriteAdmission};
+use crate::service::WriteAdmission;
 
 pub(crate) struct NodeContext {
     pub replica: Rc<Replica>,
     pub membership: Membership,
-    pub pacer: Pacer,
     pub grantor: Rc<RefCell<WindowGrantor>>,
     pub debt: RefCell<DebtLimiter>,
     pub admission: WriteAdmission,
     pub pending_limits: PendingLimits,
     pub rows: Rows,
-    pub reclamation: Reclamation,
-    pub copy_fetches: CopyFetches,
-    pub repair: Repair,
-    /// Clear only if no volume has an unclean mark, so an idle node need not search the catalog.
-    pub may_have_unclean_volume: Cell<bool>,
+    pub hints: Rc<HintSender>,
+    pub repairer: Rc<PayloadRepairer>,
     pub space_refusal: Cell<Option<SpaceRefusal>>,
 }
 
@@ -67,7 +61,6 @@ impl NodeContext {
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
         let config = &replica.config;
         let node = Rc::new(Self {
-            pacer: Pacer::new(config),
             membership: Membership::new(
                 config.membership.clone(),
                 replica.store.clone(),
@@ -78,10 +71,8 @@ impl NodeContext {
             grantor: Rc::default(),
             debt: RefCell::default(),
             admission: WriteAdmission::new(replica.clone()),
-            reclamation: Reclamation::default(),
-            copy_fetches: CopyFetches::default(),
-            repair: Repair::default(),
-            may_have_unclean_volume: Cell::new(true),
+            hints: HintSender::new(replica.clone()),
+            repairer: PayloadRepairer::new(replica.clone()),
             space_refusal: Cell::default(),
             replica,
         });
@@ -114,7 +105,7 @@ impl NodeContext {
             self.events.collection_needed.notify_one();
         }
         if update.volumes.iter().any(|volume| volume.unclean_epoch.is_some()) {
-            self.may_have_unclean_volume.set(true);
+            self.events.are_volumes_clean.set(false);
             self.events.resolution_needed.notify_one();
         }
     }
@@ -125,6 +116,14 @@ impl NodeContext {
         self.events.collection_needed.notify_one();
         self.events.resolution_needed.notify_one();
         self.events.payload_needed.notify_one();
+    }
+
+    /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
+    pub fn check_high_water(&self) {
+        let usage = self.store.get_usage();
+        self.check_grant_drift(&usage);
+        self.membership.check_missing_copies(self, usage.required_slots);
+        self.entries.check_high_water();
     }
 
     /// Applies `change` in memory and queues it for the journal.
@@ -140,6 +139,14 @@ impl NodeContext {
 /// Forwards to the parts of [`Replica`], for the callers that do not yet name the part.
 #[allow(dead_code)]
 impl NodeContext {
+    pub fn queue_hint(&self, partner_id: NodeId, key: BlockKey) {
+        self.hints.queue_hint(partner_id, key);
+    }
+
+    pub fn queue_payload_repair(&self, key: BlockKey) {
+        self.events.report_incomplete_key(key);
+    }
+
     pub fn wait_for_log_space(
         &self,
         mutation_count: usize,

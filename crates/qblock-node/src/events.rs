@@ -7,7 +7,7 @@ use std::time::Duration;
 use qblock_protocol::BlockKey;
 use tokio::sync::Notify;
 
-/// Each event has one task that waits for it.
+/// Each event has one task that waits for it, and each flag one that computes it.
 #[derive(Default)]
 pub(crate) struct Events {
     pub demotion_needed: Notify,
@@ -16,10 +16,17 @@ pub(crate) struct Events {
     pub payload_needed: Notify,
     pub floors_added: Notify,
     pub relay_offered: Notify,
+    pub repair_space_needed: Notify,
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
     /// Set while the disk is hung, to the time for which it has completed nothing.
     pub disk_stall: Cell<Option<Duration>>,
+    /// Set while entries of deleted volumes or unreachable layers are being dropped.
+    pub is_collecting: Cell<bool>,
+    /// Set from a restart until the first digest comparison has ended.
+    pub may_have_missed_discards: Cell<bool>,
+    /// Set only if no volume has an unclean mark, so an idle node need not search the catalog.
+    pub are_volumes_clean: Cell<bool>,
     incomplete_keys: RefCell<Vec<BlockKey>>,
 }
 

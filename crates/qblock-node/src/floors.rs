@@ -1,6 +1,7 @@
 //! The absence floors of a node, by volume and group (R5).
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::{AttachEpoch, GroupId, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -47,6 +48,33 @@ impl Floors {
             .collect()
     }
 
+    /// Returns the volumes that have floors of single groups, the one with the most first.
+    pub fn list_merge_candidates(&self) -> Vec<VolumeId> {
+        let mut volumes = Vec::from_iter(self.iter_volumes().filter(|&(_, count)| count > 0));
+        volumes.sort_by_key(|&(_, floor_count)| Reverse(floor_count));
+        volumes.into_iter().map(|(volume_id, _)| volume_id).collect()
+    }
+
+    /// Returns the exceptions with which the default `floor` changes only the floors of `raised_ids`
+    /// among `group_ids`, or `None` if that would store no fewer floors.
+    pub fn plan_merge(
+        &self,
+        volume_id: VolumeId,
+        floor: AttachEpoch,
+        group_ids: impl Iterator<Item = GroupId>,
+        raised_ids: &BTreeSet<GroupId>,
+    ) -> Option<GroupFloors> {
+        for &group_id in raised_ids {
+            let previous = self.get_floor(volume_id, group_id);
+            assert!(previous <= floor, "group_id={group_id} previous={previous} floor={floor}");
+        }
+        let exceptions: GroupFloors = group_ids
+            .map(|group_id| (group_id, self.get_floor(volume_id, group_id)))
+            .filter(|(group_id, previous)| *previous != floor && !raised_ids.contains(group_id))
+            .collect();
+        (exceptions.len() < self.groups.get(&volume_id)?.len()).then_some(exceptions)
+    }
+
     pub fn set_floor(&mut self, volume_id: VolumeId, group_id: GroupId, floor: AttachEpoch) {
         if floor == self.get_default(volume_id) {
             self.groups.get_mut(&volume_id).and_then(|floors| floors.remove(&group_id));
@@ -77,5 +105,33 @@ impl Floors {
     pub fn retain_volumes(&mut self, is_retained: impl Fn(VolumeId) -> bool) {
         self.groups.retain(|&volume_id, _| is_retained(volume_id));
         self.defaults.retain(|&volume_id, _| is_retained(volume_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{AttachEpoch, Floors, GroupId, VolumeId};
+
+    const VOLUME_ID: VolumeId = VolumeId::new(1);
+    const FLOOR: AttachEpoch = AttachEpoch::new(5);
+
+    /// Raises the floors of groups 0 and 1, and plans a merge among groups 0 to 4.
+    fn merge_floors(raised_indexes: &[u32]) -> Option<[u32; 5]> {
+        let (mut floors, group_ids) = (Floors::default(), [0, 1, 2, 3, 4].map(GroupId::new));
+        group_ids[..2].iter().for_each(|&group_id| floors.set_floor(VOLUME_ID, group_id, FLOOR));
+        let raised_ids = raised_indexes.iter().copied().map(GroupId::new).collect();
+        let exceptions = floors.plan_merge(VOLUME_ID, FLOOR, group_ids.into_iter(), &raised_ids)?;
+        floors.set_default(VOLUME_ID, FLOOR, Some(exceptions));
+        Some(group_ids.map(|group_id| floors.get_floor(VOLUME_ID, group_id).get()))
+    }
+
+    #[test]
+    fn merge_keeps_floor_of_group_that_was_not_raised() {
+        assert_eq!(merge_floors(&[2, 4]), Some([5, 5, 5, 0, 5]));
+    }
+
+    #[test]
+    fn refuses_merge_that_stores_no_fewer_floors() {
+        assert_eq!(merge_floors(&[2]), None);
     }
 }

@@ -4,12 +4,14 @@
 //! in the background. All of them share one `NodeContext` on one thread.
 
 mod activity;
+mod comparisons;
 mod config;
 mod context;
 mod disk_watchdog;
 mod entries;
 mod error;
 mod events;
+mod floor_votes;
 mod floors;
 mod identity;
 mod journal;
@@ -24,6 +26,7 @@ mod repair_debt;
 mod replica;
 mod report;
 mod resolution;
+mod route;
 mod rows;
 mod scheduler;
 mod service;

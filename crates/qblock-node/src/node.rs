@@ -14,8 +14,10 @@ use tokio::task::JoinSet;
 use crate::context::NodeContext;
 use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
+use crate::replica::Replica;
 use crate::{
-    NodeConfig, NodeCounters, NodeError, membership, reclamation, repair, resolution, rows, service,
+    NodeConfig, NodeCounters, NodeError, floor_votes, membership, reclamation, repair, resolution,
+    rows, service,
 };
 
 /// A node frees its caches after this multiple of `maintenance_interval` without a read or write.
@@ -51,21 +53,23 @@ impl Node {
     /// reason. Dropping the future stops them too. Call it once.
     pub async fn run(&self, listener: Box<dyn Listener>) -> NodeError {
         let node = &self.0;
+        let replica = &node.replica;
         let mut tasks = JoinSet::new();
         tasks.spawn_local(self.clone().serve_requests(listener));
         tasks.spawn_local(run_write_admission(node.clone()));
-        tasks.spawn_local(service::run_floor_merging(node.clone()));
+        tasks.spawn_local(floor_votes::run_floor_merging(replica.clone()));
         tasks.spawn_local(rows::run_row_grants(node.clone()));
         tasks.spawn_local(rows::run_row_requests(node.clone()));
         tasks.spawn_local(rows::run_row_confirmation(node.clone()));
-        tasks.spawn_local(reclamation::run_demotion(node.clone()));
-        tasks.spawn_local(reclamation::run_garbage_collection(node.clone()));
-        tasks.spawn_local(resolution::run_resolution(node.clone()));
-        tasks.spawn_local(repair::run_hint_delivery(node.clone()));
-        tasks.spawn_local(repair::run_digest_comparison(node.clone()));
-        tasks.spawn_local(repair::run_payload_repair(node.clone()));
-        tasks.spawn_local(repair::run_scrub(node.clone()));
-        tasks.spawn_local(release_idle_memory(node.clone()));
+        tasks.spawn_local(reclamation::run_demotion(replica.clone()));
+        tasks.spawn_local(reclamation::run_garbage_collection(replica.clone()));
+        tasks.spawn_local(resolution::run_resolution(replica.clone()));
+        tasks.spawn_local(node.hints.clone().run());
+        tasks.spawn_local(repair::run_digest_comparison(replica.clone()));
+        tasks.spawn_local(node.repairer.clone().run());
+        tasks.spawn_local(repair::run_scrub(replica.clone()));
+        tasks.spawn_local(release_idle_memory(replica.clone()));
+        tasks.spawn_local(request_repair_space(node.clone()));
         tokio::select! {
             biased;
             failure = node.store.wait_for_failure() => failure.into(),
@@ -165,14 +169,23 @@ async fn run_write_admission(node: Rc<NodeContext>) {
     tokio::join!(biased; node.admission.run_expiry(), node.pending_limits.run(list_partners, release_rows));
 }
 
-async fn release_idle_memory(node: Rc<NodeContext>) {
+async fn request_repair_space(node: Rc<NodeContext>) {
+    loop {
+        node.events.repair_space_needed.notified().await;
+        node.request_reclamation(false);
+    }
+}
+
+async fn release_idle_memory(node: Rc<Replica>) {
     let count_requests = || {
         let counters = node.counters.borrow();
         counters.read_count + counters.write_count
     };
     loop {
         let request_count = count_requests();
-        node.wait_for_interval(node.config.maintenance_interval * IDLE_INTERVAL_COUNT).await;
+        node.scheduler
+            .wait_for_interval(node.config.maintenance_interval * IDLE_INTERVAL_COUNT)
+            .await;
         if count_requests() == request_count {
             node.store.release_memory();
         }

@@ -1,89 +1,240 @@
-//! Rate limit of background transfers, which follows the latency of foreground requests.
+//! Rate limits of background transfers, which yield to clients on the disk and on the network.
+//!
+//! Each kind of transfer has a guaranteed rate. Above it, the rate rises until this node's clients
+//! or the transfers themselves are delayed. The latter shows queues in the network and at the source.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
+use qblock_protocol::BLOCK_BYTES;
+use qblock_store::Store;
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::NodeConfig;
-use crate::context::NodeContext;
 
-/// Shortest time between two adjustments of the rate.
+/// Shortest time between two adjustments of a rate.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
+const INCREASE_FACTOR: f64 = 1.4;
+const DECREASE_FACTOR: f64 = 0.5;
 /// Unused time that transfers may make up. It covers the granularity of timers.
 const MAX_BURST: Duration = Duration::from_millis(4);
+/// Without a client's request for this long, there is nothing to yield to.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Factors by which transfers may raise their own latency, and a replacement that of clients.
+const MAX_TRANSFER_DELAY_FACTOR: f64 = 1.5;
+const MAX_FOREGROUND_DELAY_FACTOR: f64 = 1.25;
+/// Fraction by which a base latency rises per second, so that it follows lasting changes.
+const BASE_DRIFT_PER_SECOND: f64 = 0.01;
+/// A replacement on a node of `FULL_RATE_CAPACITY_BYTES` runs at this multiple of the configured
+/// rates. About 70 receivers then replace such a node within 15 minutes at any load.
+const REPLACEMENT_RATE_FACTOR: f64 = 4.0;
+/// A smaller node meets the same time with a smaller guaranteed rate, down to `MIN_CAPACITY_RATIO`.
+const FULL_RATE_CAPACITY_BYTES: f64 = 4e12;
+const MIN_CAPACITY_RATIO: f64 = 1.0 / 32.0;
 
-pub(crate) struct Pacer {
-    latency_target: Duration,
-    min_bytes_per_second: f64,
-    max_bytes_per_second: f64,
-    state: RefCell<PacerState>,
+/// A last copy, and the work that a write or a group waits for, is not paced at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TransferKind {
+    /// A missed write or a damaged payload.
+    Repair,
+    Replacement,
+    /// Also scrub. It has only its guaranteed rate while another kind is active.
+    Relocation,
 }
 
-struct PacerState {
+pub(crate) struct Pacer {
+    store: Store,
+    rates: RefCell<RateController>,
+    /// For each kind, held by the transfer that starts next.
+    queues: [Mutex<()>; 3],
+}
+
+impl Pacer {
+    pub fn new(config: &NodeConfig, store: Store) -> Self {
+        let rates = RefCell::new(RateController::new(config, Instant::now()));
+        Self { store, rates, queues: Default::default() }
+    }
+
+    /// Waits until the transfer of one block may start.
+    pub async fn wait_for_turn(&self, kind: TransferKind) {
+        let _guard = self.queues[kind as usize].lock().await;
+        let capacity_bytes = u64::from(self.store.get_usage().capacity_slots) * BLOCK_BYTES as u64;
+        let now = Instant::now();
+        let start_time = self.rates.borrow_mut().schedule_block(kind, capacity_bytes, now);
+        if start_time > now {
+            sleep_until(start_time).await;
+        }
+    }
+
+    /// Runs `fetch`, which reads one block from another node, and records its latency.
+    pub async fn measure_fetch<T, E>(
+        &self,
+        fetch: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let start_time = Instant::now();
+        let result = fetch.await?;
+        self.rates.borrow_mut().transfer.add_sample(start_time.elapsed());
+        Ok(result)
+    }
+
+    pub fn record_foreground_latency(&self, latency: Duration) {
+        self.rates.borrow_mut().handle_foreground_request(latency);
+    }
+}
+
+/// A moving average in seconds, and its value without background transfers.
+#[derive(Default)]
+struct Latency {
+    sample_count: u64,
+    mean: f64,
+    base: Option<f64>,
+}
+
+impl Latency {
+    const AVERAGED_COUNT: u64 = 16;
+
+    fn add_sample(&mut self, latency: Duration) {
+        self.sample_count += 1;
+        let weight = 1.0 / self.sample_count.min(Self::AVERAGED_COUNT) as f64;
+        self.mean += (latency.as_secs_f64() - self.mean) * weight;
+    }
+
+    fn exceeds_base(&self, factor: f64) -> bool {
+        self.base.is_some_and(|base| self.mean > base * factor)
+    }
+}
+
+struct Lane {
     bytes_per_second: f64,
     next_start_time: Instant,
     adjustment_time: Instant,
-    /// Foreground requests since `adjustment_time`, and those of them above the latency target.
+    /// Whether the rate has delayed a transfer since `adjustment_time`.
+    is_limiting: bool,
+    /// Clients' requests since `adjustment_time`, and those of them above the latency target.
     request_count: u64,
     slow_request_count: u64,
 }
 
-impl Pacer {
-    pub fn new(config: &NodeConfig) -> Self {
+struct RateController {
+    latency_target: Duration,
+    min_bytes_per_second: f64,
+    max_bytes_per_second: f64,
+    /// Indexed by [`TransferKind`].
+    lanes: [Lane; 3],
+    foreground: Latency,
+    transfer: Latency,
+    /// The number of clients' requests at the latest adjustment, and the time since which it holds.
+    foreground_activity: (u64, Instant),
+    base_time: Instant,
+}
+
+impl RateController {
+    fn new(config: &NodeConfig, now: Instant) -> Self {
         let min_bytes_per_second = config.min_transfer_bytes_per_second.max(1) as f64;
-        let now = Instant::now();
         Self {
             latency_target: config.foreground_latency_target,
             min_bytes_per_second,
             max_bytes_per_second: min_bytes_per_second
                 .max(config.max_transfer_bytes_per_second as f64),
-            state: RefCell::new(PacerState {
-                bytes_per_second: min_bytes_per_second,
+            lanes: [(); 3].map(|()| Lane {
+                bytes_per_second: 0.0,
                 next_start_time: now,
                 adjustment_time: now,
+                is_limiting: false,
                 request_count: 0,
                 slow_request_count: 0,
             }),
+            foreground: Latency::default(),
+            transfer: Latency::default(),
+            foreground_activity: (0, now),
+            base_time: now,
         }
     }
 
-    pub fn record_foreground_latency(&self, latency: Duration) {
-        let mut state = self.state.borrow_mut();
-        state.request_count += 1;
-        state.slow_request_count += u64::from(latency > self.latency_target);
+    fn handle_foreground_request(&mut self, latency: Duration) {
+        self.foreground.add_sample(latency);
+        for lane in &mut self.lanes {
+            lane.request_count += 1;
+            lane.slow_request_count += u64::from(latency > self.latency_target);
+        }
     }
 
-    /// Charges `transfer_bytes` and returns the time at which their transfer may start.
-    fn schedule_transfer(&self, transfer_bytes: usize, now: Instant) -> Instant {
-        let state = &mut *self.state.borrow_mut();
-        if now >= state.adjustment_time + ADJUSTMENT_INTERVAL {
-            // A batch of transfers that was scheduled at once can have waited for several intervals.
-            let waiting_time = now.min(state.next_start_time) - state.adjustment_time;
-            let interval_count =
-                waiting_time.div_duration_f64(ADJUSTMENT_INTERVAL).floor().max(1.0);
-            let is_slow = state.slow_request_count * 100 > state.request_count;
-            let factor = if is_slow { 0.5 } else { 1.5f64.powf(interval_count) };
-            state.bytes_per_second = (state.bytes_per_second * factor)
-                .clamp(self.min_bytes_per_second, self.max_bytes_per_second);
-            (state.adjustment_time, state.request_count, state.slow_request_count) = (now, 0, 0);
+    /// Charges one block and returns the time at which its transfer may start.
+    fn schedule_block(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) -> Instant {
+        let lane = &self.lanes[kind as usize];
+        if lane.bytes_per_second == 0.0 || now >= lane.adjustment_time + ADJUSTMENT_INTERVAL {
+            self.update_bases(now);
+            self.adjust_rate(kind, capacity_bytes, now);
         }
-        let start_time = state.next_start_time.max(now.checked_sub(MAX_BURST).unwrap_or(now));
-        state.next_start_time =
-            start_time + Duration::from_secs_f64(transfer_bytes as f64 / state.bytes_per_second);
+        let lane = &mut self.lanes[kind as usize];
+        let start_time = lane.next_start_time.max(now.checked_sub(MAX_BURST).unwrap_or(now));
+        lane.is_limiting |= start_time > now;
+        lane.next_start_time =
+            start_time + Duration::from_secs_f64(BLOCK_BYTES as f64 / lane.bytes_per_second);
         start_time
     }
-}
 
-impl NodeContext {
-    /// Waits until a background transfer may start. An urgent one, of a last copy, starts at once.
-    pub async fn pace_transfer(&self, transfer_bytes: usize, is_urgent: bool) {
-        let now = Instant::now();
-        let start_time =
-            if is_urgent { now } else { self.pacer.schedule_transfer(transfer_bytes, now) };
-        if start_time > now {
-            sleep_until(start_time).await;
+    fn is_active(&self, kind: TransferKind, now: Instant) -> bool {
+        let lane = &self.lanes[kind as usize];
+        lane.bytes_per_second > 0.0 && now < lane.next_start_time + IDLE_TIMEOUT
+    }
+
+    fn update_bases(&mut self, now: Instant) {
+        let drift = 1.0 + BASE_DRIFT_PER_SECOND * (now - self.base_time).as_secs_f64();
+        self.base_time = now;
+        let (foreground, transfer) = (self.foreground.mean, self.transfer.mean);
+        if self.transfer.sample_count >= Latency::AVERAGED_COUNT / 4 {
+            self.transfer.base =
+                Some(self.transfer.base.map_or(transfer, |base| transfer.min(base * drift)));
         }
+        self.foreground.base = match self.foreground.base {
+            Some(base) if self.is_active(TransferKind::Replacement, now) => Some(base * drift),
+            _ => (self.foreground.sample_count > 0).then_some(foreground),
+        };
+        if self.foreground_activity.0 != self.foreground.sample_count {
+            self.foreground_activity = (self.foreground.sample_count, now);
+        }
+    }
+
+    fn adjust_rate(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) {
+        let (request_total, request_time) = self.foreground_activity;
+        let is_idle = request_total == 0 || now >= request_time + IDLE_TIMEOUT;
+        let lane = &self.lanes[kind as usize];
+        let is_foreground_slow = lane.slow_request_count * 100 > lane.request_count;
+        let (mut min_rate, mut max_rate) = (self.min_bytes_per_second, self.max_bytes_per_second);
+        let is_foreground_delayed = match kind {
+            TransferKind::Repair => is_foreground_slow,
+            TransferKind::Replacement => {
+                let ratio =
+                    if is_idle { 1.0 } else { capacity_bytes as f64 / FULL_RATE_CAPACITY_BYTES };
+                min_rate *= REPLACEMENT_RATE_FACTOR * ratio.clamp(MIN_CAPACITY_RATIO, 1.0);
+                max_rate *= REPLACEMENT_RATE_FACTOR;
+                // Its guaranteed rate can be low, so it does not yield to latency that has another cause.
+                is_foreground_slow && self.foreground.exceeds_base(MAX_FOREGROUND_DELAY_FACTOR)
+            }
+            TransferKind::Relocation => {
+                is_foreground_slow
+                    || self.is_active(TransferKind::Repair, now)
+                    || self.is_active(TransferKind::Replacement, now)
+            }
+        };
+        let is_path_delayed = !is_idle && self.transfer.exceeds_base(MAX_TRANSFER_DELAY_FACTOR);
+        let factor = match lane.is_limiting {
+            _ if !self.is_active(kind, now) => 0.0,
+            _ if is_foreground_delayed || is_path_delayed => DECREASE_FACTOR,
+            true => INCREASE_FACTOR,
+            // A rate that is not used says nothing about the delay that it would cause.
+            false => 1.0 / INCREASE_FACTOR,
+        };
+        self.lanes[kind as usize] = Lane {
+            bytes_per_second: (lane.bytes_per_second * factor).clamp(min_rate, max_rate),
+            next_start_time: lane.next_start_time,
+            adjustment_time: now,
+            is_limiting: false,
+            request_count: 0,
+            slow_request_count: 0,
+        };
     }
 }
 
@@ -93,33 +244,81 @@ mod tests {
     use qblock_protocol::message::control::NodeDescription;
     use qblock_store::StoreConfig;
 
-    use super::{Duration, Instant, NodeConfig, Pacer};
+    use super::{BLOCK_BYTES, Duration, Instant, NodeConfig, RateController, TransferKind};
 
-    const MIB: usize = 1 << 20;
+    const LARGE_BYTES: u64 = 4 << 40;
+    const SMALL_BYTES: u64 = 1 << 30;
 
-    /// Returns the MiB that start in the second after `time`, and advances it.
-    fn transfer_for_one_second(pacer: &Pacer, time: &mut Instant, latency: Duration) -> usize {
-        let end_time = *time + Duration::from_secs(1);
-        let transfers = (0..).take_while(|_| {
-            pacer.record_foreground_latency(latency);
-            *time = pacer.schedule_transfer(MIB, *time).max(*time);
-            *time < end_time
-        });
-        transfers.count()
+    struct Fixture {
+        rates: RateController,
+        time: Instant,
+        capacity_bytes: u64,
+    }
+
+    impl Fixture {
+        fn new(capacity_bytes: u64) -> Self {
+            let [address, host, rack] = Default::default();
+            let description = NodeDescription { address, host, rack, quota_bytes: 0 };
+            let store = StoreConfig::new(ClusterId::ZERO, 1, 0, 0);
+            let (config, time) =
+                (NodeConfig::new(description, store, Default::default()), Instant::now());
+            Self { rates: RateController::new(&config, time), time, capacity_bytes }
+        }
+
+        /// Returns the MiB in the third second, with these latencies of clients and of transfers.
+        fn measure_rate(&mut self, kind: TransferKind, milliseconds: [u64; 2]) -> usize {
+            let [foreground, transfer] = milliseconds.map(Duration::from_millis);
+            let [_, _, block_count] = [(); 3].map(|()| {
+                let end_time = self.time + Duration::from_secs(1);
+                let transfers = (0..).take_while(|_| {
+                    self.rates.handle_foreground_request(foreground);
+                    self.rates.transfer.add_sample(transfer);
+                    let start_time =
+                        self.rates.schedule_block(kind, self.capacity_bytes, self.time);
+                    self.time = start_time.max(self.time);
+                    self.time < end_time
+                });
+                transfers.count() + 1
+            });
+            (block_count * BLOCK_BYTES + (1 << 19)) >> 20
+        }
     }
 
     #[test]
-    fn reaches_maximum_rate_with_fast_foreground_and_minimum_with_slow() {
-        let [address, host, rack] = Default::default();
-        let description = NodeDescription { address, host, rack, quota_bytes: 0 };
-        let store = StoreConfig::new(ClusterId::ZERO, 1, 0, 0);
-        let pacer = Pacer::new(&NodeConfig::new(description, store, Default::default()));
-        let mut time = Instant::now();
+    fn falls_from_maximum_to_guaranteed_rate_when_clients_or_transfers_are_delayed() {
+        for delayed in [[10, 1], [1, 10]] {
+            let mut fixture = Fixture::new(SMALL_BYTES);
 
-        let rates = [1, 1, 1, 10, 10].map(|latency| {
-            transfer_for_one_second(&pacer, &mut time, Duration::from_millis(latency))
+            let rates = [[1, 1], delayed]
+                .map(|latencies| fixture.measure_rate(TransferKind::Repair, latencies));
+
+            assert_eq!(rates, [1024, 16], "delayed={delayed:?}");
+        }
+    }
+
+    #[test]
+    fn guarantees_replacement_rate_in_proportion_to_capacity() {
+        let rates = [LARGE_BYTES, SMALL_BYTES].map(|capacity_bytes| {
+            let mut fixture = Fixture::new(capacity_bytes);
+            fixture.measure_rate(TransferKind::Replacement, [1, 1]);
+            fixture.measure_rate(TransferKind::Replacement, [10, 1])
         });
 
-        assert!(rates[2].abs_diff(1024) <= 1 && rates[4].abs_diff(16) <= 1, "rates={rates:?}");
+        assert_eq!(rates, [64, 2]);
+    }
+
+    #[test]
+    fn raises_replacement_rate_if_clients_were_as_slow_before() {
+        assert!(Fixture::new(SMALL_BYTES).measure_rate(TransferKind::Replacement, [10, 1]) > 1000);
+    }
+
+    #[test]
+    fn limits_relocation_to_guaranteed_rate_during_repair() {
+        let mut fixture = Fixture::new(SMALL_BYTES);
+        fixture.measure_rate(TransferKind::Repair, [1, 1]);
+
+        let rates = [(); 2].map(|()| fixture.measure_rate(TransferKind::Relocation, [1, 1]));
+
+        assert_eq!(rates, [16, 1024]);
     }
 }

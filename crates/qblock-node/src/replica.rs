@@ -7,11 +7,13 @@ use qblock_quorum::Cluster;
 use qblock_store::Store;
 
 use crate::activity::Activity;
+use crate::comparisons::Comparisons;
 use crate::entries::Entries;
 use crate::events::Events;
 use crate::identity::Identity;
 use crate::journal::Journal;
 use crate::log::DurableLog;
+use crate::pacer::Pacer;
 use crate::scheduler::Scheduler;
 use crate::voting::Voter;
 use crate::{NodeConfig, NodeCounters};
@@ -26,6 +28,8 @@ pub(crate) struct Replica {
     pub identity: Rc<Identity>,
     pub voter: Voter,
     pub entries: Entries,
+    pub comparisons: RefCell<Comparisons>,
+    pub pacer: Pacer,
     pub scheduler: Scheduler,
     pub events: Rc<Events>,
     pub counters: Rc<RefCell<NodeCounters>>,
@@ -49,6 +53,8 @@ impl Replica {
                 counters: counters.clone(),
                 events: events.clone(),
             },
+            comparisons: RefCell::default(),
+            pacer: Pacer::new(&config, store.clone()),
             scheduler: Scheduler::new(cluster.clone(), config.membership.heartbeat_interval),
             activity: Activity::new(counters.clone()),
             config,

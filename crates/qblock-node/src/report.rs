@@ -143,10 +143,8 @@ impl NodeContext {
             window_bytes: grantor.get_window_bytes() as u64,
             queueing_delay_microseconds: grantor.get_delay(now).as_micros() as u64,
             space: self.create_space_report(),
-            repair_backlog_count: self.store.get_required_counts().incomplete_count.into(),
             is_out_of_space: self.is_out_of_space(),
-            wait_reasons: (self.describe_repair_wait().into_iter())
-                .chain(self.pending_limits.describe_wait())
+            wait_reasons: (self.pending_limits.describe_wait().into_iter())
                 .chain(self.describe_depleted_grant())
                 .chain(self.describe_large_table())
                 .chain(self.describe_insufficient_quota())
@@ -162,6 +160,7 @@ impl NodeContext {
             counters,
             ..NodeReport::default()
         };
+        self.repairer.extend_report(&mut report);
         self.membership.extend_report(&mut report);
         report
     }

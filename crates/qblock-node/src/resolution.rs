@@ -6,24 +6,66 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::control::ReportResolved;
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{AttachEpoch, Ballot, BlockKey, BlockState, NodeId, VolumeId};
-use qblock_quorum::QuorumError;
+use qblock_quorum::{QuorumError, Resolution};
 use qblock_store::Scope;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::context::NodeContext;
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::repair::synchronize_keys;
+use crate::replica::Replica;
 
 const CONCURRENT_RESOLUTIONS: usize = 16;
 
-/// The highest ballot of each unsettled entry, and the time at which it was first seen.
-type FirstSightings = BTreeMap<BlockKey, (Ballot, Instant)>;
+/// Decides which unsettled entries the node resolves itself.
+struct ResolutionPlanner {
+    pending_timeout: Duration,
+    /// The highest ballot of each unsettled entry, and the time at which it was first seen.
+    first_seen: BTreeMap<BlockKey, (Ballot, Instant)>,
+    previous_first_seen: BTreeMap<BlockKey, (Ballot, Instant)>,
+}
+
+/// The work of one round.
+#[derive(Default)]
+struct Round {
+    unclean_epochs: BTreeMap<VolumeId, AttachEpoch>,
+    due_entries: BTreeMap<BlockKey, Ballot>,
+    /// The due keys whose writer was detached uncleanly.
+    unclean_keys: BTreeSet<BlockKey>,
+}
+
+impl ResolutionPlanner {
+    fn new(pending_timeout: Duration) -> Self {
+        Self { pending_timeout, first_seen: BTreeMap::new(), previous_first_seen: BTreeMap::new() }
+    }
+
+    /// Forgets the entries that the previous round did not see.
+    fn start_round(&mut self, unclean_epochs: BTreeMap<VolumeId, AttachEpoch>) -> Round {
+        self.previous_first_seen = mem::take(&mut self.first_seen);
+        Round { unclean_epochs, ..Round::default() }
+    }
+
+    fn handle_entry(&mut self, round: &mut Round, key: BlockKey, state: &BlockState, now: Instant) {
+        let ballot = get_highest_ballot(state);
+        let previous = self.previous_first_seen.remove(&key).filter(|&(seen, _)| seen == ballot);
+        let first_time = previous.map_or(now, |(_, time)| time);
+        self.first_seen.insert(key, (ballot, first_time));
+        let is_unclean = (round.unclean_epochs.get(&key.volume_id))
+            .is_some_and(|&unclean_epoch| state.record.version.attach_epoch <= unclean_epoch);
+        if is_unclean {
+            round.unclean_keys.insert(key);
+        }
+        if is_unclean || now >= first_time + self.pending_timeout {
+            round.due_entries.insert(key, ballot);
+        }
+    }
+}
 
 pub(crate) fn get_highest_ballot(state: &BlockState) -> Ballot {
     state.prepared.max(state.ballot)
@@ -35,106 +77,100 @@ pub(crate) fn is_unsettled(state: &BlockState) -> bool {
     !state.is_committed || state.prepared > state.ballot
 }
 
-pub(crate) async fn run_resolution(node: Rc<NodeContext>) {
-    let mut sightings = FirstSightings::new();
+pub(crate) async fn run_resolution(replica: Rc<Replica>) {
+    let mut planner = ResolutionPlanner::new(replica.config.pending_timeout);
     loop {
-        if resolve_due_entries(&node, &mut sightings).await {
-            sleep(node.add_jitter(node.config.retry_delay)).await;
+        if resolve_due_entries(&replica, &mut planner).await {
+            sleep(replica.scheduler.add_jitter(replica.config.retry_delay)).await;
         } else {
-            node.wait_for_event(&node.events.resolution_needed, node.config.pending_timeout).await;
+            replica
+                .scheduler
+                .wait_for_event(&replica.events.resolution_needed, replica.config.pending_timeout)
+                .await;
         }
     }
 }
 
 /// Returns whether an unclean mark exists or an entry is unsettled, so that another round is due.
-async fn resolve_due_entries(node: &NodeContext, sightings: &mut FirstSightings) -> bool {
+async fn resolve_due_entries(replica: &Replica, planner: &mut ResolutionPlanner) -> bool {
     // The fences of this state refuse the dead writers before the entries are listed.
-    let unclean_epochs = list_unclean_epochs(node);
-    let report = if unclean_epochs.is_empty() { None } else { create_report(node) };
+    let unclean_epochs = list_unclean_epochs(replica);
+    let report = if unclean_epochs.is_empty() { None } else { create_report(replica) };
 
     let now = Instant::now();
-    let previous_sightings = mem::take(sightings);
-    let mut due_entries = BTreeMap::new();
-    let mut unclean_keys = BTreeSet::new();
-    node.visit_entries(&Scope::Pending, |key, state| {
-        let ballot = get_highest_ballot(&state);
-        let sighting = previous_sightings.get(&key).filter(|&&(seen, _)| seen == ballot);
-        let first_time = sighting.map_or(now, |&(_, time)| time);
-        sightings.insert(key, (ballot, first_time));
-        let is_unclean = (unclean_epochs.get(&key.volume_id))
-            .is_some_and(|&unclean_epoch| state.record.version.attach_epoch <= unclean_epoch);
-        if is_unclean {
-            unclean_keys.insert(key);
-        }
-        if is_unclean || now >= first_time + node.config.pending_timeout {
-            due_entries.insert(key, ballot);
-        }
-    })
-    .await;
+    let mut round = planner.start_round(unclean_epochs);
+    replica
+        .entries
+        .visit_entries(&Scope::Pending, |key, state| {
+            planner.handle_entry(&mut round, key, &state, now)
+        })
+        .await;
 
-    let unresolved_keys = resolve_entries(node, &due_entries).await;
+    let unresolved_keys = resolve_entries(replica, &round.due_entries).await;
     if let Some(mut report) = report {
-        let blocked_ids: BTreeSet<_> = (unresolved_keys.intersection(&unclean_keys))
-            .map(|&key| node.compute_group_id(key))
+        let blocked_ids: BTreeSet<_> = (unresolved_keys.intersection(&round.unclean_keys))
+            .map(|&key| replica.voter.compute_group_id(key))
             .collect();
         report.groups.retain(|&(group_id, group_epoch)| {
             !blocked_ids.contains(&group_id)
-                && node.is_voting_in(GroupHeader { group_id, group_epoch })
+                && replica.voter.is_voting_in(GroupHeader { group_id, group_epoch })
         });
-        node.wait_until_all_durable().await;
+        replica.log.wait_until_all_durable().await;
         // The next round repeats the report.
-        timeout(node.config.retry_delay * 2, node.cluster.call_controller(&report)).await.ok();
+        timeout(replica.config.retry_delay * 2, replica.cluster.call_controller(&report))
+            .await
+            .ok();
     }
-    !unclean_epochs.is_empty() || !sightings.is_empty()
+    !round.unclean_epochs.is_empty() || !planner.first_seen.is_empty()
 }
 
-fn list_unclean_epochs(node: &NodeContext) -> BTreeMap<VolumeId, AttachEpoch> {
-    if !node.may_have_unclean_volume.get() {
+fn list_unclean_epochs(replica: &Replica) -> BTreeMap<VolumeId, AttachEpoch> {
+    if replica.events.are_volumes_clean.get() {
         return BTreeMap::new();
     }
-    let unclean_epochs: BTreeMap<_, _> = (node.cluster.state().iter_volumes())
+    let unclean_epochs: BTreeMap<_, _> = (replica.cluster.state().iter_volumes())
         .filter_map(|volume| Some((volume.volume_id, volume.unclean_epoch?)))
         .collect();
-    node.may_have_unclean_volume.set(!unclean_epochs.is_empty());
+    replica.events.are_volumes_clean.set(unclean_epochs.is_empty());
     unclean_epochs
 }
 
 /// Returns a report that names every group in which this node votes and no change is in progress.
-fn create_report(node: &NodeContext) -> Option<ReportResolved> {
-    let member = node.membership.get_member()?;
-    let groups = (node.membership.list_local_groups().into_iter())
-        .filter(|(_, group)| group.change.is_none() && node.membership.may_vote(group))
+fn create_report(replica: &Replica) -> Option<ReportResolved> {
+    let member = replica.identity.get_member()?;
+    let groups = (replica.voter.list_local_groups().into_iter())
+        .filter(|(_, group)| group.change.is_none() && replica.identity.may_vote(group))
         .map(|(group_id, group)| (group_id, group.epoch))
         .collect();
-    Some(ReportResolved { member, revision: node.cluster.state().revision(), groups })
+    Some(ReportResolved { member, revision: replica.cluster.state().revision(), groups })
 }
 
 /// Settles each key at or above its given ballot, and returns the keys for which that failed.
 ///
 /// Most entries lack only their commit mark, which one batched request per partner recovers.
 async fn resolve_entries(
-    node: &NodeContext,
+    replica: &Replica,
     entries: &BTreeMap<BlockKey, Ballot>,
 ) -> BTreeSet<BlockKey> {
     let mut partner_keys = BTreeMap::<NodeId, Vec<BlockKey>>::new();
     for &key in entries.keys() {
-        let group = node.get_voting_group(node.compute_group_id(key));
-        for partner_id in group.iter().flat_map(|group| node.list_voting_partners(group)) {
+        let group = replica.voter.get_voting_group(replica.voter.compute_group_id(key));
+        for partner_id in group.iter().flat_map(|group| replica.voter.list_voting_partners(group)) {
             partner_keys.entry(partner_id).or_default().push(key);
         }
     }
     let answers = join_all(partner_keys.into_iter().map(async |(partner_id, keys)| {
-        synchronize_keys(node, partner_id, &keys).await.is_ok().then_some(keys)
+        synchronize_keys(replica, partner_id, &keys).await.is_ok().then_some(keys)
     }));
     let keys_with_majority: BTreeSet<_> = answers.await.into_iter().flatten().flatten().collect();
 
     stream::iter(entries)
         .map(async |(&key, &ballot)| {
-            let state = node.store.get_state(key).filter(is_unsettled)?;
+            let state = replica.store.get_state(key).filter(is_unsettled)?;
             // A higher ballot means that a writer or reader is at work, which is left to finish.
             let is_resolved = get_highest_ballot(&state) == ballot
                 && keys_with_majority.contains(&key)
-                && resolve_entry(node, key, &state).await;
+                && resolve_entry(replica, key, &state).await;
             (!is_resolved).then_some(key)
         })
         .buffer_unordered(CONCURRENT_RESOLUTIONS)
@@ -144,28 +180,91 @@ async fn resolve_entries(
 }
 
 /// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
-async fn resolve_entry(node: &NodeContext, key: BlockKey, state: &BlockState) -> bool {
-    let stored_epoch = node.get_voting_group(node.compute_group_id(key)).map(|group| group.epoch);
-    let mut result = node.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await;
+async fn resolve_entry(replica: &Replica, key: BlockKey, state: &BlockState) -> bool {
+    let stored_epoch = replica
+        .voter
+        .get_voting_group(replica.voter.compute_group_id(key))
+        .map(|group| group.epoch);
+    let mut result =
+        replica.cluster.resolve_block(key, get_highest_ballot(state), stored_epoch).await;
+    if let Ok(Resolution { ballot, .. }) = result {
+        assert!(ballot > get_highest_ballot(state), "key={key} ballot={ballot:?} state={state:?}");
+    }
     if let Err(QuorumError::PayloadUnavailable(_)) = result
-        && let Some((member, state)) = node.membership.get_member().zip(node.store.get_state(key))
+        && let Some((member, state)) =
+            replica.identity.get_member().zip(replica.store.get_state(key))
     {
         let (lower_bound, holder_id) = (get_highest_ballot(&state), member.node_id);
-        let get_fallback = |state: &BlockState| node.store.get_fallback_state(key, state.ballot);
-        result =
-            (node.cluster.resolve_without_lost_version(key, lower_bound, holder_id, get_fallback))
-                .await;
+        let get_fallback = |state: &BlockState| replica.store.get_fallback_state(key, state.ballot);
+        result = (replica.cluster.resolve_without_lost_version(
+            key,
+            lower_bound,
+            holder_id,
+            get_fallback,
+        ))
+        .await;
     }
     match result {
         Ok(resolution) => {
-            node.wait_for_log_space(MUTATIONS_PER_COMMIT, 0).await;
-            node.apply_commit_mark(key, resolution.ballot);
-            node.counters.borrow_mut().resolved_block_count += 1;
+            replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
+            replica.entries.apply_commit_mark(key, resolution.ballot);
+            replica.counters.borrow_mut().resolved_block_count += 1;
             true
         }
         Err(error) => {
             tracing::debug!(%key, %error, "resolution failed");
             false
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::{BlockIndex, LayerId, Record, RecordKind, Version};
+
+    use super::{
+        AttachEpoch, BlockKey, BlockState, Duration, Instant, ResolutionPlanner, VolumeId,
+    };
+
+    const KEY: BlockKey = BlockKey {
+        volume_id: VolumeId::ZERO,
+        block_index: BlockIndex::ZERO,
+        layer_id: LayerId::ZERO,
+    };
+    const TIMEOUT: Duration = Duration::from_secs(2);
+
+    /// Runs a round that finds a pending write of attach epoch 3, and returns whether it is due.
+    fn is_due(
+        planner: &mut ResolutionPlanner,
+        sequence: u64,
+        unclean_epoch: u32,
+        now: Instant,
+    ) -> bool {
+        let version = Version { attach_epoch: AttachEpoch::new(3), sequence };
+        let record = Record { version, kind: RecordKind::Payload };
+        let state = BlockState { ballot: version.to_ballot(), record, ..BlockState::UNWRITTEN };
+        let mut round =
+            planner.start_round([(KEY.volume_id, AttachEpoch::new(unclean_epoch))].into());
+        planner.handle_entry(&mut round, KEY, &state, now);
+        round.due_entries.contains_key(&KEY)
+    }
+
+    #[test]
+    fn resolves_entry_once_its_ballot_is_unchanged_for_timeout() {
+        let (mut planner, start_time) = (ResolutionPlanner::new(TIMEOUT), Instant::now());
+
+        let results = [(1, 0), (2, 1), (2, 2)].map(|(sequence, count)| {
+            is_due(&mut planner, sequence, 0, start_time + TIMEOUT * count)
+        });
+
+        assert_eq!(results, [false, false, true]);
+    }
+
+    #[test]
+    fn resolves_write_of_unclean_attachment_at_once() {
+        let results = [2, 3]
+            .map(|epoch| is_due(&mut ResolutionPlanner::new(TIMEOUT), 1, epoch, Instant::now()));
+
+        assert_eq!(results, [false, true]);
     }
 }

@@ -48,6 +48,15 @@ impl Voter {
             .filter(|group| self.identity.may_vote(group))
     }
 
+    /// Returns the groups that any incarnation of this node belongs to or is joining.
+    pub fn list_local_groups(&self) -> Vec<(GroupId, GroupEntry)> {
+        let Some(member) = self.identity.get_member() else { return Vec::new() };
+        (self.cluster.state().iter_groups())
+            .filter(|(_, group)| group.involves_node(member.node_id))
+            .map(|(group_id, &group)| (group_id, group))
+            .collect()
+    }
+
     /// Returns the voters of `group` other than this node.
     pub fn list_voting_partners(&self, group: &GroupEntry) -> SmallVec<[NodeId; REPLICA_COUNT]> {
         let member = self.identity.get_member();
@@ -125,6 +134,8 @@ impl Voter {
     /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.
     pub async fn cast_vote<T>(&self, sequence: LogSequence, value: T) -> Vote<T> {
         self.log.wait_until_durable(sequence).await;
-        Vote { position: self.identity.get_position(), value }
+        let position = self.identity.get_position();
+        assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
+        Vote { position, value }
     }
 }

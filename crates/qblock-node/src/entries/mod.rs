@@ -3,6 +3,7 @@
 //! Each mutation here must follow `DurableLog::wait_for_space` for `MUTATIONS_PER_COMMIT` mutations.
 
 mod reachability;
+mod water_marks;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use qblock_store::{ReadError, Reservation, Scope, Store, WriteError};
 use tokio::task::yield_now;
 
 pub(crate) use self::reachability::count_merged_layers;
+pub(crate) use self::water_marks::count_excess_copies;
 use crate::NodeCounters;
 use crate::events::Events;
 use crate::journal::Journal;

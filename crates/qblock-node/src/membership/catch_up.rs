@@ -24,13 +24,12 @@ use super::health::{MemberHealth, get_member_health};
 use super::join::{CONCURRENT_BLOCK_COUNT, Join, JoinError, check_epoch};
 use crate::context::NodeContext;
 use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
+use crate::floor_votes::{has_floor_space, replace_floors};
+use crate::pacer::TransferKind;
 use crate::repair::{EntryPager, find_different_buckets};
 
 /// Approximate number of keys that are listed and held in memory at once.
 const KEYS_PER_CHUNK: usize = 4096;
-/// A replacement runs at this multiple of the paced rate. About 100 receivers at a time must
-/// replace 4 TB within 25 minutes, also while clients keep them at their minimum rate.
-const REPLACEMENT_RATE_FACTOR: usize = 4;
 /// A fetch is repeated only if the member's state changed to one without an intact payload.
 pub(super) const MAX_FETCH_COUNT: usize = 8;
 
@@ -105,10 +104,10 @@ impl<'a> CatchUp<'a> {
                 let highest = highest_floors.entry(volume_id).or_default();
                 *highest = floor.max(*highest);
             }
-            if !highest_floors.is_empty() && !self.node.has_floor_space() {
+            if !highest_floors.is_empty() && !has_floor_space(self.node) {
                 return Err(JoinError::FloorOutOfSpace);
             }
-            self.node.replace_floors(self.header.group_id, highest_floors);
+            replace_floors(self.node, self.header.group_id, highest_floors);
         }
         Ok(copied_count)
     }
@@ -214,9 +213,13 @@ impl<'a> CatchUp<'a> {
             let is_last_copy =
                 reason == ChangeReason::Replacement && !(is_holder(&0) && is_holder(&1));
             let is_urgent = self.is_last_pass || is_last_copy || reason == ChangeReason::Full;
-            let rate_factor =
-                if reason == ChangeReason::Replacement { REPLACEMENT_RATE_FACTOR } else { 1 };
-            self.node.pace_transfer(BLOCK_BYTES / rate_factor, is_urgent).await;
+            let kind = match reason {
+                ChangeReason::Replacement => TransferKind::Replacement,
+                _ => TransferKind::Relocation,
+            };
+            if !is_urgent {
+                self.node.pacer.wait_for_turn(kind).await;
+            }
             // The member that is slower, or that also supplies other joins, sends fewer blocks.
             let first_index = key.block_index.get() as usize % 2;
             let holder_index = ([first_index, 1 - first_index].into_iter().filter(is_holder))
@@ -242,7 +245,11 @@ impl<'a> CatchUp<'a> {
         key: BlockKey,
     ) -> Result<CurrentBlock, JoinError> {
         let request = FetchCurrentBlock { group_epoch: self.header.group_epoch, key };
-        let reply = self.node.cluster.call_node(source.node_id, &request).await?;
+        let reply = self
+            .node
+            .pacer
+            .measure_fetch(self.node.cluster.call_node(source.node_id, &request))
+            .await?;
         let mut current = reply.ok_or(JoinError::MemberUnavailable(source.node_id))?;
         current.pages.take_if(|pages| pages.verify(key).is_err());
         Ok(current)

@@ -2,11 +2,12 @@
 
 use futures::{StreamExt, stream};
 use qblock_protocol::message::repair::GroupHeader;
-use qblock_protocol::{BLOCK_BYTES, BlockKey, BlockState, GroupId};
+use qblock_protocol::{BlockKey, BlockState, GroupId};
 use qblock_store::{DropEvidence, Scope};
 
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::context::NodeContext;
+use crate::pacer::TransferKind;
 
 /// Removes an entry that no other member has, or that nothing can see. This node would otherwise
 /// vote with it after the activation.
@@ -40,7 +41,7 @@ pub(super) async fn verify_local_copies(node: &NodeContext, group_id: GroupId) {
     node.visit_entries(&Scope::Group(group_id), visit).await;
     stream::iter(versions)
         .for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, version)| {
-            node.pace_transfer(BLOCK_BYTES, false).await;
+            node.pacer.wait_for_turn(TransferKind::Relocation).await;
             node.store.read_block_uncached(key, version).await.ok();
         })
         .await;

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Membership;
 use super::identity::check_incarnation;
 use crate::context::NodeContext;
+use crate::floor_votes::drop_floors;
 
 /// A group's members in ascending order.
 pub(super) type ReplicaSet = [Member; REPLICA_COUNT];
@@ -157,7 +158,7 @@ pub(super) async fn release_groups(node: &NodeContext) {
             && !membership.joins.contains_group(group_id)
         {
             node.store.set_group_surplus(group_id, true);
-            node.drop_floors(group_id);
+            drop_floors(node, group_id);
             node.check_high_water();
         }
     }

@@ -33,7 +33,7 @@ use std::rc::Rc;
 use qblock_protocol::message::change::ChangeId;
 use qblock_protocol::message::control::SpaceSummary;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{BLOCK_BYTES, GroupEntry, Member, NodeId};
+use qblock_protocol::{BLOCK_BYTES, Member, NodeId};
 use qblock_rpc::Router;
 use qblock_store::{Recovery, SpaceClass, Store};
 use tokio::sync::Notify;
@@ -100,11 +100,6 @@ impl Membership {
             wakeups: Wakeups::default(),
             counters: RefCell::default(),
         }
-    }
-
-    /// Returns whether this node may vote on the blocks of `group` (R7, R9).
-    pub fn may_vote(&self, group: &GroupEntry) -> bool {
-        self.identity.may_vote(group)
     }
 
     /// Returns `None` while the node needs a new incarnation.

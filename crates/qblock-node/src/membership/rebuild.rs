@@ -19,6 +19,7 @@ use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::context::NodeContext;
 use crate::entries::MUTATIONS_PER_COMMIT;
+use crate::floor_votes::replace_floors;
 
 pub(super) async fn handle_collect_copies(
     node: &NodeContext,
@@ -70,7 +71,7 @@ async fn collect_copies(node: &NodeContext, header: GroupHeader) -> Result<(), J
         drop_entry(node, header, key).await?;
     }
     check_epoch(node, header)?;
-    node.replace_floors(group_id, BTreeMap::new());
+    replace_floors(node, group_id, BTreeMap::new());
     Ok(())
 }
 

@@ -2,58 +2,86 @@
 
 use std::rc::Rc;
 
-use qblock_store::{DropEvidence, SpaceUsage};
+use qblock_protocol::Settings;
+use qblock_store::{CopyClass, DropEvidence, SpaceUsage};
 
-use super::DROP_BATCH_SIZE;
-use crate::context::NodeContext;
+use super::{BatchPacer, DROP_BATCH_SIZE};
+use crate::entries::count_excess_copies;
+use crate::replica::Replica;
 
-/// Returns by how many copies the slots, or the rows of the record table, exceed `water_mark`.
-fn count_excess_copies(usage: &SpaceUsage, water_mark: f64) -> usize {
-    let count_excess =
-        |count: u32, capacity: u32| count.saturating_sub((f64::from(capacity) * water_mark) as u32);
-    let excess_slots = count_excess(usage.count_copies(), usage.capacity_slots);
-    // Promised rows count only once they leave no other, because grants take most free rows.
-    let promised_excess_count = (usage.row_count + 1)
-        .saturating_add(usage.promised_row_count)
-        .saturating_sub(usage.max_row_count);
-    let excess_rows = count_excess(usage.row_count, usage.max_row_count).max(promised_excess_count);
-    excess_slots.max(excess_rows) as usize
+/// Starts above high water and continues until low water, or until nothing can be dropped.
+#[derive(Default)]
+struct Demotion {
+    is_running: bool,
 }
 
-impl NodeContext {
-    /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
-    pub fn check_high_water(&self) {
-        let usage = self.store.get_usage();
-        self.check_grant_drift(&usage);
-        self.membership.check_missing_copies(self, usage.required_slots);
-        if usage.surplus_slots + usage.cached_slots > 0 && self.is_above_high_water(&usage) {
-            self.events.demotion_needed.notify_one();
-        }
+impl Demotion {
+    /// Returns the number of copies to drop next.
+    fn plan_batch(&mut self, usage: &SpaceUsage, settings: &Settings) -> usize {
+        let water_mark = if self.is_running { settings.low_water } else { settings.high_water };
+        self.is_running = count_excess_copies(usage, water_mark) > 0;
+        let excess_count = count_excess_copies(usage, settings.low_water);
+        if self.is_running { excess_count.min(DROP_BATCH_SIZE) } else { 0 }
     }
 
-    fn is_above_high_water(&self, usage: &SpaceUsage) -> bool {
-        count_excess_copies(usage, self.cluster.state().settings().high_water) > 0
+    fn handle_batch_end(&mut self, dropped_count: usize) {
+        self.is_running &= dropped_count > 0;
     }
 }
 
-pub(crate) async fn run_demotion(node: Rc<NodeContext>) {
+pub(crate) async fn run_demotion(replica: Rc<Replica>) {
+    let Replica { store, cluster, log, scheduler, events, config, .. } = &*replica;
+    let (mut demotion, mut pacer) = (Demotion::default(), BatchPacer::default());
     loop {
-        if node.is_above_high_water(&node.store.get_usage()) {
-            while demote_batch(&node).await > 0 {
-                node.reclamation.pace_batch().await;
-            }
+        log.wait_for_space(DROP_BATCH_SIZE, 0).await;
+        let batch_size = demotion.plan_batch(&store.get_usage(), cluster.state().settings());
+        let dropped = store.select_oldest_copies(batch_size).into_iter().filter(|&candidate| {
+            assert_ne!(candidate.class, CopyClass::Required, "candidate={candidate:?}");
+            store.drop_copy(candidate, DropEvidence::Demotion).is_ok()
+        });
+        demotion.handle_batch_end(dropped.count());
+        if demotion.is_running {
+            pacer.pause().await;
+        } else {
+            // No event reports that another program has filled the filesystem.
+            scheduler.wait_for_event(&events.demotion_needed, config.maintenance_interval).await;
         }
-        // No event reports that another program has filled the filesystem.
-        node.wait_for_event(&node.events.demotion_needed, node.config.maintenance_interval).await;
     }
 }
 
-/// Returns the number of copies that it dropped.
-async fn demote_batch(node: &NodeContext) -> usize {
-    node.wait_for_log_space(DROP_BATCH_SIZE, 0).await;
-    let low_water = node.cluster.state().settings().low_water;
-    let excess_count = count_excess_copies(&node.store.get_usage(), low_water);
-    (node.store.select_oldest_copies(excess_count.min(DROP_BATCH_SIZE)).into_iter())
-        .filter(|&candidate| node.store.drop_copy(candidate, DropEvidence::Demotion).is_ok())
-        .count()
+#[cfg(test)]
+mod tests {
+    use super::{DROP_BATCH_SIZE, Demotion, Settings, SpaceUsage};
+
+    fn plan_batch(demotion: &mut Demotion, cached_slots: u32) -> usize {
+        let usage = SpaceUsage {
+            capacity_slots: 1000,
+            max_row_count: 1000,
+            cached_slots,
+            ..Default::default()
+        };
+        demotion.plan_batch(
+            &usage,
+            &Settings { low_water: 0.5, high_water: 0.75, ..Default::default() },
+        )
+    }
+
+    #[test]
+    fn drops_from_above_high_water_down_to_low_water() {
+        let mut demotion = Demotion::default();
+
+        let batch_sizes = [750, 751, 503, 500, 600].map(|count| plan_batch(&mut demotion, count));
+
+        assert_eq!(batch_sizes, [0, DROP_BATCH_SIZE, 3, 0, 0]);
+    }
+
+    #[test]
+    fn waits_for_high_water_again_after_batch_without_drop() {
+        let mut demotion = Demotion::default();
+        plan_batch(&mut demotion, 800);
+
+        demotion.handle_batch_end(0);
+
+        assert_eq!(plan_batch(&mut demotion, 700), 0);
+    }
 }

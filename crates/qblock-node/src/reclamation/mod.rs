@@ -3,14 +3,13 @@
 mod demotion;
 mod garbage;
 
-use std::cell::Cell;
 use std::time::Duration;
 
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
 pub(crate) use self::demotion::run_demotion;
-pub(crate) use self::garbage::run_garbage_collection;
+pub(crate) use self::garbage::{drop_unreachable_entries, run_garbage_collection};
 
 /// Number of copies that one batch examines, which bounds the delay of foreground requests.
 const DROP_BATCH_SIZE: usize = 16;
@@ -19,17 +18,15 @@ const BATCHES_PER_SLEEP: u32 = 12;
 const SLEEP_DURATION: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
-pub(crate) struct Reclamation {
-    /// Set while entries of deleted volumes or unreachable layers are being dropped.
-    pub is_collecting: Cell<bool>,
-    batch_count: Cell<u32>,
+struct BatchPacer {
+    batch_count: u32,
 }
 
-impl Reclamation {
+impl BatchPacer {
     /// Lets foreground requests run after a batch.
-    async fn pace_batch(&self) {
-        self.batch_count.update(|count| (count + 1) % BATCHES_PER_SLEEP);
-        match self.batch_count.get() {
+    async fn pause(&mut self) {
+        self.batch_count = (self.batch_count + 1) % BATCHES_PER_SLEEP;
+        match self.batch_count {
             0 => sleep(SLEEP_DURATION).await,
             _ => yield_now().await,
         }

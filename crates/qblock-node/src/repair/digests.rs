@@ -3,28 +3,29 @@
 //! A node compares a group only if its own digest or the epoch changed since the two were last
 //! equal, or the partner reported a difference. Idle nodes therefore exchange nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::mem;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::future::join_all;
+use qblock_protocol::NodeId;
 use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::repair::{CompareDigests, DigestComparison, GroupHeader, Selection};
-use qblock_protocol::{GroupEpoch, GroupId, NodeId};
 use qblock_quorum::CallError;
 use qblock_rpc::RpcError;
 use qblock_store::{DIGEST_BUCKET_COUNT, Scope};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::{RepairError, apply_partner_listing};
-use crate::context::NodeContext;
+use crate::reclamation::drop_unreachable_entries;
+use crate::replica::Replica;
 
 /// Rounds are spaced so that a node calls about this many partners per `maintenance_interval`.
 const PARTNERS_PER_INTERVAL: usize = 8;
 const MAX_INTERVALS_PER_ROUND: usize = 4;
 
-/// The epoch and digest at which a partner was last equal; `None` if it was different.
-pub(super) type Comparisons = BTreeMap<(GroupId, NodeId), Option<(GroupEpoch, u64)>>;
+/// Number of groups that are examined between two yields, and compared in one request.
+const GROUP_BATCH_SIZE: usize = 512;
 
 /// A set of digest buckets in each of some groups.
 type BucketMasks = Vec<(GroupHeader, u64)>;
@@ -35,37 +36,39 @@ pub(crate) struct BucketDifferences {
     pub is_partner_reclaiming: bool,
 }
 
-impl NodeContext {
-    pub(super) fn record_comparison(
-        &self,
-        partner_id: NodeId,
-        header: GroupHeader,
-        equal_digest: Option<u64>,
-    ) {
-        let result = equal_digest.map(|digest| (header.group_epoch, digest));
-        self.repair.comparisons.borrow_mut().insert((header.group_id, partner_id), result);
-    }
-}
-
 /// Compares the partner's bucket digests with those that this node has when it sends the request.
 pub(crate) async fn find_different_buckets(
-    node: &NodeContext,
+    replica: &Replica,
     partner_id: NodeId,
     headers: &[GroupHeader],
 ) -> Result<BucketDifferences, CallError> {
-    let member = node.membership.get_member().ok_or(CallError::Refused(VoteError::Abstained))?;
+    let mut all = BucketDifferences { bucket_masks: Vec::new(), is_partner_reclaiming: false };
+    for headers in headers.chunks(GROUP_BATCH_SIZE) {
+        let differences = compare_batch(replica, partner_id, headers).await?;
+        all.bucket_masks.extend(differences.bucket_masks);
+        all.is_partner_reclaiming |= differences.is_partner_reclaiming;
+    }
+    Ok(all)
+}
+
+async fn compare_batch(
+    replica: &Replica,
+    partner_id: NodeId,
+    headers: &[GroupHeader],
+) -> Result<BucketDifferences, CallError> {
+    let member = replica.identity.get_member().ok_or(CallError::Refused(VoteError::Abstained))?;
     let own_buckets: Vec<_> =
-        headers.iter().map(|header| node.store.get_bucket_digests(header.group_id)).collect();
+        headers.iter().map(|header| replica.store.get_bucket_digests(header.group_id)).collect();
     let groups =
-        headers.iter().map(|&header| (header, node.store.get_group_digest(header.group_id)));
-    let known_revision = node.cluster.state().revision();
+        headers.iter().map(|&header| (header, replica.store.get_group_digest(header.group_id)));
+    let known_revision = replica.cluster.state().revision();
     let request =
         CompareDigests { sender_id: member.node_id, known_revision, groups: groups.collect() };
     // The partner remembers an equal digest, so a crash must not revert this node's.
-    node.wait_until_all_durable().await;
-    let reply = node.cluster.call_node(partner_id, &request).await?;
-    node.cluster.merge_state(reply.update);
-    node.counters.borrow_mut().compared_digest_count += headers.len() as u64;
+    replica.log.wait_until_all_durable().await;
+    let reply = replica.cluster.call_node(partner_id, &request).await?;
+    replica.cluster.merge_state(reply.update);
+    replica.counters.borrow_mut().compared_digest_count += headers.len() as u64;
 
     let mut bucket_masks = Vec::with_capacity(headers.len());
     let mut comparisons = reply.groups.into_iter();
@@ -73,11 +76,11 @@ pub(crate) async fn find_different_buckets(
         bucket_masks.push(match comparisons.next() {
             Some(DigestComparison::Refused) => None,
             Some(DigestComparison::Equal) => {
-                node.record_comparison(partner_id, header, Some(digest));
+                replica.comparisons.borrow_mut().handle_result(partner_id, header, Some(digest));
                 Some(0)
             }
             Some(DigestComparison::Different(digests)) if digests.len() == DIGEST_BUCKET_COUNT => {
-                node.record_comparison(partner_id, header, None);
+                replica.comparisons.borrow_mut().handle_result(partner_id, header, None);
                 let indexes =
                     (0..DIGEST_BUCKET_COUNT).filter(|&index| digests[index] != own_digests[index]);
                 Some(indexes.fold(0, |mask, index| mask | 1 << index))
@@ -88,46 +91,53 @@ pub(crate) async fn find_different_buckets(
     Ok(BucketDifferences { bucket_masks, is_partner_reclaiming: reply.is_reclaiming })
 }
 
-pub(crate) async fn run_digest_comparison(node: Rc<NodeContext>) {
-    node.repair.may_have_missed_discards.set(node.store.get_usage().required_slots > 0);
+pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
+    replica.events.may_have_missed_discards.set(replica.store.get_usage().required_slots > 0);
     // Hints are cheaper, and partners deliver theirs within `retry_delay` of this node's return.
-    sleep(node.add_jitter(node.config.retry_delay * 2)).await;
+    sleep(replica.scheduler.add_jitter(replica.config.retry_delay * 2)).await;
     loop {
-        let due_groups = select_due_groups(&node);
+        let due_groups = select_due_groups(&replica).await;
         let interval_count =
             due_groups.len().div_ceil(PARTNERS_PER_INTERVAL).clamp(1, MAX_INTERVALS_PER_ROUND);
         let comparisons = due_groups.into_iter().map(async |(partner_id, headers)| {
             let buckets = headers.into_iter().map(|header| (header, u64::MAX)).collect();
-            (partner_id, retain_different_buckets(&node, partner_id, buckets).await)
+            (partner_id, retain_different_buckets(&replica, partner_id, buckets).await)
         });
         // One partner at a time, because the first one's records usually end both differences.
         for (partner_id, buckets) in join_all(comparisons).await {
-            if let Err(error) = repair_buckets(&node, partner_id, buckets).await {
+            if let Err(error) = repair_buckets(&replica, partner_id, buckets).await {
                 tracing::debug!(%partner_id, %error, "cannot list a partner's entries");
             }
         }
-        node.repair.may_have_missed_discards.set(false);
-        node.wait_for_interval(node.config.maintenance_interval * interval_count as u32).await;
+        replica.events.may_have_missed_discards.set(false);
+        replica
+            .scheduler
+            .wait_for_interval(replica.config.maintenance_interval * interval_count as u32)
+            .await;
     }
 }
 
 /// Returns the groups to compare with each partner, and removes former groups and partners.
-fn select_due_groups(node: &NodeContext) -> BTreeMap<NodeId, Vec<GroupHeader>> {
-    let mut comparisons = node.repair.comparisons.borrow_mut();
-    let previous = mem::take(&mut *comparisons);
-    let compared_ids = previous.keys().map(|&(group_id, _)| group_id);
-    let group_ids: BTreeSet<_> = compared_ids.chain(node.store.list_group_ids()).collect();
+async fn select_due_groups(replica: &Replica) -> BTreeMap<NodeId, Vec<GroupHeader>> {
+    let mut group_ids = replica.comparisons.borrow().list_group_ids();
+    group_ids.extend(replica.store.list_group_ids());
+    group_ids.sort();
+    group_ids.dedup();
     let mut due_groups = BTreeMap::<NodeId, Vec<GroupHeader>>::new();
-    for group_id in group_ids {
-        let Some(group) = node.get_voting_group(group_id) else { continue };
-        let current = Some((group.epoch, node.store.get_group_digest(group_id)));
-        for partner_id in node.list_voting_partners(&group) {
-            let result = previous.get(&(group_id, partner_id)).copied().flatten();
-            comparisons.insert((group_id, partner_id), result);
-            if result != current {
-                let header = GroupHeader { group_id, group_epoch: group.epoch };
-                due_groups.entry(partner_id).or_default().push(header);
-            }
+    for (index, group_id) in (1..).zip(group_ids) {
+        if index % GROUP_BATCH_SIZE == 0 {
+            yield_now().await;
+        }
+        let mut comparisons = replica.comparisons.borrow_mut();
+        let Some(group) = replica.voter.get_voting_group(group_id) else {
+            comparisons.remove_group(group_id);
+            continue;
+        };
+        let header = GroupHeader { group_id, group_epoch: group.epoch };
+        let digest = replica.store.get_group_digest(group_id);
+        let partner_ids = replica.voter.list_voting_partners(&group);
+        for partner_id in comparisons.select_due_partners(header, digest, &partner_ids) {
+            due_groups.entry(partner_id).or_default().push(header);
         }
     }
     due_groups
@@ -135,15 +145,15 @@ fn select_due_groups(node: &NodeContext) -> BTreeMap<NodeId, Vec<GroupHeader>> {
 
 /// Returns the part of `buckets` that differs from the partner now; nothing if it cannot tell.
 async fn retain_different_buckets(
-    node: &NodeContext,
+    replica: &Replica,
     partner_id: NodeId,
     buckets: BucketMasks,
 ) -> BucketMasks {
     let headers: Vec<_> = buckets.iter().map(|&(header, _)| header).collect();
     if !headers.is_empty()
-        && let Ok(differences) = find_different_buckets(node, partner_id, &headers).await
+        && let Ok(differences) = find_different_buckets(replica, partner_id, &headers).await
         // While one side drops a deleted volume, every bucket differs.
-        && !(differences.is_partner_reclaiming || node.reclamation.is_collecting.get())
+        && !(differences.is_partner_reclaiming || replica.events.is_collecting.get())
     {
         return (buckets.into_iter().zip(differences.bucket_masks))
             .filter_map(|((header, previous_mask), mask)| Some((header, previous_mask & mask?)))
@@ -155,25 +165,25 @@ async fn retain_different_buckets(
 
 /// Lists those of `buckets` that differ a second time. A write in flight makes one differ once.
 async fn repair_buckets(
-    node: &NodeContext,
+    replica: &Replica,
     partner_id: NodeId,
     buckets: BucketMasks,
 ) -> Result<(), RepairError> {
-    for (header, bucket_mask) in retain_different_buckets(node, partner_id, buckets).await {
+    for (header, bucket_mask) in retain_different_buckets(replica, partner_id, buckets).await {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
         let apply = |entry: &_, may_be_purged: bool| {
             if !may_be_purged {
-                node.repair_entry(entry);
+                replica.entries.repair_entry(entry);
             }
             Ok(())
         };
-        match apply_partner_listing(node, partner_id, header, selection, apply).await {
+        match apply_partner_listing(replica, partner_id, header, selection, apply).await {
             Err(error) if error.is_limited_to_group() => continue,
             result => result?,
         }
         // The difference can also be an unreachable entry that a join copied to this node.
-        node.drop_unreachable_entries(&Scope::GroupBuckets(header.group_id, bucket_mask)).await;
+        drop_unreachable_entries(replica, &Scope::GroupBuckets(header.group_id, bucket_mask)).await;
     }
     Ok(())
 }

@@ -11,12 +11,12 @@ use qblock_store::WriteError;
 use tokio::task::yield_now;
 
 use super::RepairError;
-use crate::context::NodeContext;
 use crate::entries::{LISTING_PAGE_SIZE, MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
+use crate::replica::Replica;
 
 /// A listing of a partner's entries, which the partner serves only as a voter of `group`.
 pub(crate) struct EntryPager<'a> {
-    node: &'a NodeContext,
+    replica: &'a Replica,
     partner_id: NodeId,
     /// `None` after the last page.
     request: Option<ListEntries>,
@@ -24,19 +24,19 @@ pub(crate) struct EntryPager<'a> {
 
 impl<'a> EntryPager<'a> {
     pub fn new(
-        node: &'a NodeContext,
+        replica: &'a Replica,
         partner_id: NodeId,
         group: GroupHeader,
         selection: Selection,
     ) -> Self {
         let request = ListEntries { group, known_revision: Revision::ZERO, selection, after: None };
-        Self { node, partner_id, request: Some(request) }
+        Self { replica, partner_id, request: Some(request) }
     }
 
     /// Returns the next page, or `None` at the end. Merges the partner's newer cluster state.
     pub async fn fetch_page(&mut self) -> Result<Option<EntryPage>, CallError> {
         let Some(request) = &mut self.request else { return Ok(None) };
-        let cluster = &self.node.cluster;
+        let cluster = &self.replica.cluster;
         request.known_revision = cluster.state().revision();
         let volume_id = match request.selection {
             Selection::Volume { volume_id, .. } => Some(volume_id),
@@ -47,7 +47,7 @@ impl<'a> EntryPager<'a> {
             .call_with_state(&connection, request, &[request.group.group_id], volume_id.as_slice())
             .await?;
         cluster.merge_state(mem::take(&mut page.update));
-        self.node.counters.borrow_mut().listed_entry_count += page.entries.len() as u64;
+        self.replica.counters.borrow_mut().listed_entry_count += page.entries.len() as u64;
         request.after = page.next;
         self.request.take_if(|request| request.after.is_none());
         Ok(Some(page))
@@ -56,34 +56,33 @@ impl<'a> EntryPager<'a> {
 
 /// Returns whether `entry` may restore a key that all members have purged since it was requested, at
 /// `reply_count`. A partner that has compared digests since then keeps no row for it (R16).
-fn may_be_purged(node: &NodeContext, entry: &Entry, reply_count: u64) -> bool {
+fn may_be_purged(replica: &Replica, entry: &Entry, reply_count: u64) -> bool {
     entry.state.record.kind != RecordKind::Payload
         && entry.state.is_committed
-        && node.repair.digest_reply_count.get() != reply_count
-        && node.store.get_state(entry.key).is_none()
+        && replica.comparisons.borrow().reply_count() != reply_count
+        && replica.store.get_state(entry.key).is_none()
 }
 
 /// Calls `apply` for each of the partner's selected entries, as long as this node votes in `group`.
 /// Its second argument is [`may_be_purged`].
 pub(crate) async fn apply_partner_listing(
-    node: &NodeContext,
+    replica: &Replica,
     partner_id: NodeId,
     group: GroupHeader,
     selection: Selection,
     apply: impl Fn(&Entry, bool) -> Result<(), WriteError>,
 ) -> Result<(), RepairError> {
-    let mut pager = EntryPager::new(node, partner_id, group, selection);
-    while let (reply_count, Some(page)) =
-        (node.repair.digest_reply_count.get(), pager.fetch_page().await?)
-    {
+    let mut pager = EntryPager::new(replica, partner_id, group, selection);
+    let get_reply_count = || replica.comparisons.borrow().reply_count();
+    while let (reply_count, Some(page)) = (get_reply_count(), pager.fetch_page().await?) {
         for entries in page.entries.chunks(MUTATION_BATCH_SIZE) {
-            node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
-            if !node.is_voting_in(group) {
+            replica.log.wait_for_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
+            if !replica.voter.is_voting_in(group) {
                 return Err(RepairError::EpochChanged);
             }
             entries
                 .iter()
-                .try_for_each(|entry| apply(entry, may_be_purged(node, entry, reply_count)))?;
+                .try_for_each(|entry| apply(entry, may_be_purged(replica, entry, reply_count)))?;
             yield_now().await;
         }
     }
@@ -92,28 +91,31 @@ pub(crate) async fn apply_partner_listing(
 
 /// Takes the commit marks and newer committed records that the partner has for `keys`.
 pub(crate) async fn synchronize_keys(
-    node: &NodeContext,
+    replica: &Replica,
     partner_id: NodeId,
     keys: &[BlockKey],
 ) -> Result<(), CallError> {
     for keys in keys.chunks(LISTING_PAGE_SIZE) {
         let keys = (keys.iter())
             .filter_map(|&key| {
-                Some((key, node.get_voting_group(node.compute_group_id(key))?.epoch))
+                Some((
+                    key,
+                    replica.voter.get_voting_group(replica.voter.compute_group_id(key))?.epoch,
+                ))
             })
             .collect();
-        let request = ReadEntries { known_revision: node.cluster.state().revision(), keys };
-        let reply_count = node.repair.digest_reply_count.get();
-        let reply = node.cluster.call_node(partner_id, &request).await?;
-        node.cluster.merge_state(reply.update);
+        let request = ReadEntries { known_revision: replica.cluster.state().revision(), keys };
+        let reply_count = replica.comparisons.borrow().reply_count();
+        let reply = replica.cluster.call_node(partner_id, &request).await?;
+        replica.cluster.merge_state(reply.update);
         for entries in reply.entries.chunks(MUTATION_BATCH_SIZE) {
-            node.wait_for_log_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
+            replica.log.wait_for_space(entries.len() * MUTATIONS_PER_COMMIT, 0).await;
             for &(ref entry, group_epoch) in entries {
-                let group_id = node.compute_group_id(entry.key);
-                if node.is_voting_in(GroupHeader { group_id, group_epoch })
-                    && !may_be_purged(node, entry, reply_count)
+                let group_id = replica.voter.compute_group_id(entry.key);
+                if replica.voter.is_voting_in(GroupHeader { group_id, group_epoch })
+                    && !may_be_purged(replica, entry, reply_count)
                 {
-                    node.repair_entry(entry);
+                    replica.entries.repair_entry(entry);
                 }
             }
             yield_now().await;

@@ -4,7 +4,9 @@
 //! install them without payload, which needs no slot. `payload` then fetches what is missing, in
 //! order of risk and as space permits. A node only ever pulls, so it admits every transfer (R13).
 
+mod debt;
 mod digests;
+mod hint_queue;
 mod hints;
 mod listing;
 mod payload;
@@ -12,34 +14,19 @@ mod payload_queue;
 mod scrub;
 mod source;
 
-use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use qblock_quorum::CallError;
 use qblock_rpc::Router;
 use qblock_store::WriteError;
-use tokio::sync::Notify;
 
-use self::digests::Comparisons;
 pub(crate) use self::digests::{find_different_buckets, run_digest_comparison};
-use self::hints::Hints;
-pub(crate) use self::hints::run_hint_delivery;
+pub(crate) use self::hints::HintSender;
 pub(crate) use self::listing::{EntryPager, apply_partner_listing, synchronize_keys};
-pub(crate) use self::payload::run_payload_repair;
-use self::payload_queue::PayloadQueue;
+pub(crate) use self::payload::PayloadRepairer;
 pub(crate) use self::scrub::run_scrub;
-use crate::service::Session;
-
-#[derive(Default)]
-pub(crate) struct Repair {
-    /// Set from a restart until the first digest comparison has ended.
-    pub may_have_missed_discards: Cell<bool>,
-    payload_queue: RefCell<PayloadQueue>,
-    hint_queued: Notify,
-    hints: RefCell<Hints>,
-    comparisons: RefCell<Comparisons>,
-    /// Number of `CompareDigests` that this node has answered.
-    digest_reply_count: Cell<u64>,
-}
+use crate::replica::Replica;
+use crate::route::bind_handler;
 
 /// Failure of one attempt. Every caller tries again later.
 #[derive(Debug, thiserror::Error)]
@@ -59,10 +46,10 @@ impl RepairError {
     }
 }
 
-pub(crate) fn add_routes(router: Router<Session>) -> Router<Session> {
+pub(crate) fn add_routes<S: 'static>(router: Router<S>, replica: &Rc<Replica>) -> Router<S> {
     router
-        .route(source::handle_compare_digests)
-        .route(source::handle_list_entries)
-        .route(source::handle_read_entries)
-        .route(hints::handle_report_missed)
+        .route(bind_handler(replica, source::handle_compare_digests))
+        .route(bind_handler(replica, source::handle_list_entries))
+        .route(bind_handler(replica, source::handle_read_entries))
+        .route(bind_handler(replica, hints::handle_report_missed))
 }

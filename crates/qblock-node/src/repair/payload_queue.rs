@@ -1,11 +1,14 @@
 //! The order in which missing and damaged payloads are repaired: fewest copies first, then oldest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use hashlink::LinkedHashMap;
 use qblock_protocol::{BlockKey, GroupId};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
+
+/// Number of groups that a plan examines between two yields.
+const GROUPS_PER_STEP: usize = 256;
 
 /// Keys are queued by group, because a partner's failure changes the copy count of a whole group.
 /// A queued key takes about 50 bytes.
@@ -78,36 +81,56 @@ impl PayloadQueue {
             .collect()
     }
 
-    /// Returns the first `limit` repairs, which stay queued.
+    /// Adds the repairs of the next groups to `plan`. They stay queued. Returns whether groups remain.
     ///
     /// `count_copies` receives a group and its first key, and returns `None` if they must wait.
-    pub fn select_batch(
+    pub fn extend_plan(
         &self,
-        limit: usize,
+        plan: &mut RepairPlan,
         now: Instant,
         count_copies: impl Fn(GroupId, BlockKey) -> Option<usize>,
-    ) -> Vec<PayloadRepair> {
-        let mut repairs = Vec::new();
-        for (&group_id, group) in &self.groups {
+    ) -> bool {
+        let mut groups = self.groups.range(plan.next_group_id..);
+        for (&group_id, group) in groups.by_ref().take(GROUPS_PER_STEP) {
+            plan.next_group_id = group_id.next();
             if group.retry_time.is_none_or(|retry_time| retry_time <= now)
                 && let Some((&first_key, _)) = group.tickets.front()
                 && let Some(copy_count) = count_copies(group_id, first_key)
             {
-                let tickets = group.tickets.iter().take(limit);
-                repairs.extend(tickets.map(|(&key, &ticket)| PayloadRepair {
+                let mut repairs = (group.tickets.iter()).map(|(&key, &ticket)| PayloadRepair {
                     copy_count,
                     ticket,
                     group_id,
                     key,
-                }));
+                });
+                repairs.all(|repair| plan.add_repair(repair));
             }
         }
-        if repairs.len() > limit {
-            repairs.select_nth_unstable(limit);
-            repairs.truncate(limit);
-        }
-        repairs.sort_unstable();
-        repairs
+        groups.next().is_some()
+    }
+}
+
+/// The most urgent repairs among the groups that have been examined.
+pub(super) struct RepairPlan {
+    limit: usize,
+    next_group_id: GroupId,
+    repairs: BinaryHeap<PayloadRepair>,
+}
+
+impl RepairPlan {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, next_group_id: GroupId::ZERO, repairs: BinaryHeap::new() }
+    }
+
+    /// Returns whether the plan kept `repair`.
+    fn add_repair(&mut self, repair: PayloadRepair) -> bool {
+        self.repairs.push(repair);
+        self.repairs.len() <= self.limit || self.repairs.pop() != Some(repair)
+    }
+
+    /// Returns the most urgent repair first.
+    pub fn into_repairs(self) -> Vec<PayloadRepair> {
+        self.repairs.into_sorted_vec()
     }
 }
 
@@ -117,7 +140,7 @@ mod tests {
 
     use qblock_protocol::{BlockIndex, LayerId, VolumeId};
 
-    use super::{BlockKey, GroupId, Instant, PayloadQueue};
+    use super::{BlockKey, GroupId, Instant, PayloadQueue, RepairPlan};
 
     const HEALTHY: GroupId = GroupId::new(0);
     const OTHER_HEALTHY: GroupId = GroupId::new(1);
@@ -139,8 +162,9 @@ mod tests {
 
     fn select_block_indexes(queue: &PayloadQueue, limit: usize, now: Instant) -> Vec<u32> {
         let count_copies = |group_id, _| Some(if group_id == DEGRADED { 1 } else { 2 });
-        let repairs = queue.select_batch(limit, now, count_copies);
-        repairs.iter().map(|repair| repair.key.block_index.get()).collect()
+        let mut plan = RepairPlan::new(limit);
+        while queue.extend_plan(&mut plan, now, count_copies) {}
+        plan.into_repairs().iter().map(|repair| repair.key.block_index.get()).collect()
     }
 
     #[test]

@@ -1,13 +1,16 @@
 //! Verifies every required payload once per `scrub_interval`.
 
+use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
-use qblock_protocol::{BLOCK_BYTES, BlockKey, GroupId, PayloadStatus, RecordKind};
+use qblock_protocol::{BlockKey, GroupId, PayloadStatus, RecordKind};
 use qblock_store::Scope;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-use crate::context::NodeContext;
+use crate::pacer::TransferKind;
+use crate::replica::Replica;
 
 const SCRUB_BATCH_SIZE: usize = 64;
 
@@ -16,51 +19,95 @@ struct ScrubCursor {
     after: Option<BlockKey>,
 }
 
-pub(crate) async fn run_scrub(node: Rc<NodeContext>) {
+/// Spreads a pass over `scrub_interval`.
+struct ScrubSchedule {
+    due_count: f64,
+    previous_time: Instant,
+}
+
+impl ScrubSchedule {
+    /// Makes the entries of the elapsed time due, but no more than one pass.
+    fn handle_tick(&mut self, entry_count: u32, scrub_interval: Duration, now: Instant) {
+        let elapsed = now - mem::replace(&mut self.previous_time, now);
+        let pass_fraction = elapsed.div_duration_f64(scrub_interval).min(1.0);
+        let entry_count = f64::from(entry_count);
+        self.due_count = entry_count.min(self.due_count + entry_count * pass_fraction);
+    }
+
+    fn get_batch_size(&self) -> usize {
+        SCRUB_BATCH_SIZE.min(self.due_count as usize)
+    }
+
+    fn handle_scrubbed(&mut self, entry_count: usize) {
+        self.due_count -= entry_count as f64;
+    }
+}
+
+pub(crate) async fn run_scrub(replica: Rc<Replica>) {
     // A random start covers all groups even if the node restarts more often than a pass takes.
-    let start_index = node.cluster.generate_random() % u64::from(node.config.store.group_count);
+    let start_index =
+        replica.cluster.generate_random() % u64::from(replica.config.store.group_count);
     let mut cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
-    let mut due_count = 0.0;
-    let mut previous_time = Instant::now();
+    let mut schedule = ScrubSchedule { due_count: 0.0, previous_time: Instant::now() };
     loop {
-        node.wait_for_interval(node.config.maintenance_interval).await;
-        let entry_count = f64::from(node.store.get_required_counts().entry_count);
-        let scrub_interval = node.cluster.state().settings().scrub_interval;
-        let pass_fraction = previous_time.elapsed().div_duration_f64(scrub_interval).min(1.0);
-        previous_time = Instant::now();
-        due_count = entry_count.min(due_count + entry_count * pass_fraction);
-        while due_count >= 1.0
-            && let Some(scrubbed_count) =
-                scrub_batch(&node, &mut cursor, SCRUB_BATCH_SIZE.min(due_count as usize)).await
+        replica.scheduler.wait_for_interval(replica.config.maintenance_interval).await;
+        let scrub_interval = replica.cluster.state().settings().scrub_interval;
+        schedule.handle_tick(
+            replica.store.get_required_counts().entry_count,
+            scrub_interval,
+            Instant::now(),
+        );
+        while let batch_size @ 1.. = schedule.get_batch_size()
+            && let Some(scrubbed_count) = scrub_batch(&replica, &mut cursor, batch_size).await
         {
-            due_count -= scrubbed_count as f64;
+            schedule.handle_scrubbed(scrubbed_count);
             yield_now().await;
         }
     }
 }
 
 /// Verifies up to `limit` entries and returns their number, or `None` if no entry is required.
-async fn scrub_batch(node: &NodeContext, cursor: &mut ScrubCursor, limit: usize) -> Option<usize> {
+async fn scrub_batch(replica: &Replica, cursor: &mut ScrubCursor, limit: usize) -> Option<usize> {
     let mut entries = Vec::new();
-    if !node.store.is_group_surplus(cursor.group_id) {
-        entries = node.store.list_entries(&Scope::Group(cursor.group_id), cursor.after, limit);
+    if !replica.store.is_group_surplus(cursor.group_id) {
+        entries = replica.store.list_entries(&Scope::Group(cursor.group_id), cursor.after, limit);
     }
     cursor.after = entries.last().map(|&(key, _)| key);
     if entries.is_empty() {
-        let mut group_ids = node.store.list_group_ids();
-        group_ids.retain(|&group_id| !node.store.is_group_surplus(group_id));
-        let next_id = group_ids.iter().find(|&&group_id| group_id > cursor.group_id);
-        cursor.group_id = *next_id.or(group_ids.first())?;
+        let (store, group_count) = (&replica.store, replica.config.store.group_count);
+        let mut next_ids = (1..=group_count)
+            .map(|step| GroupId::new((cursor.group_id.get() + step) % group_count));
+        cursor.group_id = next_ids.find(|&id| {
+            store.get_group_counts(id).entry_count > 0 && !store.is_group_surplus(id)
+        })?;
     }
     for &(key, state) in &entries {
         if state.record.kind == RecordKind::Payload
             && state.payload_status == PayloadStatus::Present
         {
-            node.pace_transfer(BLOCK_BYTES, false).await;
+            replica.pacer.wait_for_turn(TransferKind::Relocation).await;
             // The read queues a damaged copy for repair.
-            node.read_block_uncached(key, state.record.version).await.ok();
-            node.counters.borrow_mut().scrubbed_block_count += 1;
+            replica.entries.read_block_uncached(key, state.record.version).await.ok();
+            replica.counters.borrow_mut().scrubbed_block_count += 1;
         }
     }
     Some(entries.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Duration, Instant, ScrubSchedule};
+
+    #[test]
+    fn makes_entries_due_in_proportion_to_time_and_at_most_one_pass() {
+        let (start_time, interval) = (Instant::now(), Duration::from_secs(100));
+        let mut schedule = ScrubSchedule { due_count: 0.0, previous_time: start_time };
+
+        let batch_sizes = [1, 25, 1000].map(|seconds| {
+            schedule.handle_tick(40, interval, start_time + Duration::from_secs(seconds));
+            schedule.get_batch_size()
+        });
+
+        assert_eq!(batch_sizes, [0, 10, 40]);
+    }
 }

@@ -1,7 +1,6 @@
 //! Serves this node's digests and entries to a partner or a joining node.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::repair::{
@@ -11,93 +10,94 @@ use qblock_protocol::message::repair::{
 use qblock_protocol::{GroupId, Revision, StateUpdate};
 use qblock_store::Scope;
 
-use crate::context::NodeContext;
 use crate::entries::LISTING_PAGE_SIZE;
-use crate::service::Session;
+use crate::replica::Replica;
 
 pub(super) async fn handle_compare_digests(
-    session: Rc<Session>,
+    replica: &Replica,
     request: CompareDigests,
 ) -> DigestReply {
-    let node = &session.node;
     let mut refused_ids = BTreeSet::new();
     let mut groups = Vec::with_capacity(request.groups.len());
-    for (header, digest) in request.groups.into_iter().take(node.config.store.group_count as usize)
+    for (header, digest) in
+        request.groups.into_iter().take(replica.config.store.group_count as usize)
     {
-        if !node.is_voting_in(header) {
+        if !replica.voter.is_voting_in(header) {
             refused_ids.insert(header.group_id);
             groups.push(DigestComparison::Refused);
-        } else if node.store.get_group_digest(header.group_id) == digest {
-            node.record_comparison(request.sender_id, header, Some(digest));
+        } else if replica.store.get_group_digest(header.group_id) == digest {
+            replica.comparisons.borrow_mut().handle_result(request.sender_id, header, Some(digest));
             groups.push(DigestComparison::Equal);
         } else {
-            node.record_comparison(request.sender_id, header, None);
-            let bucket_digests = node.store.get_bucket_digests(header.group_id);
+            replica.comparisons.borrow_mut().handle_result(request.sender_id, header, None);
+            let bucket_digests = replica.store.get_bucket_digests(header.group_id);
             groups.push(DigestComparison::Different(bucket_digests.into()));
         }
     }
-    let update = create_update(node, request.known_revision, refused_ids);
-    node.repair.digest_reply_count.update(|count| count + 1);
-    let is_reclaiming = node.reclamation.is_collecting.get();
-    node.wait_until_all_durable().await;
+    let update = create_update(replica, request.known_revision, refused_ids);
+    replica.comparisons.borrow_mut().handle_reply_sent();
+    let is_reclaiming = replica.events.is_collecting.get();
+    replica.log.wait_until_all_durable().await;
     DigestReply { update, is_reclaiming, groups }
 }
 
 pub(super) async fn handle_list_entries(
-    session: Rc<Session>,
+    replica: &Replica,
     request: ListEntries,
 ) -> Result<EntryPage, VoteError> {
-    let node = &session.node;
     let ListEntries { group, known_revision, selection, after } = request;
     let group_id = group.group_id;
-    node.check_group(group)?;
+    replica.voter.check_group(group)?;
     let scope = match selection {
         Selection::Buckets(bucket_mask) => Scope::GroupBuckets(group_id, bucket_mask),
         Selection::Unsettled => Scope::Pending,
         Selection::Volume { volume_id, attach_epoch } => {
-            node.check_fence(volume_id, attach_epoch)?;
+            replica.voter.check_fence(volume_id, attach_epoch)?;
             Scope::GroupVolume(group_id, volume_id)
         }
     };
-    let listed = node.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
+    let listed = replica.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
     let has_floors = selection == Selection::Unsettled && after.is_none();
     let page = EntryPage {
-        update: create_update(node, known_revision, BTreeSet::new()),
-        floors: if has_floors { node.journal.floors().list_floors(group_id) } else { Vec::new() },
+        update: create_update(replica, known_revision, BTreeSet::new()),
+        floors: if has_floors {
+            replica.journal.floors().list_floors(group_id)
+        } else {
+            Vec::new()
+        },
         next: listed.get(LISTING_PAGE_SIZE - 1).map(|&(key, _)| key),
         entries: (listed.into_iter())
-            .filter(|&(key, _)| node.compute_group_id(key) == group_id)
-            .map(|(key, state)| node.create_entry(key, state))
+            .filter(|&(key, _)| replica.voter.compute_group_id(key) == group_id)
+            .map(|(key, state)| replica.entries.create_entry(key, state))
             .collect(),
     };
-    node.wait_until_all_durable().await;
+    replica.log.wait_until_all_durable().await;
     Ok(page)
 }
 
-pub(super) async fn handle_read_entries(session: Rc<Session>, request: ReadEntries) -> EntryReply {
-    let node = &session.node;
+pub(super) async fn handle_read_entries(replica: &Replica, request: ReadEntries) -> EntryReply {
     let mut refused_ids = BTreeSet::new();
     let mut entries = Vec::new();
     for (key, group_epoch) in request.keys.into_iter().take(LISTING_PAGE_SIZE) {
-        let group_id = node.compute_group_id(key);
-        if !node.is_voting_in(GroupHeader { group_id, group_epoch }) {
+        let group_id = replica.voter.compute_group_id(key);
+        if !replica.voter.is_voting_in(GroupHeader { group_id, group_epoch }) {
             refused_ids.insert(group_id);
-        } else if let Some(state) = node.store.get_state(key) {
-            entries.push((node.create_entry(key, state), group_epoch));
+        } else if let Some(state) = replica.store.get_state(key) {
+            entries.push((replica.entries.create_entry(key, state), group_epoch));
         }
     }
-    let update = create_update(node, request.known_revision, refused_ids);
-    node.wait_until_all_durable().await;
+    let update = create_update(replica, request.known_revision, refused_ids);
+    replica.log.wait_until_all_durable().await;
     EntryReply { update, entries }
 }
 
 /// Adds the refused groups, whose epochs can rise by a decision that has no revision yet.
 fn create_update(
-    node: &NodeContext,
+    replica: &Replica,
     known_revision: Revision,
     refused_ids: BTreeSet<GroupId>,
 ) -> StateUpdate {
-    let state = node.cluster.state();
+    let state = replica.cluster.state();
     let mut update = state.create_update(known_revision);
     update.groups.extend(
         refused_ids

@@ -1,14 +1,12 @@
 //! Reports of the node's actual copies and usage.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::stream;
-use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::{
-    CopyClass, CopyCursor, CopyPage, CopyReport, GetNodeReport, GetVolumeUsage, LayerUsage,
-    ListCopies, LocateBlock, VolumeUsage,
+    CopyClass, CopyCursor, CopyPage, CopyReport, GetVolumeUsage, LayerUsage, ListCopies,
+    LocateBlock, VolumeUsage,
 };
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, RecordKind, VolumeId,
@@ -16,26 +14,25 @@ use qblock_protocol::{
 use qblock_store::{ReadError, Scope};
 use tokio::task::yield_now;
 
-use super::Session;
-use crate::context::NodeContext;
 use crate::entries::LISTING_PAGE_SIZE;
+use crate::replica::Replica;
 use crate::report::convert_slots_to_bytes;
 
 /// Number of copies in a verified page: 16 MiB of disk reads.
 const VERIFIED_PAGE_SIZE: usize = 256;
 const CONCURRENT_VERIFICATIONS: usize = 8;
 
-pub(super) async fn handle_list_copies(session: Rc<Session>, request: ListCopies) -> CopyPage {
-    let node = &session.node;
+pub(super) async fn handle_list_copies(replica: &Replica, request: ListCopies) -> CopyPage {
     let ListCopies { start, end_group_id, is_verified } = request;
     let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
     let mut page = CopyPage::default();
-    let end_index = end_group_id.get().min(node.config.store.group_count);
+    let end_index = end_group_id.get().min(replica.config.store.group_count);
     for group_id in (start.group_id.get()..end_index).map(GroupId::new) {
         let after = start.after.filter(|_| group_id == start.group_id);
         let limit = page_size - page.copies.len();
-        let entries = node.store.list_entries(&Scope::Group(group_id), after, limit);
-        page.copies.extend(entries.into_iter().map(|(key, state)| report_entry(node, key, state)));
+        let entries = replica.store.list_entries(&Scope::Group(group_id), after, limit);
+        page.copies
+            .extend(entries.into_iter().map(|(key, state)| report_entry(replica, key, state)));
         if let Some(last) = page.copies.get(page_size - 1) {
             page.next = Some(CopyCursor { group_id, after: Some(last.key) });
             break;
@@ -43,45 +40,44 @@ pub(super) async fn handle_list_copies(session: Rc<Session>, request: ListCopies
     }
     if is_verified {
         stream::iter(&mut page.copies)
-            .for_each_concurrent(CONCURRENT_VERIFICATIONS, |copy| verify_copy(node, copy))
+            .for_each_concurrent(CONCURRENT_VERIFICATIONS, |copy| verify_copy(replica, copy))
             .await;
     }
-    node.wait_until_all_durable().await;
+    replica.log.wait_until_all_durable().await;
     page
 }
 
-fn report_entry(node: &NodeContext, key: BlockKey, state: BlockState) -> CopyReport {
-    let is_surplus = node.store.is_group_surplus(node.compute_group_id(key));
+fn report_entry(replica: &Replica, key: BlockKey, state: BlockState) -> CopyReport {
+    let is_surplus = replica.store.is_group_surplus(replica.voter.compute_group_id(key));
     let class = if is_surplus { CopyClass::Surplus } else { CopyClass::Required };
     let committed_predecessor =
-        node.create_entry(key, state).committed_predecessor.filter(|record| {
-            record.kind != RecordKind::Payload || node.store.has_payload(key, record.version)
+        replica.entries.create_entry(key, state).committed_predecessor.filter(|record| {
+            record.kind != RecordKind::Payload || replica.store.has_payload(key, record.version)
         });
     CopyReport { key, class, state, committed_predecessor }
 }
 
-async fn verify_copy(node: &NodeContext, copy: &mut CopyReport) {
+async fn verify_copy(replica: &Replica, copy: &mut CopyReport) {
     let BlockState { record, payload_status, .. } = copy.state;
     if copy.class == CopyClass::Required
         && record.kind == RecordKind::Payload
         && payload_status == PayloadStatus::Present
         && let Err(ReadError::Damaged { .. }) =
-            node.read_block_uncached(copy.key, record.version).await
+            replica.entries.read_block_uncached(copy.key, record.version).await
     {
         copy.state.payload_status = PayloadStatus::Damaged;
     }
 }
 
 pub(super) async fn handle_locate_block(
-    session: Rc<Session>,
+    replica: &Replica,
     request: LocateBlock,
 ) -> Vec<CopyReport> {
-    let node = &session.node;
     let LocateBlock { volume_id, block_index } = request;
     let create_key = |layer_id| BlockKey { volume_id, block_index, layer_id };
-    let entries = (node.store.get_layers(volume_id, block_index).into_iter())
-        .map(|(layer_id, state)| report_entry(node, create_key(layer_id), state));
-    let cached_copies = (node.store.select_cached_layers(create_key(LayerId::MAX)).into_iter())
+    let entries = (replica.store.get_layers(volume_id, block_index).into_iter())
+        .map(|(layer_id, state)| report_entry(replica, create_key(layer_id), state));
+    let cached_copies = (replica.store.select_cached_layers(create_key(LayerId::MAX)).into_iter())
         .map(|copy| CopyReport {
             key: copy.key,
             class: CopyClass::Cached,
@@ -98,20 +94,15 @@ pub(super) async fn handle_locate_block(
     entries.chain(cached_copies).collect()
 }
 
-pub(super) async fn handle_get_node_report(session: Rc<Session>, _: GetNodeReport) -> NodeReport {
-    session.node.create_report()
-}
-
 pub(super) async fn handle_get_volume_usage(
-    session: Rc<Session>,
+    replica: &Replica,
     request: GetVolumeUsage,
 ) -> Vec<VolumeUsage> {
-    let node = &session.node;
     let mut usages = BTreeMap::<VolumeId, VolumeUsage>::new();
     let is_selected = |volume_id| request.volume_id.is_none_or(|selected| selected == volume_id);
     let mut layer_count = 0;
-    for volume_id in node.store.list_volume_ids().into_iter().filter(|&id| is_selected(id)) {
-        for (_, layer_id, counts) in node.store.list_volume_layer_counts(volume_id) {
+    for volume_id in replica.store.list_volume_ids().into_iter().filter(|&id| is_selected(id)) {
+        for (_, layer_id, counts) in replica.store.list_volume_layer_counts(volume_id) {
             usages.entry(volume_id).or_default().layers.push(LayerUsage {
                 layer_id,
                 entry_count: counts.entry_count.into(),
@@ -124,7 +115,7 @@ pub(super) async fn handle_get_volume_usage(
             yield_now().await;
         }
     }
-    for (volume_id, activity) in node.activity.list_volumes() {
+    for (volume_id, activity) in replica.activity.list_volumes() {
         if is_selected(volume_id) {
             usages.entry(volume_id).or_default().activity = activity;
         }

@@ -4,7 +4,6 @@ mod accept;
 mod admission;
 mod copies;
 mod credits;
-mod floor;
 mod inspect;
 mod new_keys;
 mod patches;
@@ -19,19 +18,21 @@ mod validation;
 
 use std::rc::Rc;
 
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_protocol::message::pending_limit::{
     RenewPendingLimit, SetPendingLimit, SuspendPendingLimit,
 };
 use qblock_rpc::Router;
 
 pub(crate) use self::admission::WriteAdmission;
-pub(crate) use self::copies::CopyFetches;
-pub(crate) use self::floor::run_floor_merging;
+use self::copies::CopyServer;
 pub(crate) use self::session::Session;
 use crate::context::NodeContext;
-use crate::{membership, repair, repair_debt, rows};
+use crate::route::bind_handler;
+use crate::{floor_votes, membership, repair, repair_debt, rows};
 
 pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
+    let replica = &node.replica;
     let (node, cluster, grantor) = (node.clone(), node.cluster.clone(), node.grantor.clone());
     let router = Router::with_grantor(grantor, move |connection| Session::new(&node, connection))
         .refuse_revoked_peers(move |peer| {
@@ -40,8 +41,8 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(state::handle_fetch_state)
         .route(state::handle_fetch_entries)
         .route(state::handle_push_state)
-        .route(read::handle_read)
-        .route(read::handle_list_stripes)
+        .route(bind_handler(replica, read::handle_read))
+        .route(bind_handler(replica, read::handle_list_stripes))
         .route(accept::handle_prepare)
         .route(accept::handle_accept)
         .route(accept::handle_commit)
@@ -59,14 +60,16 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(stage::handle_update_credits)
         .route(stage::handle_poll_credit_recall)
         .route(repair_debt::handle_request_skips)
-        .route(floor::handle_raise_floor)
-        .route(copies::handle_read_copy)
-        .route(copies::handle_cache_copy)
-        .route(copies::handle_read_through)
-        .route(inspect::handle_list_copies)
-        .route(inspect::handle_locate_block)
-        .route(inspect::handle_get_node_report)
+        .route(bind_handler(replica, floor_votes::handle_raise_floor))
+        .route(async |session: Rc<Session>, request| {
+            copies::handle_read_copy(&session.node, session.connection.peer().role, request).await
+        })
+        .route(bind_handler(replica, copies::handle_cache_copy))
+        .route(bind_handler(&CopyServer::new(replica.clone()), copies::handle_read_through))
+        .route(bind_handler(replica, inspect::handle_list_copies))
+        .route(bind_handler(replica, inspect::handle_locate_block))
+        .route(async |session: Rc<Session>, _: GetNodeReport| session.node.create_report())
         .route(snapshot_usage::handle_measure_snapshots)
-        .route(inspect::handle_get_volume_usage);
-    membership::add_routes(repair::add_routes(rows::add_routes(router)))
+        .route(bind_handler(replica, inspect::handle_get_volume_usage));
+    membership::add_routes(repair::add_routes(rows::add_routes(router), replica))
 }

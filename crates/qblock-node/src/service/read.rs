@@ -1,7 +1,5 @@
 //! Votes on reads: the records and pages of blocks, and the list of written stripes (R4).
 
-use std::rc::Rc;
-
 use futures::future::join_all;
 use qblock_protocol::message::block::{
     BlockQuery, BlockReport, ListStripes, Read, ReadReply, StripeList, VoteError, VoteResult,
@@ -16,42 +14,42 @@ use smallvec::SmallVec;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-use super::Session;
 use super::validation::validate_blocks;
-use crate::context::NodeContext;
 use crate::entries::LISTING_PAGE_SIZE;
+use crate::replica::Replica;
 
 /// Number of times that a read starts if commits keep superseding the version that it reads.
 const MAX_READ_ATTEMPTS: usize = 3;
 /// `ListStripes` ends at the first stripe boundary after this many entries.
 const MAX_LISTED_ENTRIES: usize = 64 * 1024;
 
-pub(super) async fn handle_read(session: Rc<Session>, request: Read) -> VoteResult<ReadReply> {
-    let node = &session.node;
+pub(super) async fn handle_read(replica: &Replica, request: Read) -> VoteResult<ReadReply> {
     let start_time = Instant::now();
     let Read { header, top_layer_id, blocks: queries } = request;
     let volume_id = header.volume_id;
     let block_indexes = queries.iter().map(|query| query.block_index);
-    validate_blocks(header, node.config.store.group_count, block_indexes.clone())?;
-    node.counters.borrow_mut().read_vote_count += 1;
+    validate_blocks(header, replica.config.store.group_count, block_indexes.clone())?;
+    replica.counters.borrow_mut().read_vote_count += 1;
     let mut attempt_count = 0;
     let (sequence, reply) = loop {
-        let volume = node.check_header(header)?;
-        check_top_layer(node, &volume, top_layer_id)?;
-        let floor = node.journal.get_floor(volume_id, header.group_id);
-        let mut blocks: Vec<_> =
-            queries.iter().map(|query| report_layers(node, &volume, top_layer_id, query)).collect();
+        let volume = replica.voter.check_header(header)?;
+        check_top_layer(replica, &volume, top_layer_id)?;
+        let floor = replica.journal.get_floor(volume_id, header.group_id);
+        let mut blocks: Vec<_> = queries
+            .iter()
+            .map(|query| report_layers(replica, &volume, top_layer_id, query))
+            .collect();
         let sequence = (block_indexes.clone())
             .map(|block_index| BlockKey { volume_id, block_index, layer_id: top_layer_id })
-            .map(|key| node.store.get_block_sequence(key))
+            .map(|key| replica.store.get_block_sequence(key))
             .max()
             .unwrap_or_default();
 
         let is_current = if let ([query], [report]) = (&*queries, &mut *blocks) {
-            add_pages(node, volume_id, query, report).await
+            add_pages(replica, volume_id, query, report).await
         } else {
             let reads = (queries.iter().zip(&mut blocks))
-                .map(|(query, report)| add_pages(node, volume_id, query, report));
+                .map(|(query, report)| add_pages(replica, volume_id, query, report));
             !join_all(reads).await.contains(&false)
         };
         attempt_count += 1;
@@ -59,29 +57,29 @@ pub(super) async fn handle_read(session: Rc<Session>, request: Read) -> VoteResu
             break (sequence, ReadReply { floor, blocks });
         }
     };
-    let vote = node.cast_vote(sequence, reply).await;
+    let vote = replica.voter.cast_vote(sequence, reply).await;
     let pages = vote.value.blocks.iter().filter_map(|report| report.pages.as_ref());
     if let Some(read_bytes) = pages.map(|pages| pages.data().len()).reduce(|sum, size| sum + size) {
-        node.record_read(volume_id, read_bytes);
-        node.pacer.record_foreground_latency(start_time.elapsed());
+        replica.activity.record_read(volume_id, read_bytes);
+        replica.pacer.record_foreground_latency(start_time.elapsed());
     }
     Ok(vote)
 }
 
 /// The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
 fn check_top_layer(
-    node: &NodeContext,
+    replica: &Replica,
     volume: &VolumeEntry,
     top_layer_id: LayerId,
 ) -> Result<(), VoteError> {
     if !volume.is_top_layer(top_layer_id) {
-        return Err(node.create_sender_behind(None, Some(volume.volume_id)));
+        return Err(replica.voter.create_sender_behind(None, Some(volume.volume_id)));
     }
     Ok(())
 }
 
 fn report_layers(
-    node: &NodeContext,
+    replica: &Replica,
     volume: &VolumeEntry,
     top_layer_id: LayerId,
     query: &BlockQuery,
@@ -89,7 +87,7 @@ fn report_layers(
     let (volume_id, block_index) = (volume.volume_id, query.block_index);
     let key = BlockKey { volume_id, block_index, layer_id: top_layer_id };
     let mut layers = SmallVec::new();
-    for (layer_id, state) in node.entries.iter_layers(key, volume.iter_chain(top_layer_id)) {
+    for (layer_id, state) in replica.entries.iter_layers(key, volume.iter_chain(top_layer_id)) {
         layers.push((layer_id, state));
         if state.is_committed && state.record.kind != RecordKind::Absent {
             break;
@@ -100,7 +98,7 @@ fn report_layers(
 
 /// Adds the requested pages to `report`. Returns `false` if its version was dropped meanwhile.
 async fn add_pages(
-    node: &NodeContext,
+    replica: &Replica,
     volume_id: VolumeId,
     query: &BlockQuery,
     report: &mut BlockReport,
@@ -113,7 +111,7 @@ async fn add_pages(
         && query.cached_version != Some(state.record.version)
     {
         let key = BlockKey { volume_id, block_index: query.block_index, layer_id: *layer_id };
-        match node.read_pages(key, state.record.version, query.pages).await {
+        match replica.entries.read_pages(key, state.record.version, query.pages).await {
             Ok(pages) => report.pages = Some(pages),
             Err(ReadError::Damaged { .. }) => state.payload_status = PayloadStatus::Damaged,
             Err(ReadError::NotFound { .. }) => return false,
@@ -123,38 +121,37 @@ async fn add_pages(
 }
 
 pub(super) async fn handle_list_stripes(
-    session: Rc<Session>,
+    replica: &Replica,
     request: ListStripes,
 ) -> Result<StripeList, VoteError> {
-    let node = &session.node;
     let check_epochs = || {
-        let volume = node.check_fence(request.volume_id, request.attach_epoch)?;
+        let volume = replica.voter.check_fence(request.volume_id, request.attach_epoch)?;
         for layer_id in [request.top_layer_id].into_iter().chain(request.base_layer_id) {
-            check_top_layer(node, &volume, layer_id)?;
+            check_top_layer(replica, &volume, layer_id)?;
         }
         let headers = (request.groups.iter())
             .map(|&(group_id, group_epoch)| GroupHeader { group_id, group_epoch });
-        match headers.clone().try_for_each(|header| node.check_group(header)) {
+        match headers.clone().try_for_each(|header| replica.voter.check_group(header)) {
             Err(VoteError::SenderBehind(_)) => {
-                let refused = headers.filter(|&header| !node.is_voting_in(header));
+                let refused = headers.filter(|&header| !replica.voter.is_voting_in(header));
                 let group_ids = refused.map(|header| header.group_id);
                 Err(VoteError::SenderBehind(
-                    node.cluster.state().select_entries(group_ids, []).into(),
+                    replica.cluster.state().select_entries(group_ids, []).into(),
                 ))
             }
             result => result.map(|()| volume),
         }
     };
     let volume = check_epochs()?;
-    let list = list_stripes(node, &volume, &request).await;
+    let list = list_stripes(replica, &volume, &request).await;
     // Epochs only rise, so they were also current between the two checks.
     check_epochs()?;
-    node.wait_until_all_durable().await;
+    replica.log.wait_until_all_durable().await;
     Ok(list)
 }
 
 async fn list_stripes(
-    node: &NodeContext,
+    replica: &Replica,
     volume: &VolumeEntry,
     request: &ListStripes,
 ) -> StripeList {
@@ -169,7 +166,7 @@ async fn list_stripes(
     let mut after: Option<BlockKey> = None;
     let mut entry_count = 0;
     loop {
-        let entries = node.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
+        let entries = replica.store.list_entries(&scope, after, LISTING_PAGE_SIZE);
         for &(key, state) in &entries {
             let stripe_index = key.block_index.to_stripe_index();
             let previous_index = after.replace(key).map(|key| key.block_index.to_stripe_index());
@@ -186,7 +183,7 @@ async fn list_stripes(
                             != volume.is_in_chain(key.layer_id, request.top_layer_id)
                 }
             };
-            if is_listed && group_ids.contains(&node.compute_group_id(key)) {
+            if is_listed && group_ids.contains(&replica.voter.compute_group_id(key)) {
                 let block_bit = 1 << key.block_index.to_stripe_offset();
                 match block_masks.last_mut() {
                     Some((last_index, mask)) if *last_index == stripe_index => *mask |= block_bit,

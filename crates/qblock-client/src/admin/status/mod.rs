@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::GetNodeReport;
-use qblock_protocol::{ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
+use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 
 use self::filesystems::divide_shared_filesystems;
@@ -109,6 +109,10 @@ pub struct NodeSummary {
     /// Groups that any incarnation of the node belongs to or joins.
     pub group_count: u32,
     pub repair_backlog_count: u64,
+    /// Size of the copies that the node has yet to repair.
+    pub repair_debt_bytes: u64,
+    /// Time that they take at the node's recent rate; `None` if it has repaired nothing lately.
+    pub repair_debt_seconds: Option<u64>,
     pub change_backlog_count: u64,
     /// Set while the node's disk is hung, to the time for which it has completed no I/O.
     pub disk_stall_seconds: Option<u64>,
@@ -289,6 +293,8 @@ fn summarize_node(
         space: report.space,
         group_count: memberships.group_count,
         repair_backlog_count: report.repair_backlog_count,
+        repair_debt_bytes: report.repair_backlog_count.saturating_mul(BLOCK_BYTES as u64),
+        repair_debt_seconds: report.repair_debt_seconds,
         change_backlog_count: report.change_backlog_count,
         disk_stall_seconds: report.disk_stall_seconds,
         is_out_of_space: report.is_out_of_space,

@@ -46,7 +46,7 @@ impl NodeContext {
                 if !is_local_reclamation_expected
                     && !self.membership.is_purge_urgent()
                     && !self.is_row_release_expected()
-                    && !self.repair.may_have_missed_discards.get() =>
+                    && !self.events.may_have_missed_discards.get() =>
             {
                 ReclamationForecast::None
             }

@@ -70,6 +70,8 @@ pub struct NodeReport {
     pub space: SpaceReport,
     /// Blocks that the node has yet to repair.
     pub repair_backlog_count: u64,
+    /// Time that they take at the node's recent rate; `None` if it has repaired nothing lately.
+    pub repair_debt_seconds: Option<u64>,
     /// The backlog up to which gateways may skip this node's third copies while it is slow.
     pub repair_debt_limit_count: u64,
     /// Set while gateways find the node much slower than its partners, to the time since they did.

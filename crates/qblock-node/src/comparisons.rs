@@ -1,0 +1,86 @@
+//! The results of the digest comparisons with each partner.
+
+use std::collections::BTreeMap;
+
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::{GroupEpoch, GroupId, NodeId, REPLICA_COUNT};
+use smallvec::SmallVec;
+
+/// The epoch and digest at which a partner was last equal; `None` if it was different.
+type Outcome = Option<(GroupEpoch, u64)>;
+
+#[derive(Default)]
+pub(crate) struct Comparisons {
+    groups: BTreeMap<GroupId, SmallVec<[(NodeId, Outcome); REPLICA_COUNT - 1]>>,
+    reply_count: u64,
+}
+
+impl Comparisons {
+    pub fn handle_result(
+        &mut self,
+        partner_id: NodeId,
+        header: GroupHeader,
+        equal_digest: Option<u64>,
+    ) {
+        let outcomes = self.groups.entry(header.group_id).or_default();
+        outcomes.retain(|(node_id, _)| *node_id != partner_id);
+        outcomes.push((partner_id, equal_digest.map(|digest| (header.group_epoch, digest))));
+    }
+
+    pub fn handle_reply_sent(&mut self) {
+        self.reply_count += 1;
+    }
+
+    /// Returns the number of partners' comparisons that this node has answered.
+    pub fn reply_count(&self) -> u64 {
+        self.reply_count
+    }
+
+    pub fn list_group_ids(&self) -> Vec<GroupId> {
+        self.groups.keys().copied().collect()
+    }
+
+    pub fn remove_group(&mut self, group_id: GroupId) {
+        self.groups.remove(&group_id);
+    }
+
+    /// Returns those of `partner_ids` that were not equal at this epoch and digest, and forgets the
+    /// group's other partners.
+    pub fn select_due_partners(
+        &mut self,
+        header: GroupHeader,
+        digest: u64,
+        partner_ids: &[NodeId],
+    ) -> Vec<NodeId> {
+        let outcomes = self.groups.entry(header.group_id).or_default();
+        outcomes.retain(|(node_id, _)| partner_ids.contains(node_id));
+        let current = Some((header.group_epoch, digest));
+        partner_ids
+            .iter()
+            .copied()
+            .filter(|&node_id| !outcomes.contains(&(node_id, current)))
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Comparisons, GroupEpoch, GroupHeader, GroupId, NodeId};
+
+    const PARTNERS: [NodeId; 2] = [NodeId::new(1), NodeId::new(2)];
+    const HEADER: GroupHeader =
+        GroupHeader { group_id: GroupId::ZERO, group_epoch: GroupEpoch::ZERO };
+
+    #[test]
+    fn selects_partner_again_only_after_difference_or_change_of_digest_or_epoch() {
+        let mut comparisons = Comparisons::default();
+        comparisons.handle_result(PARTNERS[0], HEADER, Some(7));
+        comparisons.handle_result(PARTNERS[1], HEADER, Some(7));
+        comparisons.handle_result(PARTNERS[1], HEADER, None);
+        let next_header = GroupHeader { group_epoch: HEADER.group_epoch.next(), ..HEADER };
+
+        assert_eq!(comparisons.select_due_partners(HEADER, 7, &PARTNERS), [PARTNERS[1]]);
+        assert_eq!(comparisons.select_due_partners(HEADER, 8, &PARTNERS), PARTNERS);
+        assert_eq!(comparisons.select_due_partners(next_header, 7, &PARTNERS), PARTNERS);
+    }
+}
