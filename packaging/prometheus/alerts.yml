@@ -48,6 +48,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Node {{ $labels.node }} on {{ $labels.host }} is down.
+      - alert: QblockDiskHung
+        expr: qblock_node_disk_stall_seconds > 0
+        labels: { severity: warning }
+        annotations:
+          summary: The disk of node {{ $labels.node }} on {{ $labels.host }} completes no I/O.
+      - alert: QblockNodeSlow
+        expr: qblock_node_slow_seconds > 60
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.node }} on {{ $labels.host }} is much slower than its partners. Check its disk and network.
       - alert: QblockGatewayDown
         # The metric is absent while the controllers elect a leader.
         expr: last_over_time(qblock_gateway_up[5m]) == 0

@@ -14,6 +14,8 @@ use super::{NodeState, NodeSummary, Status};
 
 /// A node with less free space than the advertised maximum NBD request counts as full.
 const MIN_FREE_BYTES: u64 = 2 * STRIPE_BYTES as u64;
+/// A shorter period of slowness is no fault.
+const MIN_SLOW_SECONDS: u64 = 5;
 const MAX_LISTED_NAMES: usize = 5;
 
 /// In ascending order of severity.
@@ -181,6 +183,12 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
             status.nodes.iter().filter(|node| {
                 node.disk_stall_seconds.is_some() && node.state != NodeState::Removed
             }),
+        ),
+    );
+    add_reason(
+        "nodes that are much slower than their partners",
+        format_node_names(
+            iter_running_nodes(status).filter(|node| node.slow_seconds >= Some(MIN_SLOW_SECONDS)),
         ),
     );
     for (node_state, description) in [

@@ -116,6 +116,10 @@ pub struct NodeSummary {
     pub change_backlog_count: u64,
     /// Set while the node's disk is hung, to the time for which it has completed no I/O.
     pub disk_stall_seconds: Option<u64>,
+    /// Set while gateways find the node much slower than its partners, to the time since they did.
+    pub slow_seconds: Option<u64>,
+    /// Mean time for which the latest requests waited on the node.
+    pub queueing_delay_microseconds: u64,
     /// Whether the node has recently refused a write for good, and freed no space since.
     pub is_out_of_space: bool,
     /// Size below which the node's files cannot shrink. Zero without a report.
@@ -297,6 +301,8 @@ fn summarize_node(
         repair_debt_seconds: report.repair_debt_seconds,
         change_backlog_count: report.change_backlog_count,
         disk_stall_seconds: report.disk_stall_seconds,
+        slow_seconds: report.slow_seconds,
+        queueing_delay_microseconds: report.queueing_delay_microseconds,
         is_out_of_space: report.is_out_of_space,
         min_quota_bytes: report.min_quota_bytes,
         wait_reasons: report.wait_reasons,

@@ -98,6 +98,8 @@ impl Metrics {
         let mut add_gauge =
             |name, help, value: u64| self.add_gauge(name, help, &labels, value as f64);
         add_gauge("node_up", "1 if the node is running", node.state.is_running().into());
+        let seconds = node.disk_stall_seconds.unwrap_or(0);
+        add_gauge("node_disk_stall_seconds", "Time for which its disk has been hung", seconds);
         let space = &node.space;
         if !node.state.is_running() || space.capacity_bytes == 0 {
             return;
@@ -109,6 +111,15 @@ impl Metrics {
         add_gauge("node_available_bytes", "Space for new blocks", space.available_bytes);
         add_gauge("node_repair_backlog", "Blocks to repair", node.repair_backlog_count);
         add_gauge("node_change_backlog", "Groups to move or join", node.change_backlog_count);
+        let seconds = node.slow_seconds.unwrap_or(0);
+        add_gauge("node_slow_seconds", "Time for which it has lagged its partners", seconds);
+        add_gauge(
+            "node_repair_debt_bytes",
+            "Size of the copies that it has missed",
+            node.repair_debt_bytes,
+        );
+        let seconds = node.queueing_delay_microseconds as f64 / 1e6;
+        self.add_gauge("node_queueing_delay_seconds", "Mean wait of requests", &labels, seconds);
         for (class, size_bytes) in [
             ("required", space.required_bytes),
             ("surplus", space.surplus_bytes),
