@@ -10,6 +10,7 @@ use qblock_protocol::BLOCK_BYTES;
 use tokio::time::Instant;
 
 use crate::NbdCounters;
+use crate::polling::RequestPoller;
 
 /// An overwrite of this size always fits in a node's recovery reserve.
 const ADVERTISED_MAX_PAYLOAD_BYTES: u32 = 2 << 20;
@@ -20,6 +21,7 @@ pub struct VolumeDevice<'a> {
     export_name: &'a str,
     volume: &'a Volume,
     counters: &'a RefCell<NbdCounters>,
+    poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
 }
 
@@ -28,8 +30,9 @@ impl<'a> VolumeDevice<'a> {
         export_name: &'a str,
         volume: &'a Volume,
         counters: &'a RefCell<NbdCounters>,
+        poller: &'a RequestPoller,
     ) -> Self {
-        Self { export_name, volume, counters, last_error_log_time: Cell::new(None) }
+        Self { export_name, volume, counters, poller, last_error_log_time: Cell::new(None) }
     }
 
     /// The result does not depend on which gateway holds the volume: QEMU aborts if an export has
@@ -68,6 +71,7 @@ impl<'a> VolumeDevice<'a> {
 /// Segments and extents lie within the request, so their lengths fit in 32 bits.
 impl BlockDevice for VolumeDevice<'_> {
     async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
+        let _request = self.poller.start_request();
         let result = self.volume.read(offset, length as usize).await;
         let segments = result.map_err(|error| self.report_error(&error))?;
         let convert_segment = |segment| match segment {
@@ -78,6 +82,7 @@ impl BlockDevice for VolumeDevice<'_> {
     }
 
     async fn write(&self, offset: u64, data: Bytes) -> Result<(), RequestError> {
+        let _request = self.poller.start_request();
         self.volume.write(offset, data).await.map_err(|error| self.report_error(&error))
     }
 

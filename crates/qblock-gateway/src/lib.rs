@@ -11,6 +11,7 @@ mod device;
 mod error;
 mod gateway;
 mod listener;
+mod polling;
 mod worker;
 
 pub use counters::{GatewayCounters, NbdCounters, WorkerCounters};

@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::assignment::Assignment;
 use crate::device::VolumeDevice;
+use crate::polling::RequestPoller;
 use crate::{GatewayError, NbdCounters, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
@@ -58,8 +59,8 @@ impl WorkerHandle {
                 Err(error) => return drop(start_sender.send(Err(error))),
             };
             let _ = start_sender.send(Ok(()));
-            let (exports, counters) = Default::default();
-            let worker = Rc::new(Worker { client, shutdown, exports, counters });
+            let (exports, counters, poller) = Default::default();
+            let worker = Rc::new(Worker { client, shutdown, exports, counters, poller });
             runtime.block_on(worker.run(command_receiver));
         };
         std::thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
@@ -96,6 +97,7 @@ struct Worker {
     /// The exports that are open, attached or recently closed, by name.
     exports: RefCell<HashMap<String, Rc<Export>>>,
     counters: RefCell<NbdCounters>,
+    poller: RequestPoller,
 }
 
 /// State that all connections to one export name share.
@@ -181,7 +183,7 @@ impl Worker {
         reply: oneshot::Sender<Result<OpenExport, String>>,
     ) {
         let export_name = &export.assignment.export_name;
-        let device = VolumeDevice::new(export_name, volume, &self.counters);
+        let device = VolumeDevice::new(export_name, volume, &self.counters, &self.poller);
         let (session_sender, session) = oneshot::channel();
         let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
         let Ok(session) = session.await else { return };

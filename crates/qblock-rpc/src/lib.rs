@@ -27,4 +27,4 @@ pub use network::{Link, Listener, Network, PeerIdentity};
 pub use relay::RelayNetwork;
 pub use router::{Router, ServerConnection};
 pub use segments::Segments;
-pub use tcp::{TcpNetwork, bind_tcp_listener};
+pub use tcp::{Poller, TcpNetwork, bind_tcp_listener};

@@ -34,6 +34,11 @@ pub(super) struct LinkResources {
     scheduler: Rc<SendScheduler>,
     is_task_started: Cell<bool>,
     poller: Poller,
+    /// Time for which the thread polls after each message. It lowers the latency at short queues by
+    /// a third, for three to four times the CPU time. It is zero by default, because it does not
+    /// lower the p99 of the main workload, and raises the latency on a machine without spare cores.
+    /// See `journal/copies-and-polling.md`.
+    poll_duration: Duration,
 }
 
 struct SendScheduler {
@@ -84,7 +89,12 @@ impl LinkResources {
             is_closed: Cell::new(false),
             offload_permits: Semaphore::new(MAX_OFFLOADED_SENDS),
         });
-        Self { scheduler, is_task_started: Cell::new(false), poller: Poller::new(poll_duration) }
+        Self {
+            scheduler,
+            is_task_started: Cell::new(false),
+            poller: Poller::default(),
+            poll_duration,
+        }
     }
 }
 
@@ -248,7 +258,7 @@ impl LocalLink {
                 Ok(is_buffer_full) => state.must_yield = is_buffer_full,
                 Err(error) => state.record_error(&error),
             }
-            self.resources.poller.extend_polling();
+            self.resources.poller.set_poll_duration(self.resources.poll_duration);
         }
     }
 

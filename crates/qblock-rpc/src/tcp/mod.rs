@@ -15,12 +15,12 @@ mod stream;
 mod tls;
 
 use std::cell::RefCell;
-use std::io;
 use std::net::ToSocketAddrs;
 use std::path::Path;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
+use std::{io, thread};
 
 use futures::future::LocalBoxFuture;
 use qblock_protocol::Role;
@@ -35,6 +35,7 @@ use self::handshake::{Handshake, describe_error, perform_handshake};
 use self::link::LinkResources;
 use self::movable_link::MovableLink;
 use self::network_thread::NetworkThread;
+pub use self::poller::Poller;
 pub use self::socket::bind_tcp_listener;
 use self::socket::connect_stream;
 use self::tls::TlsConfigurations;
@@ -71,8 +72,9 @@ impl TcpNetwork {
     ) -> Result<Rc<dyn Network>, CredentialsError> {
         let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
         let resources = Rc::new(LinkResources::new(poll_duration));
-        // A thread that polls always appears overloaded.
-        let network_thread = Rc::new(NetworkThread::new(poll_duration.is_zero()));
+        let network_thread = Rc::new(NetworkThread::new(
+            thread::available_parallelism().is_ok_and(|count| count.get() > 1),
+        ));
         Ok(Rc::new(Self { tls, resources, network_thread }))
     }
 

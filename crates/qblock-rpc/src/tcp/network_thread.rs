@@ -19,6 +19,7 @@ use tokio::task::{JoinSet, yield_now};
 
 use super::link::{DetachedLink, LinkResources};
 use super::link_channel::SharedChannel;
+use super::poller::take_has_polled;
 
 /// The share of one core, for both threads together, above which the links move. A thread that
 /// competes for its core does not reach it.
@@ -45,8 +46,7 @@ pub(super) struct NetworkThread {
 impl NetworkThread {
     pub fn new(is_enabled: bool) -> Self {
         Self {
-            is_enabled: is_enabled
-                && thread::available_parallelism().is_ok_and(|count| count.get() > 1),
+            is_enabled,
             is_overloaded: Cell::new(false),
             frame_count: Cell::new(0),
             last_sample: Cell::new((Instant::now(), read_thread_cpu_time())),
@@ -65,7 +65,8 @@ impl NetworkThread {
             let cpu_time =
                 read_thread_cpu_time() + Duration::from_nanos(self.cpu_nanoseconds.load(Relaxed));
             let utilization = (cpu_time - last_cpu_time).div_duration_f64(now - last_time);
-            self.is_overloaded.set(utilization > MAX_UTILIZATION);
+            // A thread that polls has time to spare.
+            self.is_overloaded.set(!take_has_polled() && utilization > MAX_UTILIZATION);
             self.last_sample.set((now, cpu_time));
         }
     }

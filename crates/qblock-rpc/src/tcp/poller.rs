@@ -1,8 +1,4 @@
-//! Busy polling: a thread stays awake for a while after each message.
-//!
-//! It lowers the latency at short queues by a third, for three to four times the CPU time. It is
-//! off by default because it does not lower the p99 of the main workload, and raises the latency on
-//! a machine without spare cores. See `journal/copies-and-polling.md`.
+//! Busy polling: a thread stays awake for a while instead of sleeping until its next event.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -12,29 +8,35 @@ use std::time::Duration;
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::Instant;
 
-pub(super) struct Poller {
-    poll_duration: Duration,
+thread_local! {
+    static HAS_POLLED: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Default)]
+pub struct Poller {
     /// `None` while the thread does not poll.
     deadline: Rc<Cell<Option<Instant>>>,
 }
 
 impl Poller {
-    pub fn new(poll_duration: Duration) -> Self {
-        Self { poll_duration, deadline: Rc::default() }
-    }
-
-    /// Keeps the thread awake for `poll_duration` from now.
-    pub fn extend_polling(&self) {
-        if !self.poll_duration.is_zero()
-            && self.deadline.replace(Some(Instant::now() + self.poll_duration)).is_none()
+    /// Keeps the thread awake for `poll_duration` from now, and no longer.
+    pub fn set_poll_duration(&self, poll_duration: Duration) {
+        if (!poll_duration.is_zero() || self.deadline.get().is_some())
+            && self.deadline.replace(Some(Instant::now() + poll_duration)).is_none()
         {
             spawn_local(poll_until(Rc::clone(&self.deadline)));
         }
     }
 }
 
+/// Returns whether the calling thread has polled since the previous call.
+pub(super) fn take_has_polled() -> bool {
+    HAS_POLLED.take()
+}
+
 async fn poll_until(deadline: Rc<Cell<Option<Instant>>>) {
     while Some(Instant::now()) < deadline.get() {
+        HAS_POLLED.set(true);
         // The kernel can queue a thread that this one has woken on the same processor.
         thread::yield_now();
         // The runtime checks its sockets, disk ring and timers before it resumes this task.
@@ -61,9 +63,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn polls_in_one_task_until_poll_duration_after_last_message() {
         let scenario = async {
-            let poller = Poller::new(3 * STEP);
+            let poller = Poller::default();
             for _ in 0..3 {
-                poller.extend_polling();
+                poller.set_poll_duration(3 * STEP);
                 assert_eq!(count_tasks_after(&poller, 2 * STEP).await, 1);
             }
             assert_eq!(count_tasks_after(&poller, STEP).await, 0);
