@@ -34,7 +34,7 @@ pub struct ClusterConfig {
     pub controller_timeout: Duration,
     /// Lower bound of the delay after which a read also asks the third member.
     pub min_hedge_delay: Duration,
-    /// Time after which a commit mark is sent even if no request to its node follows it.
+    /// Shortest time for which a commit mark waits for a request to its node.
     pub commit_delay: Duration,
     /// Whether this process carries packets between nodes after a failed quorum. Nodes do not.
     pub is_relay: bool,

@@ -1,32 +1,64 @@
 //! Batching of commit marks, with the witnesses that they relay between members.
 //!
-//! A node's marks precede the next vote request to it and share that request's system call, so
-//! they wake neither process. A timer sends the marks of nodes that get no request.
+//! A node's marks precede the next vote request to it and share that request's packet, so they wake
+//! neither process. In a large cluster that request can take hundreds of milliseconds to come. The
+//! marks wait the longer, the less space they free on the node. See `journal/request-path.md`.
 
-use std::collections::BTreeMap;
-use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{Commit, CommitMark};
+use qblock_protocol::timeouts::{PENDING_TIMEOUT, SILENT_MEMBER_TIMEOUT, is_ascending};
 use qblock_protocol::{GroupEntry, NodeId};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tokio::task::spawn_local;
-use tokio::time::sleep;
+use tokio::task::{AbortHandle, spawn_local};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{Cluster, NodeConnection};
 
-#[derive(Default)]
-pub(crate) struct CommitQueue {
-    batches: BTreeMap<NodeId, Batch>,
-    is_timer_running: bool,
-}
+/// Longest time for which a commit mark waits for a request to its node.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(250);
+/// Marks for this much payload wait for [`MAX_COMMIT_DELAY`], and those for more proportionally less.
+const MAX_DELAYED_BYTES: u32 = 16 << 10;
+/// The size of a mark that waits no longer than the configured `commit_delay`.
+const URGENT_MARK_BYTES: usize = usize::MAX;
+
+// A mark arrives before the node resolves the record, also after a late third copy.
+const _: () = assert!(is_ascending(&[
+    SILENT_MEMBER_TIMEOUT.saturating_add(MAX_COMMIT_DELAY),
+    PENDING_TIMEOUT
+]));
 
 #[derive(Default)]
+pub(crate) struct CommitQueue {
+    batches: FxHashMap<NodeId, Batch>,
+    /// The time, no later than any batch's deadline, at which a task sends the batches that are due.
+    timer: Option<(Instant, AbortHandle)>,
+}
+
 struct Batch {
     marks: Vec<CommitMark>,
     /// The other voters of the marked groups.
     partner_ids: SmallVec<[NodeId; 4]>,
+    payload_bytes: u32,
+    start_time: Instant,
+    last_mark_time: Instant,
+    /// Time at which the marks are sent if a partner may lack one of their writes.
+    check_time: Option<Instant>,
+}
+
+impl Batch {
+    fn get_deadline(&self, min_delay: Duration) -> Instant {
+        let delay =
+            MAX_COMMIT_DELAY * MAX_DELAYED_BYTES / self.payload_bytes.max(MAX_DELAYED_BYTES);
+        self.start_time + delay.max(min_delay)
+    }
+
+    fn get_timer_time(&self, min_delay: Duration) -> Instant {
+        self.check_time.into_iter().fold(self.get_deadline(min_delay), Ord::min)
+    }
 }
 
 impl Cluster {
@@ -38,27 +70,46 @@ impl Cluster {
         node_id: NodeId,
         mark: CommitMark,
     ) {
-        let mut queue = self.commits.borrow_mut();
-        if !mem::replace(&mut queue.is_timer_running, true) {
-            let cluster = Rc::clone(self);
-            spawn_local(async move {
-                sleep(cluster.config.commit_delay).await;
-                cluster.commits.borrow_mut().is_timer_running = false;
-                cluster.send_commit_marks();
-            });
-        }
-        let batch = queue.batches.entry(node_id).or_default();
+        self.queue_write_mark(group, node_id, mark, URGENT_MARK_BYTES);
+    }
+
+    /// Like [`Self::queue_commit_mark`], but the mark of a write with few `payload_bytes` waits longer.
+    pub fn queue_write_mark(
+        self: &Rc<Self>,
+        group: &GroupEntry,
+        node_id: NodeId,
+        mark: CommitMark,
+        payload_bytes: usize,
+    ) {
+        let (queue, now) = (&mut *self.commits.borrow_mut(), Instant::now());
+        let batch = queue.batches.entry(node_id).or_insert_with(|| Batch {
+            marks: Vec::new(),
+            partner_ids: SmallVec::new(),
+            payload_bytes: 0,
+            start_time: now,
+            last_mark_time: now,
+            check_time: None,
+        });
+        batch.last_mark_time = now;
+        batch.check_time.get_or_insert(now + self.config.commit_delay);
         batch.marks.push(mark);
+        // Such a mark starts a repair.
+        let payload_bytes =
+            if mark.missed_by.is_some() { URGENT_MARK_BYTES } else { payload_bytes };
+        batch.payload_bytes =
+            batch.payload_bytes.saturating_add(payload_bytes.try_into().unwrap_or(u32::MAX));
         for partner_id in group.iter_voters().map(|voter| voter.node_id) {
             if partner_id != node_id && !batch.partner_ids.contains(&partner_id) {
                 batch.partner_ids.push(partner_id);
             }
         }
+        let timer_time = batch.get_timer_time(self.config.commit_delay);
+        self.start_commit_timer(queue, timer_time);
     }
 
     /// Sends all queued marks now.
     pub fn send_commit_marks(self: &Rc<Self>) {
-        for (connection, commit) in self.take_commits() {
+        for (connection, commit) in self.take_commits(|_| true) {
             send_commit(&connection, &commit);
         }
     }
@@ -74,7 +125,7 @@ impl Cluster {
 
     /// Sends the queued marks and waits for the replies, for use before a process exits.
     pub async fn flush_commit_marks(self: &Rc<Self>) {
-        let commits = self.take_commits();
+        let commits = self.take_commits(|_| true);
         join_all(
             commits
                 .iter()
@@ -83,15 +134,64 @@ impl Cluster {
         .await;
     }
 
-    fn take_commits(self: &Rc<Self>) -> Vec<(NodeConnection, Commit)> {
-        let batches = mem::take(&mut self.commits.borrow_mut().batches);
+    fn start_commit_timer(self: &Rc<Self>, queue: &mut CommitQueue, deadline: Instant) {
+        if queue.timer.as_ref().is_some_and(|&(time, _)| time <= deadline) {
+            return;
+        }
+        let cluster = Rc::clone(self);
+        let task = spawn_local(async move {
+            sleep_until(deadline).await;
+            cluster.send_due_marks();
+        });
+        if let Some((_, later_task)) = queue.timer.replace((deadline, task.abort_handle())) {
+            later_task.abort();
+        }
+    }
+
+    /// Also handles the batches that are due soon, which limits the timer's rate.
+    fn send_due_marks(self: &Rc<Self>) {
+        let min_delay = self.config.commit_delay;
+        let end_time = Instant::now() + min_delay / 2;
+        let is_due = |batch: &mut Batch| {
+            let needs_check = batch.check_time.take_if(|time| *time <= end_time).is_some();
+            batch.get_deadline(min_delay) <= end_time
+                || (needs_check && self.has_late_partner(batch))
+        };
+        for (connection, commit) in self.take_commits(is_due) {
+            send_commit(&connection, &commit);
+        }
+        let queue = &mut *self.commits.borrow_mut();
+        queue.timer = None;
+        let timer_times = queue.batches.values().map(|batch| batch.get_timer_time(min_delay));
+        if let Some(timer_time) = timer_times.min() {
+            self.start_commit_timer(queue, timer_time);
+        }
+    }
+
+    /// Returns whether a marked write may have only two copies. A rollback of either would then
+    /// lose it, so their witnesses must not wait (R9).
+    fn has_late_partner(&self, batch: &Batch) -> bool {
+        batch.partner_ids.iter().any(|&node_id| {
+            self.get_flow_status(node_id).is_none_or(|status| {
+                status.lag_cost > 0
+                    || status.silence_start_time.is_some_and(|time| time <= batch.last_mark_time)
+            })
+        })
+    }
+
+    fn take_commits(
+        self: &Rc<Self>,
+        is_due: impl Fn(&mut Batch) -> bool,
+    ) -> Vec<(NodeConnection, Commit)> {
+        let batches: Vec<_> =
+            self.commits.borrow_mut().batches.extract_if(|_, batch| is_due(batch)).collect();
         let commits = batches.into_iter().filter_map(|(node_id, batch)| {
             Some((self.connect_node(node_id).ok()?, self.create_commit(batch)))
         });
         commits.collect()
     }
 
-    fn create_commit(&self, Batch { marks, partner_ids }: Batch) -> Commit {
+    fn create_commit(&self, Batch { marks, partner_ids, .. }: Batch) -> Commit {
         let witnesses = partner_ids.into_iter().filter_map(|id| self.get_witness(id)).collect();
         Commit { marks, witnesses }
     }

@@ -62,7 +62,13 @@ impl Round {
             u64::from(mark.missed_by.is_some());
         for (voter_index, voter) in self.voters.iter().enumerate() {
             if is_recipient(voter_index, voter) {
-                self.context.cluster.queue_commit_mark(&self.group, voter.member.node_id, mark);
+                let payload_bytes = self.blocks[index].proposal.content.count_page_bytes();
+                self.context.cluster.queue_write_mark(
+                    &self.group,
+                    voter.member.node_id,
+                    mark,
+                    payload_bytes,
+                );
             }
         }
     }
