@@ -41,6 +41,7 @@ pub struct ClusterCommands {
 #[derive(Deserialize)]
 pub struct ClusterStatus {
     pub activities: Vec<String>,
+    pub degraded_group_count: usize,
     pub nodes: Vec<NodeStatus>,
 }
 

@@ -3,6 +3,7 @@
 mod coordination;
 mod machine_usage;
 mod phases;
+mod repair;
 mod summary;
 
 use std::net::{SocketAddr, TcpListener};
@@ -22,6 +23,7 @@ use serde::Serialize;
 use self::coordination::Instances;
 use self::machine_usage::measure_usage_during;
 use self::phases::PhaseOption;
+use self::repair::follow_replacement;
 use self::summary::{PhaseSummary, format_summaries};
 use crate::cluster_commands::{ClusterCommands, ExecutableOption, REPORT_DELAY};
 use crate::run_interruptible;
@@ -53,7 +55,8 @@ pub struct Arguments {
     #[arg(long, value_name = "PERCENT", default_value = "90%", value_parser = parse_fraction)]
     fill: f64,
     /// Each is NAME[@RATE][/DURATION], where RATE is the bytes per second of all instances together.
-    /// The names paced_echo and peak_echo send the workstation mix to an echo service instead
+    /// The names paced_echo and peak_echo send the workstation mix to an echo service instead,
+    /// settled_workstation first waits for repairs, and repair replaces the nodes that are down
     #[arg(long, value_name = "PHASE,...", value_delimiter = ',', default_value = DEFAULT_PHASES)]
     #[arg(default_value_if("until_full", "true", "growth"), value_parser = PhaseOption::parse)]
     phases: Vec<PhaseOption>,
@@ -157,16 +160,26 @@ impl Arguments {
                 let machines = start_echo_servers(instances, server_count)?;
                 echo_client = Some(EchoClient::connect(&machines, targets.len(), size_bytes)?);
             }
+            if option.waits_until_idle {
+                instances.run_on_leader(|| commands.wait_until_idle(IDLE_TIMEOUT).map(drop))?;
+            }
             let before = instances.is_leader.then(|| commands.fetch_status()).transpose()?;
             instances.run_on_leader(|| Ok(()))?;
             tracing::info!(name = option.text, "starting a phase");
             let phase = option.to_phase(self, share_bytes);
-            let result = measure_usage_during(instances.local_ip, || match &echo_client {
-                Some(client) if option.is_echo => Ok(client.run_phase(phase)?),
-                _ => Ok(generator.run_phase(phase)?),
+            let (result, repair_samples) = thread::scope(|scope| {
+                let repair = (option.is_repair && instances.is_leader)
+                    .then(|| scope.spawn(|| follow_replacement(commands, phase.duration)));
+                let result = measure_usage_during(instances.local_ip, || match &echo_client {
+                    Some(client) if option.is_echo => Ok(client.run_phase(phase)?),
+                    _ => Ok(generator.run_phase(phase)?),
+                });
+                let samples = repair.map(|repair| repair.join().expect("the sampler panicked"));
+                anyhow::Ok((result?, samples.transpose()?.unwrap_or_default()))
             })?;
             phases.push(instances.combine_values(result, |results| {
                 let mut summary = PhaseSummary::merge(&option.text, &results);
+                summary.repair_samples = repair_samples;
                 if let Some(before) = before.filter(|_| !option.is_echo) {
                     thread::sleep(REPORT_DELAY);
                     let status = commands.fetch_status()?;

@@ -12,15 +12,18 @@ use super::Arguments;
 const WORKSTATION_BYTES_PER_REQUEST: f64 = 29_706.0;
 const PAGE_WRITES: Workload = Workload::RandomWrite { page_count: 1 };
 const BLOCK_WRITES: Workload = Workload::RandomWrite { page_count: PAGES_PER_BLOCK };
-const KINDS: [(&str, Workload, Intensity); 9] = [
+const KINDS: [(&str, Workload, Intensity); 12] = [
     ("paced_64k", BLOCK_WRITES, Intensity::Paced),
     ("paced_workstation", Workload::Workstation, Intensity::Paced),
     ("paced_echo", Workload::Workstation, Intensity::Paced),
     ("depth_1_4k", PAGE_WRITES, Intensity::Single),
     ("depth_1_64k", BLOCK_WRITES, Intensity::Single),
+    ("peak_4k", PAGE_WRITES, Intensity::Peak),
     ("peak_64k", BLOCK_WRITES, Intensity::Peak),
     ("peak_workstation", Workload::Workstation, Intensity::Peak),
     ("peak_echo", Workload::Workstation, Intensity::Peak),
+    ("settled_workstation", Workload::Workstation, Intensity::Paced),
+    ("repair", Workload::Workstation, Intensity::Paced),
     ("growth", Workload::Growth, Intensity::Paced),
 ];
 
@@ -36,6 +39,10 @@ pub struct PhaseOption {
     pub text: String,
     pub workload: Workload,
     pub is_echo: bool,
+    /// Whether the phase starts only once no node has repairs or replica set changes to make.
+    pub waits_until_idle: bool,
+    /// Whether the nodes that are down are replaced during the phase.
+    pub is_repair: bool,
     intensity: Intensity,
     total_write_rate: Option<u64>,
     duration: Option<Duration>,
@@ -58,6 +65,8 @@ impl PhaseOption {
             text: text.trim().into(),
             workload,
             is_echo: name.ends_with("echo"),
+            waits_until_idle: name.starts_with("settled"),
+            is_repair: name == "repair",
             intensity,
             total_write_rate,
             duration: duration.map(parse_duration).transpose()?,

@@ -9,6 +9,7 @@ use qblock_console::output::format_table;
 use serde::{Deserialize, Serialize};
 
 use super::machine_usage::MachineUsage;
+use super::repair::RepairSample;
 
 #[derive(Serialize, Deserialize)]
 pub struct PhaseSummary {
@@ -29,6 +30,8 @@ pub struct PhaseSummary {
     pub usage_per_request: MachineUsage,
     /// Increase of each nonzero counter, summed over the nodes.
     pub counters: BTreeMap<String, u64>,
+    /// Empty unless nodes are replaced in this phase.
+    pub repair_samples: Vec<RepairSample>,
     pub megabytes_by_second: Vec<u64>,
     pub median_p99_ms_by_second: Vec<f64>,
 }
@@ -90,6 +93,7 @@ impl PhaseSummary {
             repaired_block_count: 0,
             usage_per_request,
             counters: BTreeMap::new(),
+            repair_samples: Vec::new(),
             megabytes_by_second,
             median_p99_ms_by_second,
         }
