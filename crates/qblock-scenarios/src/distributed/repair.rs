@@ -1,0 +1,43 @@
+//! Follows the replacement of the nodes that are down.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_commands::ClusterCommands;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The controllers' view, which lags the nodes by up to a heartbeat.
+#[derive(Serialize, Deserialize)]
+pub struct RepairSample {
+    pub elapsed_ms: u64,
+    pub degraded_group_count: usize,
+    pub replaced_megabytes: u64,
+}
+
+/// Ends the grace period, and takes samples for `duration`.
+pub fn follow_replacement(
+    commands: &ClusterCommands,
+    duration: Duration,
+) -> Result<Vec<RepairSample>> {
+    let (start_time, before) = (Instant::now(), commands.fetch_status()?);
+    commands.run_command("config set replacement_grace_period 1s")?;
+    let mut samples = Vec::new();
+    while start_time.elapsed() < duration {
+        thread::sleep(SAMPLE_INTERVAL);
+        let status = commands.fetch_status()?;
+        let increases = status.compute_increases(&before).into_iter();
+        let replaced_sizes = increases.filter(|(name, _)| {
+            name.starts_with("received_bytes_") && name.ends_with("replacement")
+        });
+        samples.push(RepairSample {
+            elapsed_ms: start_time.elapsed().as_millis() as u64,
+            degraded_group_count: status.degraded_group_count,
+            replaced_megabytes: replaced_sizes.map(|(_, bytes)| bytes).sum::<u64>() / 1_000_000,
+        });
+    }
+    Ok(samples)
+}
