@@ -11,6 +11,8 @@ use qblock_protocol::{
 };
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::invariants::assert_valid_update;
+
 /// A process that is further behind than this many revisions gets its update from a full scan.
 const RECENT_UPDATE_COUNT: usize = 256;
 /// Covers 16,383 nodes, a million groups and 268 million revisions.
@@ -131,6 +133,8 @@ impl IndexedState {
     }
 
     pub(super) fn publish_deletion(&mut self, volume_id: VolumeId) {
+        let clone = self.iter_clones(volume_id).next();
+        assert!(clone.is_none(), "volume_id={volume_id} is deleted and has clone={clone:?}");
         self.unindex_volume(volume_id);
         let mut value = DeletedVolumes::default();
         value.insert(volume_id);
@@ -153,6 +157,7 @@ impl IndexedState {
         if update.is_empty() {
             return;
         }
+        assert_valid_update(&self.cluster, &update);
         update.base_revision = self.cluster.revision();
         update.revision = self.get_next_revision();
         if self.recent_updates.len() == RECENT_UPDATE_COUNT {

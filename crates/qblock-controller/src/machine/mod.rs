@@ -7,6 +7,7 @@ mod command;
 mod flatten;
 mod group;
 mod indexed_state;
+mod invariants;
 mod node;
 mod open_volumes;
 mod pool;

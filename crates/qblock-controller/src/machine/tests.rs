@@ -2,14 +2,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, Attach, HoldScope, NodeDescription, RegisterNode, Setting,
-    VolumeCommand,
+    AdminCommand, Administer, Attach, HoldScope, NodeDescription, PoolCommand, RegisterNode,
+    ReportOpenVolumes, Setting, VolumeCommand,
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{
     AttachEpoch, GroupEpoch, GroupId, Holder, Incarnation, Member, NodeId, VolumeId,
 };
 
+use super::version_1::AdminRequestV1;
 use super::{AdminRequest, Command, StateMachine, StateMachineV1};
 use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value};
 
@@ -23,6 +24,7 @@ fn create_commands() -> Vec<Command> {
             request: RegisterNode { request_id: 1, replaces: None, description },
         }
     });
+    let session = Holder { name: "e".into(), session_id: 9 };
     let change_volume = |command| AdminCommand::Volume { name: "v".into(), command };
     let admin_commands = [
         AdminCommand::CreateVolume {
@@ -40,6 +42,22 @@ fn create_commands() -> Vec<Command> {
         }),
         change_volume(VolumeCommand::Transfer { gateway_name: "h".into() }),
         AdminCommand::ChangeSetting(Setting::HighWater(0.9)),
+        AdminCommand::Pool {
+            name: "p".into(),
+            command: PoolCommand::Create { quota_bytes: 1 << 20 },
+        },
+        change_volume(VolumeCommand::Set {
+            max_iops: Some(5),
+            max_bandwidth: None,
+            pool: Some(Some("p".into())),
+        }),
+        AdminCommand::Volume {
+            name: "w".into(),
+            command: VolumeCommand::CreateTemporarySnapshot {
+                snapshot_name: "t".into(),
+                owner: session.clone(),
+            },
+        },
         AdminCommand::CreateHold {
             scope: HoldScope::Rack("a".into()),
             duration: Duration::from_secs(60),
@@ -68,6 +86,13 @@ fn create_commands() -> Vec<Command> {
             expected_epoch: AttachEpoch::new(epoch),
         })
     }));
+    let report =
+        ReportOpenVolumes { holder: session, sequence: 1, volume_ids: [VolumeId::new(2)].into() };
+    commands.extend([
+        Command::SetOpenVolumes { report, is_gateway: true },
+        Command::SetPoolUsage(vec![("p".into(), 2 << 20)]),
+        Command::SetGatewayPresence { name: "g".into(), is_present: true },
+    ]);
     let member = Member { node_id: NodeId::new(1), incarnation: Incarnation::new(1) };
     commands
         .push(Command::RecordWitnesses(vec![Witness { member, position: LogPosition::default() }]));
@@ -115,6 +140,27 @@ fn reaches_migrated_snapshot_by_replaying_log_of_format_version_1() {
 }
 
 #[test]
+fn replays_forced_revert_of_format_version_1_without_fence_step_or_lock() {
+    let mut machine = apply_commands(create_commands());
+    let previous = machine.state().find_volume("v").unwrap().clone();
+    let revision = machine.cluster().revision();
+    let command = VolumeCommand::Revert { snapshot_name: "s".into(), is_forced: true };
+    let command = AdminCommand::Volume { name: "v".into(), command };
+    let request =
+        AdminRequestV1 { request_id: 99, command, unix_seconds: 0, silent_attachment: None };
+
+    machine.apply_command(Command::AdministerV1(request)).unwrap();
+
+    let volume = machine.state().find_volume("v").unwrap();
+    assert_eq!(
+        (volume.revision, volume.attach_epoch),
+        (revision.next(), previous.attach_epoch.next())
+    );
+    assert_eq!(volume.head_layer_id, previous.head_layer_id.next());
+    assert_eq!(volume.locked_gateways, BTreeSet::new());
+}
+
+#[test]
 fn rebuilds_indexes_from_snapshot() {
     let machine = apply_commands(create_commands());
 
@@ -123,6 +169,6 @@ fn rebuilds_indexes_from_snapshot() {
     let state = decoded.state();
     let clones = state.iter_clones(state.find_volume("v").unwrap().volume_id);
     assert_eq!(Vec::from_iter(clones.map(|clone| &clone.name)), ["w"]);
-    assert_eq!((state.catalog_entry_count(), state.get_group_count(NodeId::new(1))), (4, 1));
+    assert_eq!((state.catalog_entry_count(), state.get_group_count(NodeId::new(1))), (5, 1));
     assert_eq!(encode_value(&decoded), encode_value(&machine));
 }

@@ -55,10 +55,10 @@ impl From<StateMachineV1> for StateMachine {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AdminRequestV1 {
-    request_id: u64,
-    command: AdminCommand,
-    unix_seconds: u64,
-    silent_attachment: Option<(VolumeId, AttachEpoch)>,
+    pub request_id: u64,
+    pub command: AdminCommand,
+    pub unix_seconds: u64,
+    pub silent_attachment: Option<(VolumeId, AttachEpoch)>,
 }
 
 impl StateMachine {
