@@ -20,6 +20,8 @@ use crate::volume_state::VolumeState;
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
 const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// No holder reaches this sequence. Two flattens can share a version, but write the same content.
+const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
 pub(crate) struct Attachment {
     pub epoch: AttachEpoch,
@@ -77,6 +79,17 @@ impl VolumeState {
     /// Returns the attachment, unless the cached state shows that it has ended.
     pub fn get_attachment(&self) -> Option<Rc<Attachment>> {
         self.attachment.latest.borrow().clone().filter(|latest| self.is_epoch_current(latest.epoch))
+    }
+
+    /// Returns the epoch and versions with which a flatten writes to layer 0 beside the holder. This
+    /// state must belong to no session.
+    pub fn get_copy_attachment(&self, epoch: AttachEpoch) -> Rc<Attachment> {
+        let mut latest = self.attachment.latest.borrow_mut();
+        latest.take_if(|attachment| attachment.epoch != epoch);
+        Rc::clone(latest.get_or_insert_with(|| {
+            let last_sequence = Cell::new(FIRST_COPY_SEQUENCE);
+            Rc::new(Attachment { epoch, layer_id: LayerId::ZERO, has_parent: true, last_sequence })
+        }))
     }
 
     pub fn is_epoch_current(&self, attach_epoch: AttachEpoch) -> bool {
@@ -270,14 +283,19 @@ impl VolumeState {
         Detach { volume_id: self.volume_id, holder, attach_epoch, is_clean }
     }
 
+    /// Waits briefly for the third members of the earlier writes, and for their commit marks.
+    pub async fn flush_replicas(&self) {
+        let replicas = self.pending_replicas.wait_for_earlier_operations();
+        timeout(CLOSE_FLUSH_TIMEOUT, replicas).await.ok();
+        timeout(CLOSE_FLUSH_TIMEOUT, self.context.cluster.flush_commit_marks()).await.ok();
+    }
+
     /// Finishes the earlier writes on all members and detaches, so that the process can exit
     /// without leaving repair work. A failure only makes the next holder's takeover unclean.
     pub async fn flush_and_detach(&self, mode: DetachMode) {
         self.pending_requests.wait_for_earlier_operations().await;
         let Some(attach_epoch) = self.get_held_epoch() else { return };
-        let replicas = self.pending_replicas.wait_for_earlier_operations();
-        timeout(CLOSE_FLUSH_TIMEOUT, replicas).await.ok();
-        timeout(CLOSE_FLUSH_TIMEOUT, self.context.cluster.flush_commit_marks()).await.ok();
+        self.flush_replicas().await;
         if let Err(error) = self.end_attachment(attach_epoch, mode).await {
             tracing::warn!(volume = self.name, %attach_epoch, %error, "detach failed");
         }

@@ -114,6 +114,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn context(&self) -> &Rc<ClientContext> {
+        &self.session.context
+    }
+
     pub(crate) async fn report_open_volumes(&self) {
         self.session.report_open_volumes().await;
     }

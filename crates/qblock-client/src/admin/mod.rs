@@ -3,6 +3,7 @@
 mod availability;
 mod capacity;
 mod copies;
+mod flatten;
 mod forecast;
 mod fsck;
 mod health;
@@ -42,6 +43,7 @@ pub use self::rebuild::{AffectedVolume, LostGroup, RebuildError, RebuildReport};
 use self::snapshot_usage::RetainedBytesCache;
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
+use crate::VolumeError;
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -50,6 +52,8 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 pub enum AdminError {
     #[error(transparent)]
     Refused(#[from] ControlError),
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
     #[error("{0}; pass a directory with a valid admin certificate as --cluster")]
     PermissionDenied(Refusal),
     #[error(

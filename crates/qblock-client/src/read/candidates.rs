@@ -5,7 +5,6 @@
 //! two members omit it after raising their absence floors.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter;
 use std::ops::Range;
 
 use futures::StreamExt;
@@ -64,10 +63,16 @@ impl Reader<'_> {
         stripe_indexes: Range<u32>,
     ) -> Result<Candidates, QuorumError> {
         // A volume that does not exist ends the chain, and its own listing reports the error.
-        let readers = iter::successors(Some(self), |reader| reader.get_parent_reader().ok()?);
-        let listings = readers.map(|reader| reader.list_volume(stripe_indexes.clone(), None));
+        let listings = loop {
+            let list_volume = |reader: Self| reader.list_volume(stripe_indexes.clone(), None);
+            match try_join_all(self.iter_chain().map(list_volume)).await {
+                Err(QuorumError::NotFound(volume_id))
+                    if self.has_lost_ancestor(volume_id).await => {}
+                result => break result?,
+            }
+        };
         let mut union = Candidates { block_masks: BTreeMap::new(), end_index: stripe_indexes.end };
-        for Candidates { block_masks, end_index } in try_join_all(listings).await? {
+        for Candidates { block_masks, end_index } in listings {
             union.merge(block_masks, end_index);
         }
         Ok(union)

@@ -1,9 +1,11 @@
 //! Fall-through of a clone's absent blocks to its parent snapshot.
 
 use std::cell::Cell;
+use std::iter;
 use std::pin::pin;
 
 use futures::future::{Either, LocalBoxFuture, maybe_done, select};
+use qblock_protocol::VolumeId;
 use qblock_quorum::{QuorumError, ReadTarget};
 use smallvec::SmallVec;
 
@@ -30,10 +32,39 @@ impl<'a> Reader<'a> {
         requests: &'a [BlockRequest],
     ) -> LocalBoxFuture<'a, Result<StripeData, QuorumError>> {
         if requests.len() == 1 && self.is_parent_expected.is_some_and(Cell::get) {
-            Box::pin(self.read_concurrently(parent, requests))
+            Box::pin(self.repeat_if_flattened(self.read_concurrently(parent, requests), requests))
         } else {
-            Box::pin(self.read_sequentially(parent, requests))
+            Box::pin(self.repeat_if_flattened(self.read_sequentially(parent, requests), requests))
         }
+    }
+
+    /// A flatten can end, and the parent be deleted, between the reads of the clone and its parent.
+    async fn repeat_if_flattened(
+        self,
+        read: impl Future<Output = Result<StripeData, QuorumError>>,
+        requests: &[BlockRequest],
+    ) -> Result<StripeData, QuorumError> {
+        match read.await {
+            Err(QuorumError::NotFound(volume_id)) if self.has_lost_ancestor(volume_id).await => {
+                Box::pin(self.read_chain(requests)).await
+            }
+            result => result,
+        }
+    }
+
+    /// Returns whether `ancestor_id`, which a read has not found, is no longer among the ancestors.
+    pub(super) async fn has_lost_ancestor(self, ancestor_id: VolumeId) -> bool {
+        let is_in_chain = || self.iter_chain().any(|reader| reader.volume_id == ancestor_id);
+        if ancestor_id != self.volume_id && is_in_chain() {
+            // A node's refusal carries the deletion without the flatten that preceded it.
+            Box::pin(self.context.cluster.refresh_state()).await.ok();
+        }
+        !is_in_chain()
+    }
+
+    /// Iterates over this reader and those of its ancestors, up to the first that is unknown.
+    pub(super) fn iter_chain(self) -> impl Iterator<Item = Self> {
+        iter::successors(Some(self), |reader| reader.get_parent_reader().ok()?)
     }
 
     /// Reads one block from the clone and its parent at once, which saves a round trip if it is

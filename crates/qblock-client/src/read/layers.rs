@@ -136,8 +136,14 @@ impl Reader<'_> {
             }
             _ => PayloadSource::Member(None),
         };
-        // Every read of a snapshot follows its seal, so one confirmation is final.
-        let confirmed_record = plan.expected_record.filter(|_| self.target != ReadTarget::Head);
+        // Every read of a snapshot follows its seal, so one confirmation is final. Only a flatten
+        // replaces an absent record.
+        let is_flattened =
+            || self.context.get_volume(self.volume_id).is_ok_and(|volume| volume.is_flattened);
+        let confirmed_record = plan.expected_record.filter(|(_, record)| {
+            self.target != ReadTarget::Head
+                && !(record.kind == RecordKind::Absent && is_flattened())
+        });
         BlockRead { block_index, plan, confirmed_record, source }
     }
 

@@ -2,6 +2,7 @@
 
 use qblock_protocol::message::block::{BlockError, CommitMark, Proposal};
 use qblock_protocol::{Content, REPLICA_COUNT, RecordKind};
+use qblock_quorum::QuorumError;
 
 use super::credits::Fullness;
 use super::plan::BlockWrite;
@@ -90,6 +91,12 @@ impl Round {
     /// sequence, which is above every round of an earlier one.
     pub fn restart_accepts(&mut self, attachment: &Attachment) -> Result<(), VolumeError> {
         self.record_commits();
+        // A record in a higher layer has hidden a block that a flatten copies. That is permanent.
+        if let Some((error @ QuorumError::Refused { source: BlockError::Unreachable, .. }, _)) =
+            self.find_error()
+        {
+            return Err(error.into());
+        }
         let blocks = self.iter_blocks().filter(|&(index, _)| !self.has_quorum(index));
         let blocks = blocks.map(|(index, block)| {
             let mut block = block.clone();

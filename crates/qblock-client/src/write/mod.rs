@@ -7,6 +7,7 @@ mod commit;
 mod credits;
 mod discard;
 mod edit;
+mod flatten;
 mod flow;
 mod indeterminate;
 mod node_space;

@@ -7,18 +7,20 @@ use super::{CommandResult, Output, StateMachine};
 use crate::validation::ensure_argument;
 
 impl StateMachine {
+    /// The new attach epoch outranks every ballot of an earlier, interrupted flatten.
     pub(super) fn begin_flatten(
         &mut self,
         mut volume: VolumeEntry,
         context: &CommandContext,
     ) -> CommandResult {
-        if volume.parent.is_none() || volume.head_layer_id > LayerId::ZERO {
+        if volume.parent.is_none() {
             return Ok(Output::Volume(volume.volume_id));
         }
         if let Some(obstacle) = context.find_seal_obstacle(&volume) {
             return Ok(obstacle);
         }
-        self.start_layer(&mut volume);
+        volume.head_layer_id = volume.head_layer_id.max(LayerId::ZERO.next());
+        self.raise_attach_epoch(&mut volume);
         Ok(self.publish_volume(volume))
     }
 

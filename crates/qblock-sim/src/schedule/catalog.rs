@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::VolumeEntry;
+use futures::future::join3;
 use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{Parent, VolumeEntry};
 use rand::seq::{IndexedRandom, IteratorRandom};
+use tokio::time::{sleep, timeout};
 
 use super::{Driver, FaultKind};
 
+const MAX_INTERRUPTED_DURATION: Duration = Duration::from_millis(100);
 const MAX_UNLOCK_DELAY: Duration = Duration::from_millis(200);
 
 impl Driver {
@@ -74,6 +77,33 @@ impl Driver {
             _ => return Some(()),
         })
         .await
+    }
+
+    pub(super) async fn flatten_clone(&self) -> Option<()> {
+        let find_clone = || self.list_volumes().into_iter().rfind(|volume| volume.parent.is_some());
+        if find_clone().is_none() || self.draw_bool(0.3) {
+            self.change_catalog(FaultKind::Clone).await?;
+            self.run_burst().await;
+        }
+        let clone = find_clone()?;
+        let run_flatten =
+            async || self.cluster.flatten_volume(&self.generate_name("flatten"), &clone.name).await;
+        let interrupted_flatten = async {
+            if self.draw_bool(0.5) {
+                let _ = timeout(self.draw_duration(MAX_INTERRUPTED_DURATION), run_flatten()).await;
+            }
+        };
+        let flatten_and_delete = async {
+            sleep(self.draw_duration(MAX_INTERRUPTED_DURATION)).await;
+            run_flatten().await.ok()?;
+            let Parent { volume_id, layer_id } = clone.parent?;
+            let parent = self.cluster.borrow_state().get_volume(volume_id)?.clone();
+            let snapshot =
+                parent.snapshots.iter().find(|snapshot| snapshot.layer_id == layer_id)?;
+            let command = VolumeCommand::DeleteSnapshot { snapshot_name: snapshot.name.clone() };
+            self.cluster.administer_volume(&parent.name, command).await.ok()
+        };
+        join3(flatten_and_delete, interrupted_flatten, self.run_burst()).await.0
     }
 
     /// Runs a command that can lock gateways, and unlocks them soon afterwards.

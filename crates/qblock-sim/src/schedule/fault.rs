@@ -131,6 +131,7 @@ impl Driver {
                     cluster.add_node(self.pick_item(&self.schedule.options.node_slot_counts));
                 }
             }
+            FaultKind::Flatten => _ = self.flatten_clone().await,
             FaultKind::Snapshot
             | FaultKind::SnapshotDeletion
             | FaultKind::Revert

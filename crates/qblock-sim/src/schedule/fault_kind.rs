@@ -46,6 +46,8 @@ pub enum FaultKind {
     SnapshotDeletion,
     Revert,
     Clone,
+    /// One or two commands flatten a clone under load, and its parent snapshot is then deleted.
+    Flatten,
     /// The volume's name is then used again.
     VolumeDeletion,
 }
@@ -72,6 +74,7 @@ impl FaultKind {
                 | Self::Snapshot
                 | Self::SnapshotDeletion
                 | Self::Clone
+                | Self::Flatten
         )
     }
 }

@@ -154,20 +154,21 @@ fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
     Cluster::run(options, async |cluster| {
         let network = cluster.network();
         cluster.create_volume("disk", false).await.unwrap();
-        let value = cluster.write("gateway-0", "disk", 0..16).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
-        sleep(Duration::from_secs(1)).await;
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
         network.add_rule(RuleAction::Drop, |message| {
             message.is_from("gateway-0")
                 && message.is_request::<Accept>()
                 && !message.is_to("node-2")
         });
-        timeout(Duration::from_millis(50), cluster.write("gateway-0", "disk", 0..16))
+        timeout(Duration::from_millis(100), cluster.write("gateway-0", "disk", 16..32))
             .await
             .unwrap_err();
+        let required_slots = cluster.get_node("node-2").unwrap().store().get_usage().required_slots;
+        assert_eq!(required_slots, 2);
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-2");
-        assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
+        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
 
         cluster.start_process("node-2");
         network.add_rule(RuleAction::Drop, |message: &Message| {
@@ -175,7 +176,7 @@ fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
         });
         sleep(Duration::from_secs(10)).await;
 
-        assert_eq!(cluster.read("gateway-1", "disk", 0..1).await.unwrap(), [value]);
+        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
     });
 }
 

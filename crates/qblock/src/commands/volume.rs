@@ -1,7 +1,8 @@
 //! `qblock volume`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Subcommand};
+use qblock_client::ClientConfig;
 use qblock_client::admin::Admin;
 use qblock_protocol::message::control::{AdminCommand, OpenVolumes, VolumeCommand};
 use qblock_protocol::{
@@ -12,7 +13,9 @@ use serde::Serialize;
 use super::GlobalOptions;
 use super::snapshot::SnapshotName;
 use super::usage::{UsageArguments, print_usage};
-use crate::image::{ExportOptions, ImportOptions, export_volume, import_volume};
+use crate::image::{
+    ExportOptions, ImportOptions, create_progress_bar, export_volume, import_volume,
+};
 use crate::output::{format_fields, format_list, format_table};
 use crate::units::{format_size, parse_name, parse_size};
 
@@ -91,6 +94,11 @@ pub enum Command {
         #[arg(long, value_parser = parse_name)]
         pool: Option<String>,
     },
+    /// Copy a clone's inherited blocks while it is in use, so that its parent can be deleted
+    Flatten {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
     /// Create a volume from a raw image
     Import(ImportOptions),
     /// Write a volume or snapshot to a sparse raw image
@@ -167,6 +175,7 @@ impl Command {
                 admin.run_command_in_pool(command, pool).await?;
                 format!("Created volume {new_name:?} as a clone of {source}.")
             }
+            Self::Flatten { name } => flatten_volume(&admin, &name).await?,
             Self::Import(import_options) => import_volume(&admin, import_options).await?,
             Self::Export(export_options) => match export_volume(&admin, export_options).await? {
                 Some(confirmation) => confirmation,
@@ -193,6 +202,23 @@ impl Command {
         };
         options.output.print_confirmation(confirmation)
     }
+}
+
+/// Returns the confirmation for the user.
+async fn flatten_volume(admin: &Admin, name: &str) -> Result<String> {
+    let progress = create_progress_bar(Some(admin.fetch_volume(name).await?.size_bytes))?;
+    let config =
+        ClientConfig { name: "flatten".into(), block_cache_bytes: 0, ..ClientConfig::default() };
+    let result = admin.flatten_volume(name, config, |offset| progress.set_position(offset)).await;
+    progress.finish_and_clear();
+    let describe_failure =
+        || format!("cannot flatten volume {name:?}; run the command again to resume");
+    Ok(match result.with_context(describe_failure)? {
+        Some(copied_bytes) => {
+            format!("Flattened volume {name:?}; copied {}.", format_size(copied_bytes))
+        }
+        None => format!("Volume {name:?} has no parent."),
+    })
 }
 
 /// Returns a sentence, with a leading space, on the locks that the cached entry has.

@@ -33,7 +33,7 @@ fn is_standard_stream(path: &Path) -> bool {
 }
 
 /// The bar is drawn only if standard error is a terminal.
-fn create_progress_bar(size_bytes: Option<u64>) -> Result<ProgressBar> {
+pub fn create_progress_bar(size_bytes: Option<u64>) -> Result<ProgressBar> {
     let (bar, template) = match size_bytes {
         Some(size_bytes) => {
             (ProgressBar::new(size_bytes), "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec} {eta}")

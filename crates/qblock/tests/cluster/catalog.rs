@@ -1,11 +1,15 @@
-//! Open volumes, locks, sizes, usage, pools and the log of administrative changes, through NBD and the commands.
+//! Open volumes, locks, sizes, usage, pools, flatten and the log of administrative changes, through NBD and the commands.
 
 use std::fs;
+use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
 
 use qblock::launcher::Signal;
+use rustix::process::{Pid, kill_process};
 use serde_json::json;
 
-use crate::support::{MIB, TestCluster, generate_data, wait_until};
+use crate::support::{MIB, TestCluster, VerifiedVolume, generate_data, wait_until};
 
 #[test]
 fn protects_volume_of_reading_guest_and_locks_its_gateway_across_restart() {
@@ -184,4 +188,76 @@ fn names_cause_of_each_refused_pool_limit_and_rename_value() {
     }
     cluster.run("volume set clone --no-pool");
     cluster.run("pool delete office");
+}
+
+#[test]
+fn loses_nothing_in_flatten_under_load_while_command_gateway_and_node_are_killed() {
+    let cluster = TestCluster::start("--nodes 4 --quota 512MiB");
+    let mut volume = VerifiedVolume::create(&cluster, "golden", 128).into_clone("desk");
+    // This snapshot inherits every block, however many the load overwrites.
+    cluster.run("snapshot create desk@start");
+    let is_copied = |block_index: usize| {
+        let version =
+            cluster.run_json(&format!("block locate desk@start {block_index}"))["version"].take();
+        version != cluster.run_json(&format!("block locate golden@base {block_index}"))["version"]
+    };
+    // The command is paused while it is observed, so that it cannot finish before the fault.
+    let start_flatten = |block_index| {
+        let flatten = cluster.start_service("volume flatten desk");
+        let process_id = Pid::from_child(&flatten.0);
+        let run_briefly = || {
+            kill_process(process_id, Signal::CONT).unwrap();
+            sleep(Duration::from_millis(20));
+            kill_process(process_id, Signal::STOP).unwrap();
+            is_copied(block_index)
+        };
+        wait_until(run_briefly, |&is_copied| is_copied);
+        assert_eq!(cluster.run_json("volume info desk")["parent"], "golden@base");
+        (flatten, process_id)
+    };
+
+    volume.run_load(|_| drop(start_flatten(0)));
+    cluster.assert_fails("volume delete golden --yes", "flattened");
+    volume.run_load(|load| {
+        let (_flatten, process_id) = start_flatten(512);
+        load.expect_disconnect();
+        cluster.kill_process("gateway-0");
+        kill_process(process_id, Signal::CONT).unwrap();
+    });
+    cluster.start_process("gateway-0");
+    volume.verify_content();
+    volume.run_load(|load| {
+        let (mut flatten, process_id) = start_flatten(1024);
+        cluster.kill_process("node-0");
+        kill_process(process_id, Signal::CONT).unwrap();
+        assert!(flatten.0.wait().unwrap().success());
+        load.wait_for_writes(MIB);
+    });
+
+    cluster.run("volume export golden@base expected");
+    cluster.run("volume delete golden --yes");
+    cluster.start_process("node-0");
+    volume.verify_content();
+    let expected = fs::read(cluster.resolve_path("expected")).unwrap();
+    cluster.open_volume(0, "desk@start").assert_content(0, &expected);
+    cluster.wait_until_replicated();
+}
+
+#[test]
+fn deletes_snapshot_of_killed_export() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let volume = cluster.create_volume("disk", "16MiB");
+    volume.write_all(0, &generate_data(1, 8 * MIB));
+    let list_snapshots = || cluster.run_json("volume info disk")["snapshots"].take();
+    // Nothing reads the pipe, so the export cannot finish.
+    let mut export =
+        cluster.create_command("volume export disk -").stdout(Stdio::piped()).spawn().unwrap();
+    wait_until(list_snapshots, |snapshots| *snapshots != json!([]));
+
+    export.kill().unwrap();
+    export.wait().unwrap();
+
+    wait_until(list_snapshots, |snapshots| *snapshots == json!([]));
+    volume.disconnect();
+    cluster.run("volume delete disk --yes");
 }

@@ -80,6 +80,13 @@ impl<'a> VerifiedVolume<'a> {
         Self { cluster, name, ranges: ranges.collect() }
     }
 
+    /// Continues with a clone of the volume's new snapshot `base`.
+    pub fn into_clone(self, name: &'a str) -> Self {
+        self.cluster.run(&format!("snapshot create {}@base", self.name));
+        self.cluster.run(&format!("volume clone {}@base {name}", self.name));
+        Self { name, ..self }
+    }
+
     /// Runs `action` under load. Panics if a request fails or a read returns other data.
     pub fn run_load(&mut self, action: impl FnOnce(&LoadProgress)) {
         let progress = &LoadProgress::default();

@@ -1,0 +1,94 @@
+//! What a pool at its quota refuses, and what it still permits.
+
+use std::time::Duration;
+
+use qblock_client::admin::AdminError;
+use qblock_client::{ErrorKind, VolumeError};
+use qblock_protocol::message::control::{AdminCommand, PoolCommand, VolumeCommand};
+use qblock_sim::Cluster;
+use tokio::time::sleep;
+
+use crate::support::{
+    BLOCK, PAGE, STRIPE, assert_content, create_clone, create_snapshot, generate_data,
+    get_error_kind, run_on_three_nodes, write_data,
+};
+
+/// Covers a heartbeat, the leader's tick and a poll.
+const ENFORCEMENT_DELAY: Duration = Duration::from_secs(3);
+
+async fn change_pool(cluster: &Cluster, command: PoolCommand) {
+    cluster.administer(AdminCommand::Pool { name: "pool".into(), command }).await.unwrap();
+}
+
+async fn move_to_new_pool(cluster: &Cluster, name: &str, quota_bytes: u64) {
+    change_pool(cluster, PoolCommand::Create { quota_bytes }).await;
+    let pool = Some(Some("pool".into()));
+    let command = VolumeCommand::Set { max_iops: None, max_bandwidth: None, pool };
+    cluster.administer_volume(name, command).await.unwrap();
+    sleep(ENFORCEMENT_DELAY).await;
+}
+
+#[test]
+fn refuses_only_writes_that_add_blocks_to_full_pool() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, STRIPE, 1).await;
+        create_snapshot(cluster, "disk", "base").await;
+        write_data(&volume, 0, BLOCK, 2).await;
+        move_to_new_pool(cluster, "disk", STRIPE / 2).await;
+
+        for offset in [BLOCK, STRIPE] {
+            let result = volume.write(offset, generate_data(3, PAGE)).await;
+            assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace), "offset={offset}");
+        }
+        write_data(&volume, 0, BLOCK, 4).await;
+        volume.discard(2 * BLOCK, BLOCK + PAGE).await.unwrap();
+        let deletion = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
+        cluster.administer_volume("disk", deletion).await.unwrap();
+        sleep(ENFORCEMENT_DELAY).await;
+
+        write_data(&volume, BLOCK, PAGE, 5).await;
+        volume.write(STRIPE, generate_data(6, PAGE)).await.unwrap_err();
+    });
+}
+
+#[test]
+fn keeps_pool_full_while_node_is_down_and_leader_changes() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, STRIPE, 1).await;
+        move_to_new_pool(cluster, "disk", STRIPE).await;
+
+        cluster.kill_process("node-0");
+        cluster.controller_log().rotate_leader();
+        sleep(Duration::from_secs(10)).await;
+
+        let result = volume.write(STRIPE, generate_data(2, PAGE)).await;
+        assert!(
+            matches!(result, Err(VolumeError::PoolFull { used_bytes: STRIPE, .. })),
+            "result={result:?}"
+        );
+    });
+}
+
+#[test]
+fn resumes_flatten_after_quota_is_raised() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let mut data = write_data(&volume, 0, STRIPE, 1).await.to_vec();
+        create_clone(cluster, "disk", "clone").await;
+        let clone = client.open_volume("clone").await.unwrap();
+        data[..BLOCK as usize].copy_from_slice(&write_data(&clone, 0, BLOCK, 2).await);
+        move_to_new_pool(cluster, "clone", BLOCK).await;
+        let result = cluster.flatten_volume("flatten-0", "clone").await;
+        assert!(
+            matches!(result, Err(AdminError::Volume(VolumeError::PoolFull { .. }))),
+            "result={result:?}"
+        );
+
+        change_pool(cluster, PoolCommand::SetQuota { quota_bytes: 0 }).await;
+
+        assert_eq!(
+            cluster.flatten_volume("flatten-1", "clone").await.unwrap(),
+            Some(STRIPE - BLOCK)
+        );
+        assert_content(&clone, 0, &data).await;
+    });
+}
