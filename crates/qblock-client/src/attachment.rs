@@ -20,7 +20,7 @@ use crate::volume_state::VolumeState;
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
 const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
-/// No holder reaches this sequence. Two flattens can share a version, but write the same content.
+/// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
 pub(crate) struct Attachment {
@@ -32,6 +32,15 @@ pub(crate) struct Attachment {
 }
 
 impl Attachment {
+    /// Returns the means by which one attempt of a flatten writes to layer 0, beside the holder.
+    ///
+    /// All copies in one epoch get the same version, as they have the same content. With versions of
+    /// their own, one of two flattens could replace a committed version by a lower one.
+    pub fn for_copy(epoch: AttachEpoch) -> Self {
+        let last_sequence = Cell::new(FIRST_COPY_SEQUENCE);
+        Self { epoch, layer_id: LayerId::ZERO, has_parent: true, last_sequence }
+    }
+
     pub fn allocate_version(&self) -> Version {
         self.last_sequence.update(|sequence| sequence + 1);
         Version { attach_epoch: self.epoch, sequence: self.last_sequence.get() }
@@ -79,17 +88,6 @@ impl VolumeState {
     /// Returns the attachment, unless the cached state shows that it has ended.
     pub fn get_attachment(&self) -> Option<Rc<Attachment>> {
         self.attachment.latest.borrow().clone().filter(|latest| self.is_epoch_current(latest.epoch))
-    }
-
-    /// Returns the epoch and versions with which a flatten writes to layer 0 beside the holder. This
-    /// state must belong to no session.
-    pub fn get_copy_attachment(&self, epoch: AttachEpoch) -> Rc<Attachment> {
-        let mut latest = self.attachment.latest.borrow_mut();
-        latest.take_if(|attachment| attachment.epoch != epoch);
-        Rc::clone(latest.get_or_insert_with(|| {
-            let last_sequence = Cell::new(FIRST_COPY_SEQUENCE);
-            Rc::new(Attachment { epoch, layer_id: LayerId::ZERO, has_parent: true, last_sequence })
-        }))
     }
 
     pub fn is_epoch_current(&self, attach_epoch: AttachEpoch) -> bool {

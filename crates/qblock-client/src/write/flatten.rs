@@ -35,7 +35,7 @@ impl VolumeState {
         let copied_count = Cell::new(0);
         let plan_write = async |_| {
             let entry = self.context.get_volume(self.volume_id)?;
-            let attachment = self.get_copy_attachment(entry.attach_epoch);
+            let attachment = Rc::new(Attachment::for_copy(entry.attach_epoch));
             let blocks = self.plan_copies(&entry, &attachment, block_indexes).await;
             // A snapshot that was taken meanwhile can inherit a block that the head no longer does.
             self.check_attachment(&attachment)?;
