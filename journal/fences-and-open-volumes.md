@@ -64,8 +64,6 @@ depend on a clock. So each read through a gateway that is not the holder first h
 alive, and concurrent reads share the call. The holder's reads and snapshot reads pay nothing, and a holder that has closed
 the volume releases it at the first such read.
 
-@FOREIGN@
-
 ## A healthy writer fenced by a snapshot
 
 It was seen once, after the leader was isolated in one direction. Reading the code gave two causes. Each has a test that
