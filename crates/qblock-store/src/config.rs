@@ -20,6 +20,8 @@ pub struct StoreConfig {
     pub seed: u64,
     /// Length of a new store's log: a multiple of 4 KiB, at least 256 KiB.
     pub log_bytes: u64,
+    /// Free slots that the log may borrow. Their patches are also in memory, and a start reads them.
+    pub max_borrowed_slots: u32,
     /// Length of each of a new store's two journal snapshot areas: a multiple of 4 KiB.
     pub snapshot_area_bytes: u64,
     /// Minimum size of the overwrite share and of the write-back share of the recovery reserve.
@@ -31,8 +33,6 @@ pub struct StoreConfig {
     pub preallocated_rows: u32,
     /// Length of a key's chain of pending versions at which only resolution is still accepted.
     pub max_pending_versions: usize,
-    /// Memory for staged content.
-    pub max_staged_bytes: u64,
     /// Memory for record table pages.
     pub table_cache_bytes: u64,
     /// Memory for recently read payload.
@@ -55,6 +55,7 @@ impl StoreConfig {
             quota_bytes,
             seed,
             log_bytes,
+            max_borrowed_slots: ((quota_bytes / 8).min(256 * MIB) / BLOCK_BYTES as u64) as u32,
             snapshot_area_bytes: (quota_bytes / 4096).min(64 * MIB).max(small_area_bytes) / MIB
                 * MIB,
             reserve_share_slots: 32,
@@ -62,7 +63,6 @@ impl StoreConfig {
             // 128 MiB, of which each partner can fill a third with the keys of 16 GiB.
             preallocated_rows: 3 << 18,
             max_pending_versions: 16,
-            max_staged_bytes: 256 * MIB,
             table_cache_bytes: (quota_bytes / 256).min(32 * MIB),
             payload_cache_bytes: (quota_bytes / 8).min(256 * MIB),
             lazy_sync_delay: Duration::from_secs(1),
@@ -79,6 +79,7 @@ impl StoreConfig {
     ) -> Self {
         let config = Self {
             log_bytes: 256 * KIB,
+            max_borrowed_slots: 0,
             snapshot_area_bytes: 64 * KIB,
             reserve_share_slots: 4,
             growth_step_slots: 8,

@@ -18,6 +18,7 @@ mod store;
 
 pub use config::StoreConfig;
 pub use copy::{CopyClass, DropCandidate, DropEvidence};
+pub use engine::WrittenBlocks;
 #[cfg(feature = "synthetic")]
 pub use engine::synthetic::{SyntheticCopy, write_synthetic_copies};
 pub use error::{DropError, JournalError, OpenError, ReadError, StoreFailed, WriteError};
@@ -25,6 +26,6 @@ pub use format::{DATA_FILE_NAME, DISK_FORMAT_VERSION, SUPERBLOCK_AREA_BYTES, TAB
 pub use report::{
     DropCounts, EntryCounts, LogSequence, Recovery, RecoveryOutcome, SpaceUsage, StoreCounters,
 };
-pub use reservation::{Reservation, SpaceClass, StagedContent};
+pub use reservation::{Reservation, SpaceClass};
 pub use scope::{DIGEST_BUCKET_COUNT, Scope, compute_bucket_index};
 pub use store::{AcceptKind, Store};

@@ -1,10 +1,8 @@
-//! Reserved slots and staged content, both released by `Drop`.
+//! Reserved slots, which are released by `Drop`.
 
 use std::cell::Cell;
 use std::mem;
 use std::rc::Rc;
-
-use qblock_protocol::Content;
 
 /// Purpose of a reservation, which selects its limit on required and reserved slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +43,6 @@ pub(crate) struct ReservationTotals {
     pub missed_overwrite_slots: Cell<u32>,
     /// Slots that are admitted, but whose reservation still waits for them to become free.
     pub waiting_slots: Cell<u32>,
-    pub staged_bytes: Cell<u64>,
     pub abandoned_count: Cell<u64>,
 }
 
@@ -121,43 +118,5 @@ impl WaitingSlots {
 impl Drop for WaitingSlots {
     fn drop(&mut self) {
         self.totals.waiting_slots.update(|total| total - self.slot_count);
-    }
-}
-
-/// Content that is held in memory with its reservation until the accept. Dropping it counts the
-/// content as abandoned.
-#[derive(Debug)]
-pub struct StagedContent {
-    totals: Rc<ReservationTotals>,
-    content_bytes: u64,
-    parts: Option<(Content, Reservation)>,
-}
-
-impl StagedContent {
-    /// Returns `None` if the total of staged bytes would exceed `limit_bytes`.
-    pub(crate) fn new(
-        totals: &Rc<ReservationTotals>,
-        limit_bytes: u64,
-        content: Content,
-        reservation: Reservation,
-    ) -> Option<Self> {
-        let content_bytes = (size_of::<Self>() + content.count_page_bytes()) as u64;
-        let staged_bytes = totals.staged_bytes.get() + content_bytes;
-        (staged_bytes <= limit_bytes).then(|| {
-            totals.staged_bytes.set(staged_bytes);
-            Self { totals: Rc::clone(totals), content_bytes, parts: Some((content, reservation)) }
-        })
-    }
-
-    /// Returns the arguments for [`Store::accept`](crate::Store::accept).
-    pub fn into_parts(mut self) -> (Content, Reservation) {
-        self.parts.take().expect("only into_parts takes the parts")
-    }
-}
-
-impl Drop for StagedContent {
-    fn drop(&mut self) {
-        self.totals.staged_bytes.update(|total| total - self.content_bytes);
-        self.totals.abandoned_count.update(|count| count + u64::from(self.parts.is_some()));
     }
 }

@@ -7,7 +7,7 @@ use qblock_protocol::message::block::{
     VoteResult, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
-use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError};
+use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -76,7 +76,7 @@ struct Acceptance<'a> {
 
 /// Waits for log space and slots first, then checks the header and accepts all proposals in one
 /// step. A request that is refused as a whole has therefore changed no record. With credits and
-/// log space, the only wait that suspends it is the one for the sync.
+/// log space, it is suspended only for its whole blocks and for the sync.
 pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
     let node = &*session.node;
     let Accept { header, admission, mode, credits, mut proposals } = request;
@@ -85,7 +85,11 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let (_, mut credit_slots) =
         session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
     let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(node, proposal)).sum();
-    node.log.queue_for_space(proposals.len() * (1 + MUTATIONS_PER_COMMIT), data_bytes).await;
+    let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
+    node.log.queue_for_space(mutation_count, data_bytes).await;
+    if node.store.wait_for_suspended_keys(proposals.iter().map(|proposal| proposal.key)).await {
+        node.log.wait_for_space(mutation_count, data_bytes).await;
+    }
     node.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
     // These marks can free the slots that the proposals need.
     for proposal in &proposals {
@@ -106,13 +110,13 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         patch_bytes += count_patch_bytes(node, proposal);
     }
     drop(credit_slots);
+    let written_blocks = write_blocks_ahead(node, &proposals, &spaces).await;
     node.log.wait_for_space(proposals.len(), patch_bytes).await;
 
     let volume = node.voter.check_header(header)?;
     let kind = acceptance.select_kind(&proposals);
     let is_whole_block = |proposal: &&Proposal| matches!(proposal.content, Content::Block(_));
     let block_count = proposals.iter().filter(is_whole_block).count();
-    node.store.prefer_consecutive_slots(block_count);
     let (mut sequence, mut written_bytes) = (LogSequence::default(), 0);
     let mut results = BlockResults::with_capacity(proposals.len());
     for (proposal, space) in proposals.iter().zip(spaces) {
@@ -122,7 +126,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
             written_bytes += proposal.content.count_page_bytes();
         }));
     }
-    drop(proposals);
+    drop((proposals, written_blocks));
     count_refusals(node, &results);
     if results.iter().any(Result::is_ok) {
         node.activity.record_write(header.volume_id, written_bytes);
@@ -141,6 +145,21 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     Ok(vote)
 }
 
+/// Makes the whole blocks that have a slot durable, so that other requests' syncs do not wait for them.
+async fn write_blocks_ahead(
+    replica: &Replica,
+    proposals: &[Proposal],
+    spaces: &[Result<BlockSpace, BlockError>],
+) -> WrittenBlocks {
+    let blocks = proposals.iter().zip(spaces).filter_map(|(proposal, space)| {
+        let Content::Block(block) = &proposal.content else { return None };
+        let has_slot = space.as_ref().is_ok_and(BlockSpace::has_slot);
+        (has_slot && lacks_payload(&replica.store, proposal)).then_some(block)
+    });
+    let keys = proposals.iter().map(|proposal| proposal.key);
+    replica.store.write_blocks_ahead(&SmallVec::<[_; 4]>::from_iter(blocks), keys).await
+}
+
 pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     let node = &session.node;
     for witness in request.witnesses {
@@ -150,6 +169,9 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     }
     for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
         node.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        if node.store.wait_for_suspended_keys(marks.iter().map(|mark| mark.key)).await {
+            node.log.wait_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        }
         for mark in marks {
             node.admission.settle_rows(mark);
             if node.entries.apply_commit_mark(mark.key, mark.ballot)

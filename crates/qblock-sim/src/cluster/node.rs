@@ -96,7 +96,8 @@ impl Cluster {
     }
 
     fn create_node_config(&self, host: &Host) -> NodeConfig {
-        let store = self.create_store_config(host.slot_count);
+        let max_borrowed_slots = [0, 12, 48][self.options.seed as usize % 3];
+        let store = StoreConfig { max_borrowed_slots, ..self.create_store_config(host.slot_count) };
         let description = NodeDescription {
             address: format_address(&host.name),
             host: host.name.to_string(),

@@ -4,12 +4,15 @@
 //! Only proven entries reach the slots and the table, so recovery never discards a frame whose
 //! effects are already there.
 
+use std::ops::Range;
 use std::rc::Rc;
+use std::slice;
 
 use futures::future::{try_join, try_join_all, try_join3};
 use qblock_disk::{AlignedBuffer, Durability};
 use qblock_protocol::PAGE_BYTES;
 use tokio::task::yield_now;
+use tokio::time::Instant;
 
 use super::Engine;
 use super::files::group_adjacent_extents;
@@ -24,8 +27,34 @@ impl Engine {
                 self.signals.compactor.notified().await;
             }
             let _guard = self.compaction_lock.lock().await;
-            self.compact_log().await?;
+            if let Some(extent) = self.update_state(|state| state.borrow_slots(Instant::now())) {
+                self.extend_log(extent).await?;
+            } else if !self.return_slots().await? {
+                self.compact_log().await?;
+            }
+            self.signals.progress.notify_waiters();
         }
+    }
+
+    async fn extend_log(&self, extent: Range<u64>) -> Result<(), StoreFailed> {
+        let result = self.files.format_log_extents(slice::from_ref(&extent)).await;
+        self.check_io("log formatting", result)?;
+        let mut extents = self.state().log.extents().clone();
+        self.state.borrow_mut().counters.prewritten_bytes += extent.end - extent.start;
+        extents.push_extent(extent);
+        self.update_superblock(|superblock| superblock.log_extents = extents.clone()).await?;
+        self.update_state(|state| state.log.set_extents(extents));
+        Ok(())
+    }
+
+    /// Returns `false` if the log's free space has no slots that it must return.
+    async fn return_slots(&self) -> Result<bool, StoreFailed> {
+        let previous = self.state().log.extents().clone();
+        let Some(extents) = self.update_state(State::start_slot_return) else { return Ok(false) };
+        self.update_superblock(|superblock| superblock.log_extents = extents.clone()).await?;
+        self.update_state(|state| state.complete_slot_return(&previous, extents));
+        self.signals.log_writer.notify_one();
+        Ok(true)
     }
 
     async fn compact_log(&self) -> Result<(), StoreFailed> {
@@ -42,9 +71,7 @@ impl Engine {
         let syncs = async { self.check_io("compaction sync", syncs.await) };
         try_join(syncs, self.wait_until_durable(sequence)).await?;
         self.wait_until(|state| state.log.is_written_before(tail)).await?;
-        self.truncate_log(tail).await?;
-        self.signals.progress.notify_waiters();
-        Ok(())
+        self.truncate_log(tail).await
     }
 
     async fn truncate_log(&self, tail: LogBoundary) -> Result<(), StoreFailed> {

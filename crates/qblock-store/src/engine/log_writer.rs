@@ -6,7 +6,7 @@ use std::{io, mem};
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use qblock_disk::{AlignedBuffer, MAX_DURABLE_WRITES};
+use qblock_disk::AlignedBuffer;
 use qblock_protocol::PAGE_BYTES;
 use tokio::time::{Instant, sleep};
 
@@ -14,9 +14,10 @@ use super::Engine;
 use super::files::count_extent_bytes;
 use crate::StoreFailed;
 use crate::format::FrameHeader;
-use crate::state::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame};
+use crate::state::{Attachments, SealedFrame};
 
-const MAX_WRITES_PER_FRAME: usize = MAX_DURABLE_WRITES / MAX_CONCURRENT_FRAMES;
+/// More writes than this share one sync instead of being durable each.
+pub(super) const MAX_WRITES_PER_FRAME: usize = 2;
 
 impl Engine {
     pub(super) async fn run_log_writer(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -26,7 +27,7 @@ impl Engine {
         // The entry for which the timer runs. Later frames usually prove it before the timer expires.
         let mut timed_sequence = None;
         loop {
-            let frame = self.state.borrow_mut().log.seal_frame();
+            let frame = self.state.borrow_mut().log.seal_frame(Instant::now());
             frames_in_flight.extend(frame.map(|frame| self.write_frame(frame)));
             timed_sequence.take_if(|sequence| !self.state().log.needs_proof(*sequence));
             let last_sequence = self.state().log.get_last_sequence();

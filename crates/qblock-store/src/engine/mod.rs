@@ -1,5 +1,6 @@
 //! The I/O of a store: its background tasks, and the waits of foreground callers.
 
+mod block_writer;
 mod compactor;
 mod files;
 mod log_writer;
@@ -31,6 +32,7 @@ use crate::format::{SlotIndex, Superblock};
 use crate::reservation::WaitingSlots;
 use crate::state::{State, estimate_log_bytes};
 use crate::{LogSequence, Reservation, SpaceClass, StoreConfig, StoreFailed, WriteError};
+pub use block_writer::WrittenBlocks;
 use files::Files;
 pub(crate) use open::open_engine;
 
@@ -45,12 +47,16 @@ const MAX_RESERVATION_BATCH: u32 = 16;
 #[derive(Default)]
 struct Signals {
     log_writer: Notify,
+    block_writer: Notify,
     compactor: Notify,
     grower: Notify,
     shrinker: Notify,
     table_shrinker: Notify,
     recounter: Notify,
     row_restorer: Notify,
+    /// Wakes the callers that wait for a batch of blocks.
+    blocks_written: Notify,
+    keys_resumed: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
     progress: Notify,
 }
@@ -89,6 +95,7 @@ impl Engine {
     fn spawn_tasks(self: &Rc<Self>) -> JoinSet<Result<(), StoreFailed>> {
         let mut tasks = JoinSet::new();
         tasks.spawn_local(Rc::clone(self).run_log_writer());
+        tasks.spawn_local(Rc::clone(self).run_block_writer());
         tasks.spawn_local(Rc::clone(self).run_compactor());
         tasks.spawn_local(Rc::clone(self).run_grower());
         tasks.spawn_local(Rc::clone(self).run_shrinker());
@@ -153,7 +160,7 @@ impl Engine {
                 is_counted = true;
                 state.counters.log_wait_count += 1;
             }
-            state.request_rows(row_count) && has_log_space
+            state.request_rows(row_count) && has_log_space && state.has_free_slots(mutation_count)
         })
         .await
     }

@@ -22,7 +22,7 @@ pub(crate) use frame_scanner::{FrameScanner, LogEnd};
 pub use layout::SUPERBLOCK_AREA_BYTES;
 pub(crate) use layout::{DIRECTORY_BYTES, Layout, RowIndex, SlotIndex};
 pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLocation};
-pub(crate) use log_extents::LogExtents;
+pub(crate) use log_extents::{LogExtents, MAX_LOG_EXTENTS};
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};
 pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTORS_PER_MAP_PAGE};
 pub(crate) use sector::create_empty_sectors;

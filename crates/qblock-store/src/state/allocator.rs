@@ -10,6 +10,11 @@ const CHUNK_WORDS: usize = 16;
 const CHUNK_BITS: u32 = CHUNK_WORDS as u32 * WORD_BITS;
 /// Chunks that one search for a run examines at most.
 const MAX_SEARCHED_CHUNKS: usize = 4;
+/// Indexes below the capacity that a search for a high run examines.
+const MAX_HIGH_INDEXES: u32 = 1 << 16;
+/// A run starts at most this far above the number of used indexes, so that the high ones stay
+/// consecutive for the log.
+const MAX_RUN_DISTANCE: u32 = 256;
 
 #[derive(Default)]
 pub(crate) struct Allocator {
@@ -20,7 +25,9 @@ pub(crate) struct Allocator {
     /// Index of the chunk in which the last search for a run ended.
     search_chunk: u32,
     capacity: u32,
+    /// Set bits, without the `lent_count` indexes that the log has borrowed.
     used_count: u32,
+    lent_count: u32,
 }
 
 impl Allocator {
@@ -47,8 +54,46 @@ impl Allocator {
         word.is_some_and(|word| word >> (index % WORD_BITS) & 1 != 0)
     }
 
+    /// Includes the lent indexes.
     pub fn count_free(&self) -> u32 {
         self.capacity - self.used_count
+    }
+
+    pub fn lent_count(&self) -> u32 {
+        self.lent_count
+    }
+
+    /// Returns the number of indexes that can be allocated at once.
+    pub fn count_unlent_free(&self) -> u32 {
+        self.count_free() - self.lent_count
+    }
+
+    /// Withholds `index` from allocation until [`Self::take_back`], unless it is already taken.
+    pub fn lend(&mut self, index: u32) {
+        if self.mark_used(index) {
+            (self.used_count, self.lent_count) = (self.used_count - 1, self.lent_count + 1);
+        }
+    }
+
+    pub fn take_back(&mut self, index: u32) {
+        (self.used_count, self.lent_count) = (self.used_count + 1, self.lent_count - 1);
+        self.free(index);
+    }
+
+    /// Returns the highest `length` consecutive free indexes, or else the longest such run, that a
+    /// bounded search finds.
+    pub fn find_high_free_run(&self, length: u32) -> Range<u32> {
+        let (mut longest, mut end) = (0..0, self.capacity);
+        for index in (self.capacity.saturating_sub(MAX_HIGH_INDEXES)..self.capacity).rev() {
+            if longest.len() as u32 >= length {
+                break;
+            } else if self.is_used(index) {
+                end = index;
+            } else if end - index > longest.len() as u32 {
+                longest = index..end;
+            }
+        }
+        longest
     }
 
     /// Returns the smallest capacity that contains every used index.
@@ -77,8 +122,11 @@ impl Allocator {
 
     /// Returns `length` consecutive free indexes, if a bounded next-fit search finds them.
     pub fn find_free_run(&mut self, length: u32) -> Option<Range<u32>> {
+        let end = self.capacity.min(self.used_count + self.lent_count + MAX_RUN_DISTANCE);
         let (later, earlier) = (
-            self.open_chunks.range(self.search_chunk..),
+            self.open_chunks
+                .range(self.search_chunk..)
+                .take_while(|&index| index * CHUNK_BITS < end),
             self.open_chunks.range(..self.search_chunk),
         );
         let mut word_indexes = (later.chain(earlier).take(MAX_SEARCHED_CHUNKS))
@@ -88,7 +136,7 @@ impl Allocator {
             let free_bits = !self.words[word_index];
             let start_bits = (1..length).fold(free_bits, |bits, _| bits & bits >> 1);
             let start = word_index as u32 * WORD_BITS + start_bits.trailing_zeros();
-            (start_bits != 0 && start + length <= self.capacity).then_some(start..start + length)
+            (start_bits != 0 && start + length <= end).then_some(start..start + length)
         })
     }
 

@@ -3,7 +3,7 @@
 //! Only what depends on that part is written. A page that is patched again in the meantime depends
 //! on the newer patch, so a frequently written page never reaches its slot.
 
-use qblock_protocol::{PAGE_BYTES, Pages};
+use qblock_protocol::{PAGE_BYTES, PAGES_PER_BLOCK, PageMask, Pages};
 
 use super::overlay::ResidentEntry;
 use super::{State, estimate_log_bytes};
@@ -39,6 +39,7 @@ impl State {
     pub fn is_compaction_due(&self) -> bool {
         !self.log.has_space(self.get_max_grant_bytes())
             || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
+            || self.count_excess_lent_slots() > 0
     }
 
     /// Returns how many writes compaction starts together. They delay the frames behind them in the
@@ -50,7 +51,8 @@ impl State {
         let headroom = f64::min(
             self.log.count_available_bytes() as f64 / self.get_max_grant_bytes() as f64,
             spare_rows as f64 / (2 * row_budget) as f64,
-        );
+        )
+        .min(self.compute_slot_headroom());
         let write_count = MIN_BATCH_WRITES as f64 / headroom.powi(2);
         (write_count as usize).clamp(MIN_BATCH_WRITES, MAX_BATCH_WRITES)
     }
@@ -66,8 +68,8 @@ impl State {
         // A pass has a fixed cost in syncs, so one that starts late truncates more.
         let shortage_bytes =
             self.get_max_grant_bytes().saturating_sub(self.log.count_available_bytes());
-        let truncation_bytes =
-            (self.log.log_bytes() / 8 + shortage_bytes).max(MIN_TRUNCATION_BYTES);
+        let step_bytes = (self.log.log_bytes() / 8).max(self.log.capacity_bytes() / 32);
+        let truncation_bytes = (step_bytes + shortage_bytes).max(MIN_TRUNCATION_BYTES);
         let tail = self.log.find_boundary(self.log.get_tail().position + truncation_bytes);
         let expiring: Vec<&ResidentEntry> = (self.log.overlay.resident.values())
             .filter(|resident| resident.position < tail.position)
@@ -87,33 +89,44 @@ impl State {
         tail
     }
 
-    /// Returns the next committed pages that are logged before `tail`, and advances `cursor`.
+    /// Returns the next committed pages that are logged before `tail`, and advances `cursor`. Later
+    /// pages that adjoin them are included, because they need no request of their own.
     pub fn plan_patch_writes(
         &self,
         tail: LogBoundary,
         cursor: &mut Option<RowIndex>,
     ) -> Option<Vec<PatchWrite>> {
         let mut slots = self.log.overlay.slots.range((*cursor)?..);
-        let writes = (slots.by_ref().take(BATCH_SCAN_COUNT))
-            .flat_map(|(&row_index, slot)| {
-                let expiring = slot.fragments.iter().filter(|old| old.position < tail.position);
-                expiring.map(move |fragment| PatchWrite {
-                    row_index,
-                    slot_index: slot.slot_index,
-                    pages: fragment.pages.select_pages(fragment.current),
-                    sequence: fragment.sequence,
-                })
-            })
-            .collect();
+        let mut writes = Vec::new();
+        for (&row_index, slot) in slots.by_ref().take(BATCH_SCAN_COUNT) {
+            if slot.get_oldest_position() >= tail.position {
+                continue;
+            }
+            let collect_pages = |before_position| {
+                let fragments = slot.fragments.iter().filter(|old| old.position < before_position);
+                fragments.fold(PageMask::EMPTY, |mask, fragment| mask | fragment.current)
+            };
+            let selection = extend_runs(collect_pages(tail.position), collect_pages(u64::MAX));
+            let fragments = slot.fragments.iter();
+            let selected = fragments.filter(|fragment| !(fragment.current & selection).is_empty());
+            writes.extend(selected.map(|fragment| PatchWrite {
+                row_index,
+                slot_index: slot.slot_index,
+                pages: fragment.pages.select_pages(fragment.current & selection),
+                sequence: fragment.sequence,
+            }));
+        }
         *cursor = slots.next().map(|(&row_index, _)| row_index);
         Some(writes)
     }
 
     pub fn complete_patch_write(&mut self, write: &PatchWrite) {
         self.counters.patch_written_bytes += write.pages.data().len() as u64;
-        self.log
-            .overlay
-            .retain_fragments(write.row_index, |other| other.sequence != write.sequence);
+        self.log.overlay.remove_pages(
+            write.row_index,
+            write.pages.mask(),
+            write.sequence..=write.sequence,
+        );
     }
 
     /// Returns the next table pages to write, and advances `cursor`. Rows that depend on the log
@@ -188,7 +201,7 @@ impl State {
             && self.log.has_space(estimate_log_bytes(row_count, 0))
     }
 
-    fn get_max_grant_bytes(&self) -> u64 {
+    pub(super) fn get_max_grant_bytes(&self) -> u64 {
         self.log.log_bytes() / 4
     }
 
@@ -196,4 +209,12 @@ impl State {
     fn get_dirty_row_budget(&self) -> usize {
         (self.log.log_bytes() / 1024).min(32 << 10) as usize
     }
+}
+
+/// Returns the runs of consecutive pages in `available` that contain a page of `selection`.
+fn extend_runs(selection: PageMask, available: PageMask) -> PageMask {
+    let add_neighbors = |bits: u16| (bits | bits << 1 | bits >> 1) & available.to_bits();
+    PageMask::from_bits(
+        (1..PAGES_PER_BLOCK).fold(selection.to_bits(), |bits, _| add_neighbors(bits)),
+    )
 }

@@ -4,10 +4,13 @@
 use std::rc::Rc;
 
 use qblock_protocol::{Ballot, BlockKey, BlockState, PageMask, Pages};
+use smallvec::SmallVec;
 
 use super::State;
 use super::drop::DropReason;
-use crate::format::{Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex};
+use crate::format::{
+    Checksums, LogEntry, PendingPayload, PendingVersion, RowHeader, RowIndex, SlotIndex,
+};
 use crate::index::{CopyKey, Entry};
 use crate::{Reservation, WriteError};
 
@@ -53,20 +56,41 @@ impl State {
         Ok(Edit { copy_key, old: None, new, successor: None })
     }
 
-    /// Has `block` written to a reserved slot before the open frame. The caller must then apply an
-    /// edit that refers to the result.
+    /// Queues the writes of `blocks`, for each of which the caller has reserved a slot, and returns
+    /// their slots. A single block is left to its frame while no other one is being written.
+    pub fn start_block_writes(&mut self, blocks: &[&Pages]) -> SmallVec<[SlotIndex; 4]> {
+        if blocks.len() == 1
+            && self.log.unwritten_blocks.is_empty()
+            && !self.slots.has_block_writes()
+        {
+            return SmallVec::new();
+        }
+        if blocks.len() > 1 && !self.is_above_quota() {
+            self.slots.prefer_consecutive_slots(blocks.len() as u32);
+        }
+        blocks.iter().map_while(|block| self.slots.queue_block_write(block)).collect()
+    }
+
+    /// Has `block` written to a reserved slot before the open frame, unless it is durable in one. The
+    /// caller must then apply an edit that refers to the result.
     pub(super) fn store_block(
         &mut self,
         key: BlockKey,
         block: &Pages,
         reservation: &mut Reservation,
     ) -> Result<PendingPayload, WriteError> {
-        if reservation.split_off(1).slot_count() == 0 {
+        if reservation.slot_count() == 0 {
             return Err(WriteError::NotReserved { key });
         }
-        let slot_index = self.slots.allocate_slot().expect("reserved slots are free");
+        let slot_index = self.slots.take_written_slot(block).or_else(|| {
+            self.slots
+                .allocate_slot()
+                .inspect(|&slot_index| self.log.attach_block(slot_index, block))
+        });
+        // The log has borrowed the reserved slot, or an abandoned write to it has not ended.
+        let slot_index = slot_index.ok_or(WriteError::Busy { resource: "free slots" })?;
+        drop(reservation.split_off(1));
         let checksums = Checksums::from_pages(PageMask::ALL, block);
-        self.log.attach_block(slot_index, block);
         Ok(PendingPayload::Slot { slot_index, checksums, is_damaged: false })
     }
 

@@ -46,11 +46,14 @@ impl StateLoader {
         for row_index in cleared_rows.iter().chain(overlay.rows.keys()) {
             logged_rows.mark_used(row_index.0);
         }
+        let mut slots = Allocator::new(superblock.slot_count);
+        let lent_indexes = superblock.log_extents.iter_slot_runs(superblock.layout).flatten();
+        lent_indexes.for_each(|index| slots.lend(index));
         Self {
             superblock: superblock.clone(),
             overlay,
             builder: IndexBuilder::new(superblock.group_count),
-            slots: Allocator::new(superblock.slot_count),
+            slots,
             rows: Allocator::new(superblock.row_count),
             map_sectors: Vec::new(),
             logged_rows,
@@ -155,6 +158,7 @@ impl StateLoader {
             slots: Slots::new(self.slots),
             rows: self.rows,
             dirty_segments,
+            loan: Default::default(),
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),
             damaged_table_pages: Default::default(),

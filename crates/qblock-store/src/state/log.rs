@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::{BlockIndex, BlockKey, PAGE_BYTES, Pages, VolumeId};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use super::overlay::Overlay;
 use crate::format::{
@@ -15,13 +17,12 @@ use crate::format::{
 use crate::{LogSequence, StoreFailed, WriteError};
 
 /// Frames that are written and synced at the same time. Entries accumulate while all are in flight.
-pub(crate) const MAX_CONCURRENT_FRAMES: usize = 4;
-/// From this mean size the disk is the limit, and fewer, larger frames use it better.
-const SATURATED_FRAME_BYTES: usize = 160 << 10;
-const MAX_SATURATED_FRAMES: usize = 2;
+pub(crate) const MAX_CONCURRENT_FRAMES: usize = 2;
+/// A frame does not overlap one that started less than this before. Each costs a write and a flush.
+const MIN_OVERLAP_DELAY: Duration = Duration::from_micros(500);
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
-const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
+const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 10) * PAGE_BYTES) as u64;
 /// Log space charged for one mutation, apart from patch pages and journal records.
 const MUTATION_BYTES: u64 = 512;
 /// Entries and payload at which a frame is written although nobody waits for it.
@@ -66,6 +67,8 @@ pub(crate) struct Log {
     extents: LogExtents,
     /// Total length of `extents`.
     capacity_bytes: u64,
+    /// No frame may extend beyond this position, from which the superblock has other `extents`.
+    max_end_position: u64,
     salt: u64,
     /// The start of every frame from the tail to the open frame. Never empty.
     boundaries: VecDeque<LogBoundary>,
@@ -74,8 +77,7 @@ pub(crate) struct Log {
     /// Blocks of the open frame and of frames in flight, from which reads are served.
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
     in_flight_count: usize,
-    /// Moving average of the size of a frame with its blocks.
-    mean_frame_bytes: usize,
+    last_seal_time: Option<Instant>,
     last_sequence: LogSequence,
     reportable_sequence: LogSequence,
     /// Last reportable mutation of each block, until it is durable.
@@ -99,13 +101,14 @@ impl Log {
             log_bytes: superblock.layout.log_bytes,
             extents: superblock.log_extents.clone(),
             capacity_bytes: superblock.log_extents.count_bytes(),
+            max_end_position: u64::MAX,
             salt: superblock.salt,
             boundaries,
             open_body: Vec::new(),
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
             in_flight_count: 0,
-            mean_frame_bytes: 0,
+            last_seal_time: None,
             last_sequence: sequence,
             reportable_sequence: sequence,
             block_sequences: FxHashMap::default(),
@@ -117,6 +120,15 @@ impl Log {
 
     pub fn log_bytes(&self) -> u64 {
         self.log_bytes
+    }
+
+    /// Returns the length of the log area and of the borrowed space.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    pub fn extents(&self) -> &LogExtents {
+        &self.extents
     }
 
     pub fn get_last_sequence(&self) -> LogSequence {
@@ -174,7 +186,27 @@ impl Log {
     /// Adopts `tail` and the `extents` that start there, both of which are durable.
     pub fn truncate(&mut self, tail: LogBoundary, extents: LogExtents) {
         while self.boundaries.pop_front_if(|first| first.position < tail.position).is_some() {}
+        self.set_extents(extents);
+    }
+
+    /// Adopts `extents`, which are durable and start at the tail.
+    pub fn set_extents(&mut self, extents: LogExtents) {
         (self.capacity_bytes, self.extents) = (extents.count_bytes(), extents);
+        self.max_end_position = u64::MAX;
+    }
+
+    /// Removes up to `max_bytes` of free space at or above `min_offset` of the data file. Returns the
+    /// new extents, if any changed. Frames that they move wait until [`Self::set_extents`].
+    pub fn remove_free_space(&mut self, max_bytes: u64, min_offset: u64) -> Option<LogExtents> {
+        let (tail, mut extents) = (self.get_tail().position, self.extents.clone());
+        let max_bytes = max_bytes - max_bytes % PAGE_BYTES as u64;
+        let unchanged_bytes =
+            extents.remove_bytes(self.get_head().position - tail, max_bytes, min_offset);
+        (extents != self.extents).then(|| {
+            self.set_extents(extents.clone());
+            self.max_end_position = tail + unchanged_bytes;
+            extents
+        })
     }
 
     /// Returns the length of the entries that still fit in the open frame.
@@ -242,31 +274,36 @@ impl Log {
     }
 
     /// Closes the open frame if it should be written now.
-    pub fn seal_frame(&mut self) -> Option<SealedFrame> {
+    pub fn seal_frame(&mut self, now: Instant) -> Option<SealedFrame> {
         let is_due = self.durability.requested > self.durability.submitted
             || self.open_body.len() + self.open_attachments.block_bytes >= MAX_LAZY_FRAME_BYTES
             || (self.proof.requested > self.proof.submitted
                 && self.proof.requested <= self.durability.completed);
-        let is_saturated = self.mean_frame_bytes >= SATURATED_FRAME_BYTES;
-        let load_limit = if is_saturated { MAX_SATURATED_FRAMES } else { MAX_CONCURRENT_FRAMES };
         // A snapshot overwrites the area that is current until all earlier frames are durable.
-        let frame_limit = if self.open_attachments.snapshot.is_some() { 1 } else { load_limit };
+        let can_overlap = self.open_attachments.snapshot.is_none()
+            && self.last_seal_time.is_none_or(|time| now >= time + MIN_OVERLAP_DELAY);
+        let frame_limit = if can_overlap { MAX_CONCURRENT_FRAMES } else { 1 };
         if !is_due || self.in_flight_count >= frame_limit || self.failure.is_some() {
             return None;
         }
-        self.copy_single_block();
+        if self.max_end_position == u64::MAX {
+            self.copy_single_block();
+        }
+        let stored_bytes = Frame::compute_stored_bytes(self.open_body.len()) as u64;
+        if self.get_head().position + stored_bytes > self.max_end_position {
+            return None;
+        }
         let LogBoundary { position, open_count, .. } = self.get_head();
         let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
         let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
         let frame = Frame::new(header, &self.open_body);
         let extents = self.encode_frame(&frame);
-        let frame_bytes = frame.stored_bytes + self.open_attachments.block_bytes;
         self.boundaries.push_back(frame.get_end());
         self.open_body.clear();
         self.durability.submitted = last_sequence;
         self.proof.submitted = proven_sequence;
         self.in_flight_count += 1;
-        self.mean_frame_bytes = (31 * self.mean_frame_bytes + frame_bytes) / 32;
+        self.last_seal_time = Some(now);
         Some(SealedFrame { header, extents, attachments: mem::take(&mut self.open_attachments) })
     }
 
@@ -276,12 +313,12 @@ impl Log {
         frame.encode(self.extents.locate_bytes(bytes), self.salt)
     }
 
-    /// Saves the open frame its second sync if it has one block and the disk is idle, by adding a
-    /// copy of the block. With more load, the additional bytes would cost more than the sync.
+    /// Saves the open frame its second sync if no other block is being written, by adding a copy
+    /// of its block. With more blocks, the additional bytes would cost more than the sync.
     fn copy_single_block(&mut self) {
         if let Attachments { blocks, snapshot: None, .. } = &self.open_attachments
             && let [(slot_index, block)] = &blocks[..]
-            && self.in_flight_count == 0
+            && self.unwritten_blocks.len() == 1
             && self.has_space(estimate_log_bytes(1, block.data().len()))
         {
             self.append(LogEntry::CopyBlock { slot_index: *slot_index, block: block.clone() });

@@ -8,6 +8,7 @@ mod edit;
 mod headroom;
 mod journal;
 mod loader;
+mod loan;
 mod log;
 mod mutation;
 mod overlay;
@@ -27,6 +28,7 @@ use allocator::Allocator;
 use cache::{PayloadCache, TableCache};
 pub(crate) use compaction::{PatchWrite, TablePageWrite};
 pub(crate) use loader::StateLoader;
+use loan::Loan;
 use log::Log;
 pub(crate) use log::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame, estimate_log_bytes};
 pub(crate) use overlay::Overlay;
@@ -41,6 +43,7 @@ pub(crate) struct State {
     salt: u64,
     pub index: Index,
     pub log: Log,
+    loan: Loan,
     pub slots: Slots,
     pub rows: Allocator,
     /// The segments whose map page differs from `rows`, with the position of the oldest frame that

@@ -3,7 +3,7 @@
 //! Appending and recovery both go through [`Overlay::apply_entry`], and nothing else reads the log.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use qblock_protocol::{BlockKey, PageMask, Pages, Version};
 
@@ -33,6 +33,26 @@ pub(crate) struct PatchFragment {
 pub(crate) struct DirtySlot {
     pub slot_index: SlotIndex,
     pub fragments: Vec<PatchFragment>,
+    /// Lowest position of the fragments. It is here so that compaction scans without loading them.
+    oldest_position: u64,
+}
+
+impl DirtySlot {
+    pub fn get_oldest_position(&self) -> u64 {
+        self.oldest_position
+    }
+
+    /// Removes `pages` from the fragments whose sequence is in `sequences`.
+    fn remove_pages(&mut self, pages: PageMask, sequences: RangeInclusive<LogSequence>) {
+        self.fragments.retain_mut(|fragment| {
+            if sequences.contains(&fragment.sequence) {
+                fragment.current = fragment.current & !pages;
+            }
+            !fragment.current.is_empty()
+        });
+        let positions = self.fragments.iter().map(|fragment| fragment.position);
+        self.oldest_position = positions.min().unwrap_or(u64::MAX);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,24 +160,32 @@ impl Overlay {
             && let LogEntry::PutPending { pending, .. } = &*resident.entry
             && let PendingPayload::Patch { changed, pages, .. } = &pending.payload
         {
-            let empty_slot = DirtySlot { slot_index, fragments: Vec::new() };
-            let fragments = &mut self.slots.entry(row_index).or_insert(empty_slot).fragments;
-            for fragment in fragments.iter_mut() {
-                fragment.current = fragment.current & !*changed;
-            }
+            let empty_slot = DirtySlot { slot_index, fragments: Vec::new(), oldest_position: 0 };
+            let slot = self.slots.entry(row_index).or_insert(empty_slot);
             let (current, position) = (pages.mask(), resident.position);
-            fragments.push(PatchFragment { current, pages: pages.clone(), position, sequence });
-            self.retain_fragments(row_index, |fragment| !fragment.current.is_empty());
+            slot.fragments.reserve_exact(1);
+            slot.fragments.push(PatchFragment {
+                current,
+                pages: pages.clone(),
+                position,
+                sequence,
+            });
+            slot.remove_pages(*changed, LogSequence(0)..=LogSequence(sequence.0 - 1));
+            if slot.fragments.is_empty() {
+                self.slots.remove(&row_index);
+            }
         }
     }
 
-    pub fn retain_fragments(
+    /// Removes `pages` from the row's fragments whose sequence is in `sequences`.
+    pub fn remove_pages(
         &mut self,
         row_index: RowIndex,
-        predicate: impl FnMut(&PatchFragment) -> bool,
+        pages: PageMask,
+        sequences: RangeInclusive<LogSequence>,
     ) {
         if let Some(slot) = self.slots.get_mut(&row_index) {
-            slot.fragments.retain(predicate);
+            slot.remove_pages(pages, sequences);
             if slot.fragments.is_empty() {
                 self.slots.remove(&row_index);
             }

@@ -1,9 +1,11 @@
 //! The life cycle of slots: free, used, released, and free again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::ptr;
 
-use rustc_hash::FxHashMap;
+use qblock_protocol::{BlockKey, Pages};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Allocator;
 use crate::LogSequence;
@@ -13,6 +15,12 @@ use crate::format::SlotIndex;
 struct Pin {
     operation_count: u32,
     is_released: bool,
+}
+
+struct UnrecordedBlock {
+    /// `None` if no mutation will follow.
+    block: Option<Pages>,
+    is_durable: bool,
 }
 
 /// A released slot becomes free when the log holds a proof that the release was synced, and no I/O
@@ -25,6 +33,14 @@ pub(crate) struct Slots {
     pins: FxHashMap<SlotIndex, Pin>,
     /// Slots that the next allocations take if they are still free.
     preferred_run: Range<u32>,
+    /// Blocks that were given a slot before their mutation.
+    unrecorded: BTreeMap<SlotIndex, UnrecordedBlock>,
+    /// Those of them whose write has not started.
+    pub queued_blocks: Vec<(SlotIndex, Pages)>,
+    /// Number of them that are not durable.
+    writing_count: usize,
+    /// The keys whose mutations wait for them.
+    pub suspended_keys: FxHashSet<BlockKey>,
 }
 
 impl Slots {
@@ -34,16 +50,71 @@ impl Slots {
             released: VecDeque::new(),
             pins: FxHashMap::default(),
             preferred_run: 0..0,
+            unrecorded: BTreeMap::new(),
+            queued_blocks: Vec::new(),
+            writing_count: 0,
+            suspended_keys: FxHashSet::default(),
         }
     }
 
-    pub fn prefer_consecutive_slots(&mut self, slot_count: u32) {
+    pub(super) fn prefer_consecutive_slots(&mut self, slot_count: u32) {
         self.preferred_run = self.allocator.find_free_run(slot_count).unwrap_or_default();
     }
 
     pub(super) fn allocate_slot(&mut self) -> Option<SlotIndex> {
         let preferred = self.preferred_run.find(|&index| self.allocator.mark_used(index));
         preferred.or_else(|| self.allocator.allocate()).map(SlotIndex)
+    }
+
+    /// Queues the write of `block` to a free slot, if there is one.
+    pub(super) fn queue_block_write(&mut self, block: &Pages) -> Option<SlotIndex> {
+        let slot_index = self.allocate_slot()?;
+        let unrecorded = UnrecordedBlock { block: Some(block.clone()), is_durable: false };
+        self.unrecorded.insert(slot_index, unrecorded);
+        self.queued_blocks.push((slot_index, block.clone()));
+        self.writing_count += 1;
+        Some(slot_index)
+    }
+
+    pub(super) fn has_block_writes(&self) -> bool {
+        self.writing_count > 0
+    }
+
+    pub fn is_being_written(&self, slot_index: SlotIndex) -> bool {
+        self.unrecorded.get(&slot_index).is_some_and(|unrecorded| !unrecorded.is_durable)
+    }
+
+    /// Returns whether the slot became free.
+    pub fn complete_block_write(&mut self, slot_index: SlotIndex) -> bool {
+        let unrecorded = self.unrecorded.get_mut(&slot_index).expect("the write was queued");
+        (unrecorded.is_durable, self.writing_count) = (true, self.writing_count - 1);
+        unrecorded.block.is_none() && self.free_unrecorded_slots(&[slot_index])
+    }
+
+    /// Returns a slot in which `block` is already durable, if there is one.
+    pub(super) fn take_written_slot(&mut self, block: &Pages) -> Option<SlotIndex> {
+        let is_same = |other: &Pages| {
+            ptr::eq(&other.data()[..], &block.data()[..]) && other.mask() == block.mask()
+        };
+        let (&slot_index, _) = (self.unrecorded.iter())
+            .find(|(_, other)| other.is_durable && other.block.as_ref().is_some_and(is_same))?;
+        self.unrecorded.remove(&slot_index);
+        Some(slot_index)
+    }
+
+    /// Frees those of `slot_indexes` that no mutation has taken, each once its write has ended.
+    /// Returns whether one became free.
+    pub fn free_unrecorded_slots(&mut self, slot_indexes: &[SlotIndex]) -> bool {
+        let used_count = self.allocator.used_count();
+        for slot_index in slot_indexes {
+            let Some(unrecorded) = self.unrecorded.get_mut(slot_index) else { continue };
+            unrecorded.block = None;
+            if unrecorded.is_durable {
+                self.unrecorded.remove(slot_index);
+                self.allocator.free(slot_index.0);
+            }
+        }
+        self.allocator.used_count() < used_count
     }
 
     pub(super) fn release_slot(&mut self, slot_index: SlotIndex, sequence: LogSequence) {

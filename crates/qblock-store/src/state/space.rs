@@ -2,12 +2,12 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{Content, Settings};
+use qblock_protocol::Settings;
 
 use super::State;
 use crate::format::Layout;
 use crate::reservation::ReservationTotals;
-use crate::{DropEvidence, Reservation, SpaceClass, SpaceUsage, StagedContent, WriteError};
+use crate::{DropEvidence, Reservation, SpaceClass, SpaceUsage, WriteError};
 
 /// Each share of the recovery reserve is at least this fraction of the capacity.
 const SLOTS_PER_SHARE_SLOT: u32 = 200;
@@ -107,13 +107,6 @@ impl State {
         }
     }
 
-    pub fn count_transient_slots(&self) -> u32 {
-        let totals = self.index.totals();
-        self.count_promised_slots() + totals.pending_slots + totals.discarded_slots
-            - self.count_used_overwrite_share()
-            + self.count_withheld_slots(SpaceClass::NewBlock)
-    }
-
     /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
     pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
         let excess_slots = self.count_excess_retained_slots();
@@ -167,15 +160,6 @@ impl State {
             return Err(WriteError::Busy { resource: "free slots" });
         }
         Ok(Reservation::new(&self.space.totals, class, slot_count))
-    }
-
-    pub fn stage(
-        &self,
-        content: Content,
-        reservation: Reservation,
-    ) -> Result<StagedContent, WriteError> {
-        StagedContent::new(&self.space.totals, self.config.max_staged_bytes, content, reservation)
-            .ok_or(WriteError::Busy { resource: "staged bytes" })
     }
 
     /// Gives the table the space of free slots if it needs that. A full-length data file then

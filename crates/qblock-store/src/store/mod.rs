@@ -94,9 +94,13 @@ impl Store {
         self.engine.flush().await
     }
 
-    /// Frees the payload cache and the thread's unused I/O buffers.
+    /// Frees the payload cache and the thread's unused I/O buffers, and starts to return the slots
+    /// that the log has borrowed, whose patches are also in memory.
     pub fn release_memory(&self) {
-        self.engine.update_state(|state| state.payload_cache.clear());
+        self.engine.update_state(|state| {
+            state.payload_cache.clear();
+            state.end_loan();
+        });
         release_unused_memory();
     }
 

@@ -115,6 +115,11 @@ impl Store {
         self.engine.state().index.list_entries(scope, after, limit)
     }
 
+    /// Returns the number of free slots that the log uses until something needs them.
+    pub fn count_borrowed_slots(&self) -> u32 {
+        self.engine.state().slots.allocator.lent_count()
+    }
+
     /// Returns the groups that have entries, required or surplus, in ascending order.
     pub fn list_group_ids(&self) -> Vec<GroupId> {
         self.engine.state().index.list_group_ids()

@@ -1,10 +1,10 @@
 //! Reserving and freeing space.
 
-use qblock_protocol::{BlockKey, Content, GroupId, Settings, VolumeId};
+use qblock_protocol::{BlockKey, GroupId, Settings, VolumeId};
 
 use crate::{
     DropCandidate, DropError, DropEvidence, LogSequence, Reservation, SpaceClass, SpaceUsage,
-    StagedContent, Store, WriteError,
+    Store, WriteError,
 };
 
 impl Store {
@@ -45,25 +45,6 @@ impl Store {
         self.engine.state().compute_write_limit(capacity_slots)
     }
 
-    /// Places the next `block_count` whole blocks in adjacent slots if it can, so that they share one
-    /// disk request. A data file that has to shrink keeps using its lowest slots.
-    pub fn prefer_consecutive_slots(&self, block_count: usize) {
-        if block_count > 1 && !self.engine.state().is_above_quota() {
-            self.engine
-                .update_state(|state| state.slots.prefer_consecutive_slots(block_count as u32));
-        }
-    }
-
-    /// Holds `content` and its reservation for a later accept. Gives `WriteError::Busy` at
-    /// `max_staged_bytes`.
-    pub fn stage(
-        &self,
-        content: Content,
-        reservation: Reservation,
-    ) -> Result<StagedContent, WriteError> {
-        self.engine.state().stage(content, reservation)
-    }
-
     /// Keeps `slot_count` slots free for write-back, also if the quota is lowered.
     pub fn set_retained_slots(&self, slot_count: u32) {
         self.engine.update_state(|state| state.space.retained_slots = slot_count);
@@ -95,11 +76,6 @@ impl Store {
     /// Returns the allocated rows that are free, and neither promised nor reserved.
     pub fn count_spare_rows(&self) -> u32 {
         self.engine.state().count_spare_rows()
-    }
-
-    /// Returns the slots that reservations and uncommitted overwrites withhold from new blocks.
-    pub fn count_transient_slots(&self) -> u32 {
-        self.engine.state().count_transient_slots()
     }
 
     /// Returns whether the table is about to gain rows, for which the data file may have to shrink.

@@ -1,9 +1,9 @@
 //! The guarded drop and the demotion order (R11, R12).
 
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, Content, Incarnation, LayerId, Member, NodeId, VolumeId,
+    Ballot, BlockKey, BlockState, Incarnation, LayerId, Member, NodeId, VolumeId,
 };
-use qblock_store::{DropError, DropEvidence, SpaceClass, Store};
+use qblock_store::{DropError, DropEvidence, Store};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -176,20 +176,5 @@ fn keeps_only_highest_cached_version_and_never_reports_it() {
         assert_eq!(read_block(&store, key, 3).await, Some(create_block(key, 3)));
         assert_eq!(read_block(&store, key, 1).await, None);
         assert_eq!((store.get_usage().cached_slots, store.get_state(key)), (1, None));
-    });
-}
-
-#[test]
-fn releases_and_counts_abandoned_staged_content() {
-    run_test(async {
-        let (store, _disk) = create_store(32).await;
-        let mut reservation = store.reserve(SpaceClass::NewBlock, 2).await.unwrap();
-        let abandoned = store.stage(Content::Omitted, reservation.split_off(1)).unwrap();
-        let _accepted = store.stage(Content::Omitted, reservation).unwrap().into_parts();
-
-        drop(abandoned);
-
-        assert_eq!(store.get_usage().reserved_slots, 1);
-        assert_eq!(store.get_counters().drops.abandoned, 1);
     });
 }

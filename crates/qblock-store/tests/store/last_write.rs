@@ -5,6 +5,7 @@ use std::time::Duration;
 use qblock_disk::MemoryDisk;
 use qblock_protocol::{BLOCK_BYTES, Content, PageMask, RecordKind};
 use qblock_store::{DATA_FILE_NAME, ReadError, RecoveryOutcome, SpaceClass, Store, WriteError};
+use tokio::time::sleep;
 
 use crate::support::{
     accept_content, create_block, create_config, create_key, create_patch, create_record,
@@ -65,7 +66,7 @@ fn finds_no_damage_after_power_loss_at_any_step_of_block_write() {
             let (disk, block_count) = (MemoryDisk::new(seed), 1 + seed as u32 % 2);
             let (store, _) = open_store(&disk, create_config(32)).await;
             drop(store.reserve(SpaceClass::NewBlock, 8).await.unwrap());
-            tokio::time::sleep(Duration::from_secs(5)).await;
+            sleep(Duration::from_secs(5)).await;
             disk.crash_after_operations(seed / 2 % 2);
             accept_blocks(&store, block_count).await.unwrap_err();
 
@@ -113,14 +114,15 @@ fn reports_damage_to_any_sector_of_last_frame() {
 fn formats_damaged_free_log_pages_before_log_reaches_them() {
     run_test(async {
         let (store, disk) = create_store(32).await;
+        sleep(Duration::from_secs(5)).await;
+        store.wait_until_durable(store.append_journal("record".into()).unwrap()).await.unwrap();
         let (_, frame) = disk.list_last_writes().pop().unwrap();
-        // The page directly after the last frame stays valid, and shows where the log ends.
+        // The page after the frame shows the first start where the log ends, and takes its frame.
         for page_index in 1..20 {
             disk.make_page_unreadable(DATA_FILE_NAME, frame.end + page_index * 4096);
         }
-        let (store, first) = restart_store(store, &disk).await;
-        store.wait_until_durable(store.append_journal("record".into()).unwrap()).await.unwrap();
 
+        let (store, first) = restart_store(store, &disk).await;
         let (_, second) = restart_store(store, &disk).await;
 
         assert_eq!([first.outcome, second.outcome], [RecoveryOutcome::Intact; 2]);
@@ -134,7 +136,8 @@ fn keeps_one_superblock_copy_if_power_loss_destroys_sectors_being_written() {
             let (store, disk) = create_store(32).await;
             write_block(&store, create_key(0), 1).await.unwrap();
             store.flush().await.unwrap();
-            tokio::time::sleep(Duration::from_secs(5)).await;
+            sleep(Duration::from_secs(5)).await;
+            disk.set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
             disk.crash_after_operations(operation_count);
             store.acknowledge_damage().await.ok();
             let interrupted_writes = disk.list_interrupted_writes();

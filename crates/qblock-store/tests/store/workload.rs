@@ -37,8 +37,9 @@ impl Workload {
     pub fn new(seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let key_count = *[2, 12, 60].choose(&mut rng).unwrap();
-        let mut config = create_config(rng.random_range(16..80));
+        let mut config = create_config(rng.random_range(16..120));
         config.payload_cache_bytes *= rng.random_range(0..8);
+        config.max_borrowed_slots = *[0, 12, 48].choose(&mut rng).unwrap();
         let (model, reads, contents) = Default::default();
         Self {
             rng,
