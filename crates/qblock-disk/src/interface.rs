@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use crate::AlignedBuffer;
 
 /// Upper bound of one file's [`Durability::Durable`] writes in flight. A further one can fail.
-pub const MAX_DURABLE_WRITES: usize = 16;
+pub const MAX_DURABLE_WRITES: usize = 20;
 
 /// Result of an operation that was already submitted. Dropping it does not cancel the operation.
 pub type IoFuture<T> = Pin<Box<dyn Future<Output = io::Result<T>>>>;

@@ -1,8 +1,8 @@
 //! Compaction: writes committed patches to their slots and rows to the table, syncs both, and then
 //! truncates the log.
 //!
-//! Only proven entries reach the slots and the table, so recovery never discards a frame whose
-//! effects are already there.
+//! Only proven entries reach the slots and the table, so recovery never writes a copied block over a
+//! later patch.
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -41,7 +41,7 @@ impl Engine {
                     let (header, attachments) = self.check_io("log write or sync", result)?;
                     let state = &mut *self.state.borrow_mut();
                     state.log.complete_frame(header, &attachments);
-                    state.slots.free_released_slots(header.proven_sequence);
+                    state.slots.free_released_slots(&state.log);
                     self.signals.progress.notify_waiters();
                 }
                 () = &mut lazy_sync_timer, if timed_sequence.is_some() => {

@@ -17,12 +17,12 @@ use crate::format::{
 use crate::{LogSequence, StoreFailed, WriteError};
 
 /// Frames that are written and synced at the same time. Entries accumulate while all are in flight.
-pub(crate) const MAX_CONCURRENT_FRAMES: usize = 2;
+pub(crate) const MAX_CONCURRENT_FRAMES: usize = 4;
 /// A frame does not overlap one that started less than this before. Each costs a write and a flush.
 const MIN_OVERLAP_DELAY: Duration = Duration::from_micros(500);
 /// Log space that mutations leave for padding and for the proofs of the last frames, of a
 /// compaction and of a recovery.
-const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 10) * PAGE_BYTES) as u64;
+const SLACK_BYTES: u64 = ((MAX_CONCURRENT_FRAMES + 8) * PAGE_BYTES) as u64;
 /// Log space charged for one mutation, apart from patch pages and journal records.
 const MUTATION_BYTES: u64 = 512;
 /// Entries and payload at which a frame is written although nobody waits for it.
@@ -76,6 +76,8 @@ pub(crate) struct Log {
     pub open_attachments: Attachments,
     /// Blocks of the open frame and of frames in flight, from which reads are served.
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
+    /// The slots that recovery would write again from their copy, with the sequence of that entry.
+    unproven_copies: VecDeque<(LogSequence, SlotIndex)>,
     in_flight_count: usize,
     last_seal_time: Option<Instant>,
     last_sequence: LogSequence,
@@ -107,6 +109,7 @@ impl Log {
             open_body: Vec::new(),
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
+            unproven_copies: VecDeque::new(),
             in_flight_count: 0,
             last_seal_time: None,
             last_sequence: sequence,
@@ -269,6 +272,12 @@ impl Log {
         self.proof.requested = self.proof.requested.max(sequence);
     }
 
+    /// Returns whether no recovery can refer to or write `slot_index`, whose release has `sequence`.
+    pub fn is_release_final(&self, sequence: LogSequence, slot_index: SlotIndex) -> bool {
+        sequence <= self.durability.completed
+            && self.unproven_copies.iter().all(|&(_, other)| other != slot_index)
+    }
+
     pub fn needs_proof(&self, sequence: LogSequence) -> bool {
         sequence > self.proof.submitted
     }
@@ -321,7 +330,9 @@ impl Log {
             && self.unwritten_blocks.len() == 1
             && self.has_space(estimate_log_bytes(1, block.data().len()))
         {
-            self.append(LogEntry::CopyBlock { slot_index: *slot_index, block: block.clone() });
+            let slot_index = *slot_index;
+            self.append(LogEntry::CopyBlock { slot_index, block: block.clone() });
+            self.unproven_copies.push_back((self.last_sequence, slot_index));
             self.open_attachments.are_copied = true;
         }
     }
@@ -331,6 +342,8 @@ impl Log {
         self.in_flight_count -= 1;
         self.durability.completed = header.last_sequence;
         self.proof.completed = header.proven_sequence;
+        while self.unproven_copies.pop_front_if(|copy| copy.0 <= header.proven_sequence).is_some() {
+        }
         for (slot_index, _) in &attachments.blocks {
             self.unwritten_blocks.remove(slot_index);
         }

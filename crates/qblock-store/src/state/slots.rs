@@ -7,7 +7,7 @@ use std::ptr;
 use qblock_protocol::{BlockKey, Pages};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Allocator;
+use super::{Allocator, Log};
 use crate::LogSequence;
 use crate::format::SlotIndex;
 
@@ -23,9 +23,7 @@ struct UnrecordedBlock {
     is_durable: bool,
 }
 
-/// A released slot becomes free when the log holds a proof that the release was synced, and no I/O
-/// uses the slot. Without the proof, recovery could repeat the slot's earlier write over the next
-/// owner's pages.
+/// A released slot becomes free when recovery no longer needs it, and no I/O uses it.
 pub(crate) struct Slots {
     pub allocator: Allocator,
     /// Released slots with the sequence of their release, oldest first.
@@ -121,9 +119,10 @@ impl Slots {
         self.released.push_back((sequence, slot_index));
     }
 
-    pub fn free_released_slots(&mut self, proven_sequence: LogSequence) {
-        while let Some((_, slot_index)) =
-            self.released.pop_front_if(|(sequence, _)| *sequence <= proven_sequence)
+    pub fn free_released_slots(&mut self, log: &Log) {
+        while let Some((_, slot_index)) = self
+            .released
+            .pop_front_if(|&mut (sequence, slot_index)| log.is_release_final(sequence, slot_index))
         {
             match self.pins.get_mut(&slot_index) {
                 Some(pin) => pin.is_released = true,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use qblock_disk::MemoryDisk;
 use qblock_protocol::{BLOCK_BYTES, Content, PageMask, RecordKind};
-use qblock_store::{DATA_FILE_NAME, ReadError, RecoveryOutcome, SpaceClass, Store, WriteError};
+use qblock_store::{
+    DATA_FILE_NAME, DropEvidence, ReadError, RecoveryOutcome, SpaceClass, Store, WriteError,
+};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -55,6 +57,28 @@ fn restores_damaged_last_block_from_its_copy_in_log() {
 
         let (store, _) = restart_store(store, &disk).await;
 
+        assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+    });
+}
+
+#[test]
+fn frees_slot_of_copied_block_only_after_proof_of_its_frame() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        let reservation = &mut store.reserve(SpaceClass::NewBlock, 3).await.unwrap();
+        let (record, content) =
+            (create_record(1, RecordKind::Payload), Content::Block(create_block(key, 1)));
+        // One frame has the copy of the block and the release of its slot.
+        store.accept(key, record.version.to_ballot(), record, &content, reservation).unwrap();
+        let evidence = DropEvidence::DeletedVolume(key.volume_id);
+        let sequence = store.drop_copy(store.select_entry(key).unwrap(), evidence).unwrap();
+        store.wait_until_durable(sequence).await.unwrap();
+
+        assert_eq!(store.get_usage().unreferenced_slots, 1);
+        accept_blocks(&store, 2).await.unwrap();
+
+        assert_eq!(store.get_usage().unreferenced_slots, 0);
+        let (store, _) = restart_store(store, &disk).await;
         assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
     });
 }
