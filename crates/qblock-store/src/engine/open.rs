@@ -19,7 +19,7 @@ use super::replay::replay_log;
 use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
-    DATA_FILE_NAME, DISK_FORMAT_VERSION, Frame, FrameHeader, Layout, LogBoundary, LogEntry,
+    DATA_FILE_NAME, DISK_FORMAT_VERSION, FrameBuilder, FrameHeader, Layout, LogBoundary, LogEntry,
     LogExtents, ROWS_PER_PAGE, ROWS_PER_SEGMENT, SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock,
     TABLE_FILE_NAME, compute_crc,
 };
@@ -47,8 +47,8 @@ pub(crate) async fn open_engine(
         proven_sequence: sequence,
         open_count: log.open_count + 1,
     };
-    let frame = Frame::new(header, &[]);
-    log.boundaries.push_back(frame.get_end());
+    let frame = FrameBuilder::default();
+    log.boundaries.push_back(header.get_end(frame.count_stored_bytes()));
 
     let is_log_incomplete = superblock.is_damaged || log.is_damaged || sequence > end.sequence;
     let loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
@@ -70,7 +70,7 @@ pub(crate) async fn open_engine(
         files.collect_extents(*slot_index, block, &mut extents);
     }
     files.data.write_durably(extents, 0).await?;
-    files.data.write_durably(loaded.state.log.encode_frame(&frame), 0).await?;
+    files.data.write_durably(loaded.state.log.encode_frame(header, frame), 0).await?;
 
     let outcome = match (superblock.is_damaged, is_new) {
         (true, _) => RecoveryOutcome::Damaged,

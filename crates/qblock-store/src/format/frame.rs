@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use bytes::{Buf, Bytes};
-use qblock_disk::AlignedBuffer;
+use bytes::{Bytes, BytesMut};
+use postcard::ser_flavors::Flavor;
 use qblock_protocol::PAGE_BYTES;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -14,6 +14,9 @@ use crate::LogSequence;
 pub(crate) const FRAME_HEADER_BYTES: usize = size_of::<StoredHeader>();
 /// Bytes of a frame that one page holds.
 pub(crate) const PAGE_DATA_BYTES: usize = PAGE_BYTES / SECTOR_BYTES * SECTOR_DATA_BYTES;
+
+/// Most frames fit without a reallocation.
+const INITIAL_FRAME_BYTES: usize = 64 << 10;
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -50,6 +53,12 @@ impl FrameHeader {
         (stored.salt == salt).then_some((header, stored.body_bytes.get() as usize))
     }
 
+    /// Returns the boundary at which the next frame starts.
+    pub fn get_end(self, stored_bytes: u64) -> LogBoundary {
+        let Self { position, last_sequence: sequence, open_count, .. } = self;
+        LogBoundary { position: position + stored_bytes, sequence, open_count }
+    }
+
     pub fn to_stamp(self) -> Stamp {
         Stamp::new(self.position, self.open_count)
     }
@@ -69,38 +78,8 @@ impl<'a> Frame<'a> {
         Self { header, body, stored_bytes: Self::compute_stored_bytes(body.len()) }
     }
 
-    pub fn compute_stored_bytes(body_bytes: usize) -> usize {
+    fn compute_stored_bytes(body_bytes: usize) -> usize {
         (FRAME_HEADER_BYTES + body_bytes).div_ceil(PAGE_DATA_BYTES) * PAGE_BYTES
-    }
-
-    /// Returns the offset and content of each of `extents`, which must total `stored_bytes`.
-    pub fn encode(
-        &self,
-        extents: impl IntoIterator<Item = Range<u64>>,
-        salt: u64,
-    ) -> Vec<(u64, Bytes)> {
-        let header = StoredHeader {
-            open_count: self.header.open_count.into(),
-            body_bytes: (self.body.len() as u32).into(),
-            salt: salt.into(),
-            position: self.header.position.into(),
-            last_sequence: self.header.last_sequence.0.into(),
-            proven_sequence: self.header.proven_sequence.0.into(),
-        };
-        let mut input = header.as_bytes().chain(self.body);
-        let encode_extent = |extent: Range<u64>| {
-            let mut buffer = AlignedBuffer::for_overwrite((extent.end - extent.start) as usize);
-            for sector in buffer.chunks_exact_mut(SECTOR_BYTES) {
-                let (data, rest) = sector.split_at_mut(input.remaining().min(SECTOR_DATA_BYTES));
-                input.copy_to_slice(data);
-                rest.fill(0);
-            }
-            self.header.to_stamp().encode(&mut buffer, extent.start, salt);
-            (extent.start, buffer.into_bytes())
-        };
-        let parts = extents.into_iter().map(encode_extent).collect();
-        assert!(!input.has_remaining(), "the log has no space for header={:?}", self.header);
-        parts
     }
 
     /// Returns the entries with their encoded lengths, or `None` if the body is malformed.
@@ -117,10 +96,94 @@ impl<'a> Frame<'a> {
 
     /// Returns the boundary at which the next frame starts.
     pub fn get_end(&self) -> LogBoundary {
-        LogBoundary {
-            position: self.header.position + self.stored_bytes as u64,
-            sequence: self.header.last_sequence,
-            open_count: self.header.open_count,
+        self.header.get_end(self.stored_bytes as u64)
+    }
+}
+
+/// The next frame. Entries are encoded directly into its sectors, around their trailers.
+pub(crate) struct FrameBuilder {
+    sectors: Vec<u8>,
+    body_bytes: usize,
+}
+
+impl Default for FrameBuilder {
+    fn default() -> Self {
+        let mut sectors = Vec::with_capacity(INITIAL_FRAME_BYTES);
+        sectors.resize(FRAME_HEADER_BYTES, 0);
+        Self { sectors, body_bytes: 0 }
+    }
+}
+
+impl FrameBuilder {
+    pub fn body_bytes(&self) -> usize {
+        self.body_bytes
+    }
+
+    /// Returns the frame's length in the log.
+    pub fn count_stored_bytes(&self) -> u64 {
+        Frame::compute_stored_bytes(self.body_bytes) as u64
+    }
+
+    /// Returns the entry's encoded length.
+    pub fn append_entry(&mut self, entry: &LogEntry) -> usize {
+        let start_bytes = self.body_bytes;
+        postcard::serialize_with_flavor(entry, &mut *self).expect("appending cannot fail");
+        self.body_bytes - start_bytes
+    }
+
+    /// Returns the offset and content of each of `extents`, which must total the stored length.
+    pub fn finish(
+        mut self,
+        header: FrameHeader,
+        extents: impl IntoIterator<Item = Range<u64>>,
+        salt: u64,
+    ) -> Vec<(u64, Bytes)> {
+        let stored = StoredHeader {
+            open_count: header.open_count.into(),
+            body_bytes: (self.body_bytes as u32).into(),
+            salt: salt.into(),
+            position: header.position.into(),
+            last_sequence: header.last_sequence.0.into(),
+            proven_sequence: header.proven_sequence.0.into(),
+        };
+        self.sectors[..FRAME_HEADER_BYTES].copy_from_slice(stored.as_bytes());
+        self.sectors.resize(self.count_stored_bytes() as usize, 0);
+        let mut sectors = BytesMut::from(Bytes::from(self.sectors));
+        let stamp_extent = |extent: Range<u64>| {
+            let mut part = sectors.split_to((extent.end - extent.start) as usize);
+            header.to_stamp().encode(&mut part, extent.start, salt);
+            (extent.start, part.freeze())
+        };
+        let parts = extents.into_iter().map(stamp_extent).collect();
+        assert!(sectors.is_empty(), "the log has no space for header={header:?}");
+        parts
+    }
+}
+
+impl Flavor for &mut FrameBuilder {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    #[inline]
+    fn try_extend(&mut self, mut data: &[u8]) -> postcard::Result<()> {
+        self.body_bytes += data.len();
+        self.sectors.reserve(data.len() + data.len() / 32);
+        while let Some((part, rest)) =
+            data.split_at_checked(SECTOR_DATA_BYTES - self.sectors.len() % SECTOR_BYTES)
+        {
+            self.sectors.extend_from_slice(part);
+            self.sectors.extend_from_slice(&[0; SECTOR_BYTES - SECTOR_DATA_BYTES]);
+            data = rest;
         }
+        self.sectors.extend_from_slice(data);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }

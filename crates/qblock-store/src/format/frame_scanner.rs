@@ -121,8 +121,8 @@ impl FrameScanner {
 mod tests {
     use qblock_protocol::PAGE_BYTES;
 
-    use super::{Frame, FrameHeader, FrameScanner, LogBoundary, LogEnd, LogSequence, SECTOR_BYTES};
-    use crate::format::create_empty_sectors;
+    use super::{FrameHeader, FrameScanner, LogBoundary, LogEnd, LogSequence, SECTOR_BYTES};
+    use crate::format::{FrameBuilder, LogEntry, create_empty_sectors};
 
     const SALT: u64 = 7;
     const LOG_BYTES: usize = 3 * PAGE_BYTES;
@@ -132,10 +132,15 @@ mod tests {
     fn create_log(position: u64, open_count: u32) -> Vec<u8> {
         let (last_sequence, proven_sequence) = (LogSequence(1), LogSequence(0));
         let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
-        let frame = Frame::new(header, &[5; PAGE_BYTES]);
+        let mut frame = FrameBuilder::default();
+        frame.append_entry(&LogEntry::AppendJournal {
+            record_index: 0,
+            record: vec![5; PAGE_BYTES].into(),
+        });
+        let extent = 0..frame.count_stored_bytes();
+        let (_, sectors) = frame.finish(header, Some(extent), SALT).remove(0);
         let mut log = create_empty_sectors(0, LOG_BYTES, SALT).to_vec();
-        let extents = frame.encode(Some(0..frame.stored_bytes as u64), SALT);
-        log[..frame.stored_bytes].copy_from_slice(&extents[0].1);
+        log[..sectors.len()].copy_from_slice(&sectors);
         log
     }
 

@@ -9,7 +9,7 @@ use qblock_protocol::{
 };
 
 use super::{
-    Checksums, DISK_FORMAT_VERSION, Frame, FrameHeader, FrameScanner, Layout, LogBoundary,
+    Checksums, DISK_FORMAT_VERSION, FrameBuilder, FrameHeader, FrameScanner, Layout, LogBoundary,
     LogEntry, MapSector, PendingPayload, PendingVersion, Row, RowHeader, RowIndex, SlotIndex,
     SnapshotLocation, Superblock, compute_crc,
 };
@@ -149,8 +149,8 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
         LogEntry::AppendJournal { record_index: 9, record: "record".into() },
         LogEntry::ReplaceJournal { first_record_index: 9, location },
     ];
-    let mut body = Vec::new();
-    let lengths = entries.each_ref().map(|entry| entry.encode(&mut body));
+    let mut frame = FrameBuilder::default();
+    let lengths = entries.each_ref().map(|entry| frame.append_entry(entry));
     let header = FrameHeader {
         position: 8192,
         last_sequence: LogSequence(15),
@@ -158,17 +158,16 @@ fn encodes_frame_with_every_entry_as_in_golden_file() {
         open_count: 6,
     };
 
-    let frame = Frame::new(header, &body);
-    let offset_bytes = 204_800;
+    let extent = 204_800..204_800 + frame.count_stored_bytes();
 
-    let extents = frame.encode(Some(offset_bytes..offset_bytes + frame.stored_bytes as u64), SALT);
+    let (offset_bytes, sectors) = frame.finish(header, Some(extent), SALT).remove(0);
 
-    assert_matches_golden_file("frame", &extents[0].1);
+    assert_matches_golden_file("frame", &sectors);
     let start = LogBoundary { position: header.position, ..LogBoundary::default() };
     let mut scanner = FrameScanner::new(start, SALT);
-    let mut pages = extents[0].1.chunks(PAGE_BYTES).zip((offset_bytes..).step_by(PAGE_BYTES));
-    assert!(
-        pages.any(|(page, offset_bytes)| scanner.handle_page(page, offset_bytes) == Some(frame))
-    );
-    assert_eq!(frame.decode_entries(), Some(entries.into_iter().zip(lengths).collect()));
+    let mut pages = sectors.chunks(PAGE_BYTES).zip((offset_bytes..).step_by(PAGE_BYTES));
+    let decoded = pages.find_map(|(page, offset_bytes)| {
+        scanner.handle_page(page, offset_bytes).map(|frame| (frame.header, frame.decode_entries()))
+    });
+    assert_eq!(decoded, Some((header, Some(entries.into_iter().zip(lengths).collect()))));
 }

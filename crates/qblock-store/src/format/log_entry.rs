@@ -123,12 +123,3 @@ pub(crate) enum LogEntry {
         block: Pages,
     },
 }
-
-impl LogEntry {
-    /// Appends the encoding to `output` and returns its length.
-    pub fn encode(&self, output: &mut Vec<u8>) -> usize {
-        let start = output.len();
-        postcard::to_io(self, &mut *output).expect("writing to a Vec cannot fail");
-        output.len() - start
-    }
-}

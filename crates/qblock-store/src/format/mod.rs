@@ -17,7 +17,7 @@ mod version_1;
 use crc_fast::{CrcAlgorithm, checksum};
 
 pub(crate) use checksums::Checksums;
-pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameHeader, PAGE_DATA_BYTES};
+pub(crate) use frame::{FRAME_HEADER_BYTES, Frame, FrameBuilder, FrameHeader, PAGE_DATA_BYTES};
 pub(crate) use frame_scanner::{FrameScanner, LogEnd};
 pub use layout::SUPERBLOCK_AREA_BYTES;
 pub(crate) use layout::{DIRECTORY_BYTES, Layout, RowIndex, SlotIndex};

@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 use super::overlay::Overlay;
 use crate::format::{
-    FRAME_HEADER_BYTES, Frame, FrameHeader, LogBoundary, LogEntry, LogExtents, PAGE_DATA_BYTES,
-    SlotIndex, Superblock,
+    FRAME_HEADER_BYTES, FrameBuilder, FrameHeader, LogBoundary, LogEntry, LogExtents,
+    PAGE_DATA_BYTES, SlotIndex, Superblock,
 };
 use crate::{LogSequence, StoreFailed, WriteError};
 
@@ -72,7 +72,7 @@ pub(crate) struct Log {
     salt: u64,
     /// The start of every frame from the tail to the open frame. Never empty.
     boundaries: VecDeque<LogBoundary>,
-    open_body: Vec<u8>,
+    open_frame: FrameBuilder,
     pub open_attachments: Attachments,
     /// Blocks of the open frame and of frames in flight, from which reads are served.
     pub unwritten_blocks: FxHashMap<SlotIndex, Pages>,
@@ -106,7 +106,7 @@ impl Log {
             max_end_position: u64::MAX,
             salt: superblock.salt,
             boundaries,
-            open_body: Vec::new(),
+            open_frame: FrameBuilder::default(),
             open_attachments: Attachments::default(),
             unwritten_blocks: FxHashMap::default(),
             unproven_copies: VecDeque::new(),
@@ -216,7 +216,7 @@ impl Log {
     pub fn count_free_bytes(&self) -> u64 {
         let used_bytes = self.get_head().position - self.get_tail().position;
         let free_pages = self.capacity_bytes.saturating_sub(used_bytes) / PAGE_BYTES as u64;
-        let open_bytes = FRAME_HEADER_BYTES + self.open_body.len();
+        let open_bytes = FRAME_HEADER_BYTES + self.open_frame.body_bytes();
         (free_pages * PAGE_DATA_BYTES as u64).saturating_sub(open_bytes as u64)
     }
 
@@ -239,7 +239,7 @@ impl Log {
     }
 
     pub fn append(&mut self, entry: LogEntry) {
-        let encoded_bytes = entry.encode(&mut self.open_body);
+        let encoded_bytes = self.open_frame.append_entry(&entry);
         self.last_sequence.0 += 1;
         let position = self.get_head().position;
         self.overlay.apply_entry(entry, encoded_bytes, position, self.last_sequence);
@@ -285,7 +285,8 @@ impl Log {
     /// Closes the open frame if it should be written now.
     pub fn seal_frame(&mut self, now: Instant) -> Option<SealedFrame> {
         let is_due = self.durability.requested > self.durability.submitted
-            || self.open_body.len() + self.open_attachments.block_bytes >= MAX_LAZY_FRAME_BYTES
+            || self.open_frame.body_bytes() + self.open_attachments.block_bytes
+                >= MAX_LAZY_FRAME_BYTES
             || (self.proof.requested > self.proof.submitted
                 && self.proof.requested <= self.durability.completed);
         // A snapshot overwrites the area that is current until all earlier frames are durable.
@@ -298,17 +299,16 @@ impl Log {
         if self.max_end_position == u64::MAX {
             self.copy_single_block();
         }
-        let stored_bytes = Frame::compute_stored_bytes(self.open_body.len()) as u64;
+        let stored_bytes = self.open_frame.count_stored_bytes();
         if self.get_head().position + stored_bytes > self.max_end_position {
             return None;
         }
         let LogBoundary { position, open_count, .. } = self.get_head();
         let (last_sequence, proven_sequence) = (self.last_sequence, self.durability.completed);
         let header = FrameHeader { position, last_sequence, proven_sequence, open_count };
-        let frame = Frame::new(header, &self.open_body);
-        let extents = self.encode_frame(&frame);
-        self.boundaries.push_back(frame.get_end());
-        self.open_body.clear();
+        let frame = mem::take(&mut self.open_frame);
+        let extents = self.encode_frame(header, frame);
+        self.boundaries.push_back(header.get_end(stored_bytes));
         self.durability.submitted = last_sequence;
         self.proof.submitted = proven_sequence;
         self.in_flight_count += 1;
@@ -316,10 +316,10 @@ impl Log {
         Some(SealedFrame { header, extents, attachments: mem::take(&mut self.open_attachments) })
     }
 
-    pub fn encode_frame(&self, frame: &Frame) -> Vec<(u64, Bytes)> {
-        let start_bytes = frame.header.position - self.get_tail().position;
-        let bytes = start_bytes..start_bytes + frame.stored_bytes as u64;
-        frame.encode(self.extents.locate_bytes(bytes), self.salt)
+    pub fn encode_frame(&self, header: FrameHeader, frame: FrameBuilder) -> Vec<(u64, Bytes)> {
+        let start_bytes = header.position - self.get_tail().position;
+        let bytes = start_bytes..start_bytes + frame.count_stored_bytes();
+        frame.finish(header, self.extents.locate_bytes(bytes), self.salt)
     }
 
     /// Saves the open frame its second sync if no other block is being written, by adding a copy
