@@ -60,6 +60,7 @@ impl NodeContext {
         store.set_limits(cluster.state().settings());
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
         let config = &replica.config;
+        let grantor = Rc::<RefCell<WindowGrantor>>::default();
         let node = Rc::new(Self {
             membership: Membership::new(
                 config.membership.clone(),
@@ -68,11 +69,11 @@ impl NodeContext {
             ),
             pending_limits: PendingLimits::new(replica.clone()),
             rows: Rows::default(),
-            grantor: Rc::default(),
             debt: RefCell::default(),
             admission: WriteAdmission::new(replica.clone()),
             hints: HintSender::new(replica.clone()),
-            repairer: PayloadRepairer::new(replica.clone()),
+            repairer: PayloadRepairer::new(replica.clone(), grantor.clone()),
+            grantor,
             space_refusal: Cell::default(),
             replica,
         });

@@ -79,7 +79,7 @@ impl Pacer {
     }
 
     pub fn record_foreground_latency(&self, latency: Duration) {
-        self.rates.borrow_mut().handle_foreground_request(latency);
+        self.rates.borrow_mut().handle_foreground_request(latency, Instant::now());
     }
 }
 
@@ -124,8 +124,8 @@ struct RateController {
     lanes: [Lane; 3],
     foreground: Latency,
     transfer: Latency,
-    /// The number of clients' requests at the latest adjustment, and the time since which it holds.
-    foreground_activity: (u64, Instant),
+    /// The end of the latest request of a client.
+    request_time: Option<Instant>,
     base_time: Instant,
 }
 
@@ -147,12 +147,13 @@ impl RateController {
             }),
             foreground: Latency::default(),
             transfer: Latency::default(),
-            foreground_activity: (0, now),
+            request_time: None,
             base_time: now,
         }
     }
 
-    fn handle_foreground_request(&mut self, latency: Duration) {
+    fn handle_foreground_request(&mut self, latency: Duration, now: Instant) {
+        self.request_time = Some(now);
         self.foreground.add_sample(latency);
         for lane in &mut self.lanes {
             lane.request_count += 1;
@@ -192,14 +193,10 @@ impl RateController {
             Some(base) if self.is_active(TransferKind::Replacement, now) => Some(base * drift),
             _ => (self.foreground.sample_count > 0).then_some(foreground),
         };
-        if self.foreground_activity.0 != self.foreground.sample_count {
-            self.foreground_activity = (self.foreground.sample_count, now);
-        }
     }
 
     fn adjust_rate(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) {
-        let (request_total, request_time) = self.foreground_activity;
-        let is_idle = request_total == 0 || now >= request_time + IDLE_TIMEOUT;
+        let is_idle = self.request_time.is_none_or(|time| now >= time + IDLE_TIMEOUT);
         let lane = &self.lanes[kind as usize];
         let is_foreground_slow = lane.slow_request_count * 100 > lane.request_count;
         let (mut min_rate, mut max_rate) = (self.min_bytes_per_second, self.max_bytes_per_second);
@@ -271,7 +268,7 @@ mod tests {
             let [_, _, block_count] = [(); 3].map(|()| {
                 let end_time = self.time + Duration::from_secs(1);
                 let transfers = (0..).take_while(|_| {
-                    self.rates.handle_foreground_request(foreground);
+                    self.rates.handle_foreground_request(foreground, self.time);
                     self.rates.transfer.add_sample(transfer);
                     let start_time =
                         self.rates.schedule_block(kind, self.capacity_bytes, self.time);

@@ -3,8 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, CommitMark, Prepare, Proposal, ReadCopy, WriteReply,
 };
@@ -14,11 +14,12 @@ use qblock_protocol::{
     Ballot, BlockKey, BlockState, Content, GroupEpoch, Member, NodeId, PageMask, Pages,
     PayloadStatus, QUORUM_SIZE, Record, RecordKind,
 };
-use tokio::time::timeout;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use crate::{Cluster, QuorumError, VoteContext, Votes};
 
-/// Time after which a write-back stops waiting for a majority that needs no retained slot.
+/// Time for which a write-back that a full member has refused waits for the third member.
 const SHARE_DELAY: Duration = Duration::from_millis(250);
 
 /// A record that is committed under `ballot`.
@@ -111,6 +112,7 @@ impl Cluster {
         }
 
         let mode = if is_replicated { AcceptMode::Replicated } else { AcceptMode::Unconditional };
+        let member_refused = Notify::new();
         let request_accepts = async |suspensions: &[(Member, LimitSuspension)]| {
             let mut votes = Votes::new(self, header);
             for voter in context.group.iter_voters() {
@@ -127,22 +129,30 @@ impl Cluster {
                 votes.add_request(voter, request);
             }
             let get_result = |mut reply: WriteReply| {
-                reply.results.pop().unwrap_or(Err(BlockError::BlockRequired))
+                let result = reply.results.pop().unwrap_or(Err(BlockError::BlockRequired));
+                if let Err(BlockError::OutOfSpace { .. }) = result {
+                    member_refused.notify_one();
+                }
+                result
             };
             votes.collect_majority(key, get_result).await.map(drop)
         };
         // A full member never regains its retained slots by itself, so it spends them only if no
         // majority accepts otherwise.
-        if is_replicated || pages.is_none() {
-            request_accepts(&[]).await?;
-        } else {
-            match timeout(SHARE_DELAY, request_accepts(&[])).await {
-                Err(_)
-                | Ok(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. })) => {
-                    request_accepts(&self.suspend_pending_limits(record, states).await).await?;
-                }
-                Ok(result) => result?,
+        let needs_slot = pages.is_some() && !is_replicated;
+        let result = tokio::select! {
+            biased;
+            result = request_accepts(&[]) => Some(result),
+            () = member_refused.notified().then(|()| sleep(SHARE_DELAY)), if needs_slot => None,
+        };
+        match result {
+            None
+            | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. }))
+                if needs_slot =>
+            {
+                request_accepts(&self.suspend_pending_limits(record, states).await).await?;
             }
+            result => result.expect("only a write-back that needs a slot stops waiting")?,
         }
         for voter in context.group.iter_voters() {
             let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };

@@ -14,6 +14,7 @@ use qblock_protocol::{
     BlockKey, BlockState, Content, GroupEntry, Liveness, NodeId, PageMask, Pages, PayloadStatus,
     REPLICA_COUNT, RecordKind, Version,
 };
+use qblock_rpc::WindowGrantor;
 use qblock_store::{Scope, SpaceClass};
 use smallvec::SmallVec;
 use tokio::task::yield_now;
@@ -28,6 +29,8 @@ use crate::replica::Replica;
 
 /// Number of blocks that are fetched concurrently.
 const CONCURRENT_REPAIR_COUNT: usize = 16;
+/// The same while clients wait for this node. The guaranteed rate can exceed a slow disk's.
+const CONGESTED_REPAIR_COUNT: usize = 2;
 /// One pass over the queued groups selects this many repairs.
 const PLAN_SIZE: usize = 256;
 /// The order is then computed again, because a partner's failure changes it.
@@ -57,13 +60,14 @@ async fn fetch_block(
 
 pub(crate) struct PayloadRepairer {
     replica: Rc<Replica>,
+    grantor: Rc<RefCell<WindowGrantor>>,
     queue: RefCell<PayloadQueue>,
     debt: RefCell<DebtEstimator>,
 }
 
 impl PayloadRepairer {
-    pub fn new(replica: Rc<Replica>) -> Rc<Self> {
-        Rc::new(Self { replica, queue: RefCell::default(), debt: RefCell::default() })
+    pub fn new(replica: Rc<Replica>, grantor: Rc<RefCell<WindowGrantor>>) -> Rc<Self> {
+        Rc::new(Self { replica, grantor, queue: RefCell::default(), debt: RefCell::default() })
     }
 
     /// Adds the backlog, the time to repair it, and the reason if repair has stopped at its limit.
@@ -87,12 +91,14 @@ impl PayloadRepairer {
         let mut next_reload_time = Instant::now();
         loop {
             let repairs = self.plan_repairs().await;
-            if !repairs.is_empty() {
+            if let Some(first) = repairs.first() {
+                let is_yielding =
+                    first.copy_count > 1 && self.grantor.borrow().is_congested(Instant::now());
+                let concurrency =
+                    if is_yielding { CONGESTED_REPAIR_COUNT } else { CONCURRENT_REPAIR_COUNT };
                 let end_time = Instant::now() + MAX_PLAN_AGE;
                 stream::iter(repairs.into_iter().take_while(|_| Instant::now() < end_time))
-                    .for_each_concurrent(CONCURRENT_REPAIR_COUNT, |repair| {
-                        self.complete_repair(repair)
-                    })
+                    .for_each_concurrent(concurrency, |repair| self.complete_repair(repair))
                     .await;
                 yield_now().await;
                 continue;
