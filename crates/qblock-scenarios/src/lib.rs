@@ -16,9 +16,9 @@ mod report;
 mod resources;
 mod testbed;
 
-use std::thread;
+use std::{io, process, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
 use qblock_console::{GlobalOptions, listen_for_termination};
 use tokio::sync::oneshot;
@@ -74,4 +74,13 @@ async fn run_interruptible<T: Send + 'static>(
         result = receiver => result?,
         () = stop_requested => bail!("the benchmark was interrupted"),
     }
+}
+
+/// Runs `command` in a shell, with `arguments` appended and its output on standard error.
+fn run_shell_command(command: &str, arguments: &[&str]) -> Result<()> {
+    let mut shell = process::Command::new("sh");
+    shell.args(["-c", &format!("{command} \"$@\""), "sh"]).args(arguments).stdout(io::stderr());
+    let exit_status = shell.status()?;
+    ensure!(exit_status.success(), "the command {command:?} failed with {exit_status}");
+    Ok(())
 }

@@ -26,8 +26,8 @@ use self::phases::PhaseOption;
 use self::repair::follow_replacement;
 use self::summary::{PhaseSummary, format_summaries};
 use crate::cluster_commands::{ClusterCommands, ExecutableOption, REPORT_DELAY};
-use crate::run_interruptible;
 use crate::testbed::GatewayArguments;
+use crate::{run_interruptible, run_shell_command};
 
 const COORDINATOR_PORT: u16 = 7099;
 const FIRST_ECHO_PORT: u16 = 8100;
@@ -56,10 +56,14 @@ pub struct Arguments {
     fill: f64,
     /// Each is NAME[@RATE][/DURATION], where RATE is the bytes per second of all instances together.
     /// The names paced_echo and peak_echo send the workstation mix to an echo service instead,
-    /// settled_workstation first waits for repairs, and repair replaces the nodes that are down
+    /// and repair replaces the nodes that are down
     #[arg(long, value_name = "PHASE,...", value_delimiter = ',', default_value = DEFAULT_PHASES)]
     #[arg(default_value_if("until_full", "true", "growth"), value_parser = PhaseOption::parse)]
     phases: Vec<PhaseOption>,
+    /// Shell command that one instance runs before each phase, with the phase as its argument; it
+    /// can schedule a failure
+    #[arg(long, value_name = "COMMAND")]
+    phase_command: Option<String>,
     /// Bytes that each instance writes per second in a paced phase without its own rate
     #[arg(long, value_name = "SIZE", default_value = "34MB", value_parser = parse_size)]
     write_rate: u64,
@@ -160,11 +164,12 @@ impl Arguments {
                 let machines = start_echo_servers(instances, server_count)?;
                 echo_client = Some(EchoClient::connect(&machines, targets.len(), size_bytes)?);
             }
-            if option.waits_until_idle {
-                instances.run_on_leader(|| commands.wait_until_idle(IDLE_TIMEOUT).map(drop))?;
-            }
             let before = instances.is_leader.then(|| commands.fetch_status()).transpose()?;
-            instances.run_on_leader(|| Ok(()))?;
+            instances.run_on_leader(|| {
+                self.phase_command
+                    .iter()
+                    .try_for_each(|command| run_shell_command(command, &[&option.text]))
+            })?;
             tracing::info!(name = option.text, "starting a phase");
             let phase = option.to_phase(self, share_bytes);
             let (result, repair_samples) = thread::scope(|scope| {

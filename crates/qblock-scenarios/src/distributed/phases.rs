@@ -12,7 +12,7 @@ use super::Arguments;
 const WORKSTATION_BYTES_PER_REQUEST: f64 = 29_706.0;
 const PAGE_WRITES: Workload = Workload::RandomWrite { page_count: 1 };
 const BLOCK_WRITES: Workload = Workload::RandomWrite { page_count: PAGES_PER_BLOCK };
-const KINDS: [(&str, Workload, Intensity); 12] = [
+const KINDS: [(&str, Workload, Intensity); 11] = [
     ("paced_64k", BLOCK_WRITES, Intensity::Paced),
     ("paced_workstation", Workload::Workstation, Intensity::Paced),
     ("paced_echo", Workload::Workstation, Intensity::Paced),
@@ -22,7 +22,6 @@ const KINDS: [(&str, Workload, Intensity); 12] = [
     ("peak_64k", BLOCK_WRITES, Intensity::Peak),
     ("peak_workstation", Workload::Workstation, Intensity::Peak),
     ("peak_echo", Workload::Workstation, Intensity::Peak),
-    ("settled_workstation", Workload::Workstation, Intensity::Paced),
     ("repair", Workload::Workstation, Intensity::Paced),
     ("growth", Workload::Growth, Intensity::Paced),
 ];
@@ -39,8 +38,6 @@ pub struct PhaseOption {
     pub text: String,
     pub workload: Workload,
     pub is_echo: bool,
-    /// Whether the phase starts only once no node has repairs or replica set changes to make.
-    pub waits_until_idle: bool,
     /// Whether the nodes that are down are replaced during the phase.
     pub is_repair: bool,
     intensity: Intensity,
@@ -65,7 +62,6 @@ impl PhaseOption {
             text: text.trim().into(),
             workload,
             is_echo: name.ends_with("echo"),
-            waits_until_idle: name.starts_with("settled"),
             is_repair: name == "repair",
             intensity,
             total_write_rate,

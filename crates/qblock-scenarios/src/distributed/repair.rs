@@ -4,6 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use qblock_protocol::Settings;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_commands::ClusterCommands;
@@ -18,7 +19,7 @@ pub struct RepairSample {
     pub replaced_megabytes: u64,
 }
 
-/// Ends the grace period, and takes samples for `duration`.
+/// Shortens the grace period for `duration`, and takes samples meanwhile.
 pub fn follow_replacement(
     commands: &ClusterCommands,
     duration: Duration,
@@ -39,5 +40,7 @@ pub fn follow_replacement(
             replaced_megabytes: replaced_sizes.map(|(_, bytes)| bytes).sum::<u64>() / 1_000_000,
         });
     }
+    let default_seconds = Settings::default().replacement_grace_period.as_secs();
+    commands.run_command(&format!("config set replacement_grace_period {default_seconds}s"))?;
     Ok(samples)
 }

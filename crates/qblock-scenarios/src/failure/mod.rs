@@ -7,10 +7,9 @@ pub mod rack_loss;
 mod report;
 mod timeline;
 
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
@@ -29,6 +28,7 @@ use self::injection::Failure;
 use self::report::Report;
 use self::timeline::Timeline;
 use super::counters::{compute_mean_fill, sum_nodes};
+use super::run_shell_command;
 use super::testbed::{
     GatewayArguments, TemporaryClusterArguments, Testbed, list_gateways, list_targets,
     run_on_running_cluster,
@@ -88,7 +88,7 @@ impl ScenarioArguments {
         let report = if let Some(command) = self.kill_command.clone() {
             let targets = self.gateways.generate_targets(self.volumes)?;
             run_on_running_cluster(options, targets, move |testbed, targets| {
-                let kill_nodes = |names: &[&str]| run_kill_command(&command, names);
+                let kill_nodes = |names: &[&str]| run_shell_command(&command, names);
                 self.measure_failure(testbed, targets, plan_failure, kill_nodes)
             })
             .await?
@@ -227,12 +227,4 @@ impl ScenarioArguments {
             Ok((load.join().expect("the load thread panicked")?, result?))
         })
     }
-}
-
-fn run_kill_command(command: &str, node_names: &[&str]) -> Result<()> {
-    let mut shell = Command::new("sh");
-    shell.args(["-c", &format!("{command} \"$@\""), "sh"]).args(node_names).stdout(io::stderr());
-    let exit_status = shell.status()?;
-    ensure!(exit_status.success(), "--kill-command failed with {exit_status}");
-    Ok(())
 }
