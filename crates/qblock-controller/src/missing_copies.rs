@@ -1,4 +1,4 @@
-//! Assigns the space that missing third copies need to the nodes that will store them (R17).
+//! Assigns the space that missing third copies need to the nodes that will store them (R18).
 
 use std::collections::{BTreeMap, BTreeSet};
 

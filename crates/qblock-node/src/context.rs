@@ -1,6 +1,6 @@
 //! The node's subsystems, which [`Replica`] does not include.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -19,27 +19,33 @@ use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use crate::NodeConfig;
-use crate::journal::{Change, Journal};
-use crate::membership::{Membership, MetadataChange};
+use crate::changes::Changes;
+use crate::journal::Journal;
+use crate::map_observer::MapObserver;
+use crate::missing_copies::MissingCopies;
 use crate::pending_limits::PendingLimits;
+use crate::planner::Planning;
+use crate::purge::Purger;
 use crate::repair::{HintSender, PayloadRepairer};
 use crate::repair_debt::DebtLimiter;
 use crate::replica::Replica;
-use crate::report::SpaceRefusal;
 use crate::rows::Rows;
 use crate::service::WriteAdmission;
 
 pub(crate) struct NodeContext {
     pub replica: Rc<Replica>,
-    pub membership: Membership,
     pub grantor: Rc<RefCell<WindowGrantor>>,
     pub debt: RefCell<DebtLimiter>,
     pub admission: WriteAdmission,
     pub pending_limits: PendingLimits,
-    pub rows: Rows,
+    pub rows: Rc<Rows>,
+    pub missing_copies: Rc<MissingCopies>,
+    pub purger: Rc<Purger>,
+    pub changes: Rc<Changes>,
+    pub planning: Rc<Planning>,
+    pub map_observer: Rc<MapObserver>,
     pub hints: Rc<HintSender>,
     pub repairer: Rc<PayloadRepairer>,
-    pub space_refusal: Cell<Option<SpaceRefusal>>,
 }
 
 impl Deref for NodeContext {
@@ -59,22 +65,30 @@ impl NodeContext {
     ) -> Rc<Self> {
         store.set_limits(cluster.state().settings());
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
-        let config = &replica.config;
+        let (rows, missing_copies) =
+            (Rows::new(replica.clone()), MissingCopies::new(replica.clone()));
         let grantor = Rc::<RefCell<WindowGrantor>>::default();
+        let purger = Purger::new(replica.clone(), rows.clone());
+        let changes = Changes::new(replica.clone(), rows.clone(), missing_copies.clone());
+        let planning = Planning::new(replica.clone(), rows.clone(), purger.clone());
         let node = Rc::new(Self {
-            membership: Membership::new(
-                config.membership.clone(),
-                replica.store.clone(),
-                replica.identity.clone(),
-            ),
+            map_observer: Rc::new(MapObserver {
+                replica: replica.clone(),
+                rows: rows.clone(),
+                changes: changes.clone(),
+                planning: planning.clone(),
+            }),
             pending_limits: PendingLimits::new(replica.clone()),
-            rows: Rows::default(),
+            rows,
+            missing_copies,
+            purger,
+            changes,
+            planning,
             debt: RefCell::default(),
             admission: WriteAdmission::new(replica.clone()),
             hints: HintSender::new(replica.clone()),
             repairer: PayloadRepairer::new(replica.clone(), grantor.clone()),
             grantor,
-            space_refusal: Cell::default(),
             replica,
         });
         let observer = Rc::downgrade(&node);
@@ -111,29 +125,12 @@ impl NodeContext {
         }
     }
 
-    /// Schedules reclamation, resolution and repair for the entries that a join has installed.
-    pub fn handle_group_joined(&self) {
-        self.events.demotion_needed.notify_one();
-        self.events.collection_needed.notify_one();
-        self.events.resolution_needed.notify_one();
-        self.events.payload_needed.notify_one();
-    }
-
     /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
     pub fn check_high_water(&self) {
         let usage = self.store.get_usage();
-        self.check_grant_drift(&usage);
-        self.membership.check_missing_copies(self, usage.required_slots);
+        self.rows.check_grant_drift(&usage);
+        self.missing_copies.check_growth(usage.required_slots);
         self.entries.check_high_water();
-    }
-
-    /// Applies `change` in memory and queues it for the journal.
-    pub fn append_metadata(&self, change: MetadataChange) {
-        self.journal.append(Change::Membership(change));
-    }
-
-    pub fn get_unclean_epoch(&self, volume_id: VolumeId) -> Option<AttachEpoch> {
-        self.cluster.state().get_volume(volume_id)?.unclean_epoch
     }
 }
 

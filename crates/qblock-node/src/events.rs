@@ -16,6 +16,10 @@ pub(crate) struct Events {
     pub payload_needed: Notify,
     pub floors_added: Notify,
     pub relay_offered: Notify,
+    pub planning_needed: Notify,
+    pub purge_needed: Notify,
+    pub release_needed: Notify,
+    pub partners_changed: Notify,
     pub repair_space_needed: Notify,
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
@@ -27,6 +31,8 @@ pub(crate) struct Events {
     pub may_have_missed_discards: Cell<bool>,
     /// Set only if no volume has an unclean mark, so an idle node need not search the catalog.
     pub are_volumes_clean: Cell<bool>,
+    /// Set while a member should be replaced, and no receiver or no controller is available.
+    pub is_replacement_blocked: Cell<bool>,
     incomplete_keys: RefCell<Vec<BlockKey>>,
 }
 

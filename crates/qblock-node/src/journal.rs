@@ -205,6 +205,10 @@ impl Journal {
         self.contents.borrow_mut().apply_change(change);
     }
 
+    pub fn append_metadata(&self, change: MetadataChange) {
+        self.append(Change::Membership(change));
+    }
+
     /// Queues entries that were just merged into the cluster state.
     pub fn append_state(&self, update: &StateUpdate) {
         self.queue_item(&Item::State(update));
@@ -363,7 +367,7 @@ mod tests {
         journal.append(Change::Limits(LimitChange::RemoveIssued(NodeId::new(9))));
         let (floor, exceptions) = (FLOOR.next(), Some([(GROUP_ID, FLOOR)].into()));
         journal.append(Change::DefaultFloor { volume_id: VOLUME_ID, floor, exceptions });
-        let account = RowAccount { grantor: member, holder: member, account_id: 12 };
+        let account = RowAccount { grantor: member, grantee: member, account_id: 12 };
         let grant = RowGrant { account, spent_total: 13, limit: 14 };
         journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
         journal.append(Change::Rows(LedgerChange::SetHeld(HeldGrant { grant, final_total: 5 })));

@@ -4,23 +4,34 @@
 //! in the background. All of them share one `NodeContext` on one thread.
 
 mod activity;
+mod changes;
 mod comparisons;
 mod config;
 mod context;
+mod counters;
 mod disk_watchdog;
 mod entries;
 mod error;
 mod events;
 mod floor_votes;
 mod floors;
+mod heartbeat;
 mod identity;
 mod journal;
+mod local_groups;
 mod log;
+mod map_observer;
+mod member_health;
 mod membership;
+mod missing_copies;
 mod node;
 mod pacer;
+mod partners;
 mod pending_limits;
+mod planner;
+mod purge;
 mod reclamation;
+mod release;
 mod repair;
 mod repair_debt;
 mod replica;
@@ -30,11 +41,14 @@ mod route;
 mod rows;
 mod scheduler;
 mod service;
+mod space_report;
+#[cfg(test)]
+mod test_support;
 mod ticket_lock;
 mod voting;
 
 pub use config::NodeConfig;
+pub use counters::NodeCounters;
 pub use error::NodeError;
 pub use membership::MembershipConfig;
 pub use node::Node;
-pub use report::NodeCounters;

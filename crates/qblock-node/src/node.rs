@@ -14,10 +14,12 @@ use tokio::task::JoinSet;
 use crate::context::NodeContext;
 use crate::disk_watchdog::serve_while_disk_works;
 use crate::journal::Journal;
+use crate::partners::count_shared_groups;
 use crate::replica::Replica;
+use crate::report::create_report;
 use crate::{
-    NodeConfig, NodeCounters, NodeError, floor_votes, membership, reclamation, repair, resolution,
-    rows, service,
+    NodeConfig, NodeCounters, NodeError, floor_votes, heartbeat, membership, reclamation, release,
+    repair, resolution, service,
 };
 
 /// A node frees its caches after this multiple of `maintenance_interval` without a read or write.
@@ -44,8 +46,9 @@ impl Node {
             cluster.merge_state(update);
         })?;
         let node = NodeContext::new(config, store, cluster, journal);
-        node.restore_row_ledger();
-        membership::start(&node, &recovery).await?;
+        membership::record_boot(&node, &recovery).await?;
+        membership::load_witnesses(&node);
+        node.map_observer.start().await;
         Ok(Self(node, network, disk))
     }
 
@@ -58,9 +61,7 @@ impl Node {
         tasks.spawn_local(self.clone().serve_requests(listener));
         tasks.spawn_local(run_write_admission(node.clone()));
         tasks.spawn_local(floor_votes::run_floor_merging(replica.clone()));
-        tasks.spawn_local(rows::run_row_grants(node.clone()));
-        tasks.spawn_local(rows::run_row_requests(node.clone()));
-        tasks.spawn_local(rows::run_row_confirmation(node.clone()));
+        node.rows.spawn_tasks(&mut tasks);
         tasks.spawn_local(reclamation::run_demotion(replica.clone()));
         tasks.spawn_local(reclamation::run_garbage_collection(replica.clone()));
         tasks.spawn_local(resolution::run_resolution(replica.clone()));
@@ -70,11 +71,16 @@ impl Node {
         tasks.spawn_local(repair::run_scrub(replica.clone()));
         tasks.spawn_local(release_idle_memory(replica.clone()));
         tasks.spawn_local(request_repair_space(node.clone()));
+        tasks.spawn_local(release::run_releases(replica.clone()));
+        tasks.spawn_local(node.changes.clone().run_abort_timers());
+        tasks.spawn_local(node.planning.clone().run());
+        tasks.spawn_local(node.purger.clone().run());
+        membership::spawn_tasks(replica, &mut tasks);
         tokio::select! {
             biased;
             failure = node.store.wait_for_failure() => failure.into(),
             error = node.log.run_journal_writer() => error.into(),
-            error = membership::run(node.clone()) => error,
+            Err(error) = heartbeat::run_incarnations(node) => error,
         }
     }
 
@@ -116,12 +122,12 @@ impl Node {
 
     /// Returns the node's current incarnation, if it has one.
     pub fn get_member(&self) -> Option<Member> {
-        self.0.membership.get_member()
+        self.0.identity.get_member()
     }
 
     /// Returns the end of the log as this start found it, before the node appended to it.
     pub fn get_recovered_sequence(&self) -> u64 {
-        self.0.membership.get_recovered_sequence()
+        self.0.identity.boot.get().sequence
     }
 
     pub fn is_voting(&self, group_id: GroupId) -> bool {
@@ -140,12 +146,12 @@ impl Node {
 
     /// Returns the rows that a partner has granted to this node, and how many of them it has spent.
     pub fn get_held_grant(&self, grantor_id: NodeId) -> Option<RowGrant> {
-        self.0.get_held_grant(grantor_id)
+        self.0.rows.get_held_grant(grantor_id)
     }
 
     /// Returns the rows of a partner's grant that are neither spent nor claimed by a write.
     pub fn count_unclaimed_rows(&self, grantor: Member) -> u32 {
-        self.0.count_unclaimed_rows(grantor)
+        self.0.rows.count_unclaimed_rows(grantor)
     }
 
     /// Returns the limit that `grantor` has set on this node's unreplicated versions, for `group`.
@@ -159,20 +165,20 @@ impl Node {
 
     /// Returns the node's space, repair backlog and counters.
     pub fn get_report(&self) -> NodeReport {
-        self.0.create_report()
+        create_report(&self.0)
     }
 }
 
 async fn run_write_admission(node: Rc<NodeContext>) {
-    let list_partners = || node.count_shared_groups().into_keys().collect();
-    let release_rows = |row_count| node.add_unconfirmed_rows(None, row_count);
+    let list_partners = || count_shared_groups(&node).into_keys().collect();
+    let release_rows = |row_count| node.rows.add_unconfirmed_rows(None, row_count);
     tokio::join!(biased; node.admission.run_expiry(), node.pending_limits.run(list_partners, release_rows));
 }
 
 async fn request_repair_space(node: Rc<NodeContext>) {
     loop {
         node.events.repair_space_needed.notified().await;
-        node.request_reclamation(false);
+        node.planning.request_reclamation(false);
     }
 }
 

@@ -12,9 +12,11 @@ use crate::entries::Entries;
 use crate::events::Events;
 use crate::identity::Identity;
 use crate::journal::Journal;
+use crate::local_groups::LocalGroups;
 use crate::log::DurableLog;
 use crate::pacer::Pacer;
 use crate::scheduler::Scheduler;
+use crate::space_report::SpaceReporter;
 use crate::voting::Voter;
 use crate::{NodeConfig, NodeCounters};
 
@@ -29,6 +31,8 @@ pub(crate) struct Replica {
     pub voter: Voter,
     pub entries: Entries,
     pub comparisons: RefCell<Comparisons>,
+    pub groups: RefCell<LocalGroups>,
+    pub space: SpaceReporter,
     pub pacer: Pacer,
     pub scheduler: Scheduler,
     pub events: Rc<Events>,
@@ -54,6 +58,8 @@ impl Replica {
                 events: events.clone(),
             },
             comparisons: RefCell::default(),
+            groups: RefCell::default(),
+            space: SpaceReporter::new(store.clone(), events.clone(), config.filesystem_id),
             pacer: Pacer::new(&config, store.clone()),
             scheduler: Scheduler::new(cluster.clone(), config.membership.heartbeat_interval),
             activity: Activity::new(counters.clone()),

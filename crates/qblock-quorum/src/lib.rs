@@ -17,7 +17,7 @@ mod replica_lag;
 mod resolve;
 mod vote;
 
-pub use backoff::Backoff;
+pub use backoff::{Backoff, RetryDelay};
 pub use cluster::{Cluster, ClusterConfig};
 pub use error::{CallError, ControllersUnavailable, QuorumError};
 pub use node_connection::NodeConnection;

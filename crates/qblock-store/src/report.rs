@@ -52,6 +52,13 @@ pub struct EntryCounts {
     pub incomplete_count: u32,
 }
 
+impl EntryCounts {
+    /// Returns the slots that the entries take once their missing payloads are repaired.
+    pub fn count_needed_slots(self) -> u32 {
+        self.slot_count + self.incomplete_count
+    }
+}
+
 /// Use of space, in slots of `BLOCK_BYTES` unless a name says otherwise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpaceUsage {
@@ -77,7 +84,7 @@ pub struct SpaceUsage {
     /// Keys in the record table, with or without payload.
     pub row_count: u32,
     /// Free rows that only the keys of partners may take.
-    pub promised_row_count: u32,
+    pub granted_row_count: u32,
     /// The table's present length, and the length that it can reach without taking further slots.
     pub allocated_row_count: u32,
     pub max_row_count: u32,

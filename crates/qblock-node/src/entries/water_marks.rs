@@ -11,7 +11,7 @@ pub(crate) fn count_excess_copies(usage: &SpaceUsage, water_mark: f64) -> usize 
     let excess_slots = count_excess(usage.count_copies(), usage.capacity_slots);
     // Promised rows count only once they leave no other, because grants take most free rows.
     let promised_excess_count = (usage.row_count + 1)
-        .saturating_add(usage.promised_row_count)
+        .saturating_add(usage.granted_row_count)
         .saturating_sub(usage.max_row_count);
     let excess_rows = count_excess(usage.row_count, usage.max_row_count).max(promised_excess_count);
     excess_slots.max(excess_rows) as usize

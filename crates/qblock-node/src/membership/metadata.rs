@@ -12,13 +12,13 @@ const MAX_BOOT_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Metadata {
-    pub(super) registration: Option<Registration>,
+    pub(crate) registration: Option<Registration>,
     /// The latest starts on this disk, oldest first.
-    pub(super) boots: VecDeque<LogPosition>,
+    pub(crate) boots: VecDeque<LogPosition>,
     /// The partners' latest log positions.
-    pub(super) witnesses: BTreeMap<NodeId, Witness>,
+    pub(crate) witnesses: BTreeMap<NodeId, Witness>,
     /// Changes whose outcome the controllers may not have recorded.
-    pub(super) decisions: BTreeMap<GroupId, Decision>,
+    pub(crate) decisions: BTreeMap<GroupId, Decision>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ impl Metadata {
     }
 
     /// Returns whether this disk lacks log entries that were once durable up to `position`.
-    pub(super) fn is_position_lost(&self, position: LogPosition, durable_sequence: u64) -> bool {
+    pub(crate) fn is_position_lost(&self, position: LogPosition, durable_sequence: u64) -> bool {
         let mut end_sequence = durable_sequence;
         for boot in self.boots.iter().rev() {
             if position.boot_count >= boot.boot_count {

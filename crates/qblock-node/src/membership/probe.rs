@@ -12,7 +12,7 @@ use crate::replica::Replica;
 
 /// Fails if another process of this node answers at the address in the cluster map. Each of the two
 /// would take the other's log positions as proof of a rollback, and displace it without end.
-pub(super) async fn check_for_duplicate(
+pub(crate) async fn check_for_duplicate(
     replica: &Replica,
     node_id: NodeId,
 ) -> Result<(), NodeError> {
@@ -32,7 +32,7 @@ pub(super) async fn check_for_duplicate(
 
 /// Calls every partner while a client offers itself as a relay. That closes the connections that
 /// have fallen silent, and only a new connection can use the relay.
-pub(super) async fn run_partner_probes(
+pub(crate) async fn run_partner_probes(
     replica: &Replica,
     list_partners: impl Fn() -> BTreeSet<Member>,
 ) {

@@ -11,12 +11,13 @@ use qblock_protocol::message::control::FetchWitnesses;
 use qblock_protocol::{Member, NodeId};
 use tokio::time::{sleep, timeout};
 
-use super::health::{MemberHealth, get_member_health};
 use super::identity::{check_witness, check_witness_durably};
 use super::metadata::MetadataChange;
 use super::retry_on_timeout;
-use crate::context::NodeContext;
 use crate::identity::RollbackCheck;
+use crate::member_health::{MemberHealth, get_member_health};
+use crate::partners::{count_abstaining_groups, list_partners};
+use crate::replica::Replica;
 
 /// Heartbeat intervals between attempts to reach a partner on which no vote depends. Such a partner
 /// calls this node when it starts.
@@ -24,101 +25,101 @@ const IDLE_RETRY_INTERVAL_COUNT: u32 = 16;
 
 /// Compares this node's log with the witnesses of all reachable controllers and partners, and then
 /// with those of the other partners as they become reachable.
-pub(super) async fn run_rollback_check(node: &NodeContext, member: Member) -> Infallible {
-    let membership = &node.membership;
-    if membership.identity.rollback_check.get() == RollbackCheck::NotRequired {
+pub(crate) async fn run_rollback_check(replica: &Replica, member: Member) -> Infallible {
+    if replica.identity.rollback_check.get() == RollbackCheck::NotRequired {
         return pending().await;
     }
-    join(compare_with_controllers(node, member), compare_with_partners(node)).await;
-    if membership.get_member() == Some(member) {
-        membership.identity.rollback_check.set(RollbackCheck::Completed);
+    join(compare_with_controllers(replica, member), compare_with_partners(replica)).await;
+    if replica.identity.get_member() == Some(member) {
+        replica.identity.rollback_check.set(RollbackCheck::Completed);
     }
     loop {
-        let partners_changed = membership.wakeups.rollback_check.notified();
-        if list_uncompared_partners(node).is_empty() {
+        let partners_changed = replica.events.partners_changed.notified();
+        if list_uncompared_partners(replica).is_empty() {
             partners_changed.await;
         } else {
-            let is_abstaining = membership.count_abstaining_groups() > 0;
+            let is_abstaining = count_abstaining_groups(replica) > 0;
             let interval_count = if is_abstaining { 1 } else { IDLE_RETRY_INTERVAL_COUNT };
-            let delay = membership.config.heartbeat_interval * interval_count;
+            let delay = replica.config.membership.heartbeat_interval * interval_count;
             timeout(delay, partners_changed).await.ok();
         }
-        compare_with_partners(node).await;
+        compare_with_partners(replica).await;
     }
 }
 
-async fn compare_with_controllers(node: &NodeContext, member: Member) {
-    let controllers = node.cluster.connect_controllers();
+async fn compare_with_controllers(replica: &Replica, member: Member) {
+    let controllers = replica.cluster.connect_controllers();
     join_all(controllers.iter().map(async |controller| {
-        let reply = retry_on_timeout(node, || controller.call(&FetchWitnesses { member })).await;
-        reply.into_iter().flatten().for_each(|witness| check_witness(node, witness));
+        let reply = retry_on_timeout(replica, || controller.call(&FetchWitnesses { member })).await;
+        reply.into_iter().flatten().for_each(|witness| check_witness(replica, witness));
     }))
     .await;
 }
 
-async fn compare_with_partners(node: &NodeContext) {
-    let node_ids = list_uncompared_partners(node);
-    join_all(node_ids.into_iter().map(|node_id| compare_with_partner(node, node_id))).await;
+async fn compare_with_partners(replica: &Replica) {
+    let node_ids = list_uncompared_partners(replica);
+    join_all(node_ids.into_iter().map(|node_id| compare_with_partner(replica, node_id))).await;
 }
 
-fn list_uncompared_partners(node: &NodeContext) -> BTreeSet<NodeId> {
-    let state = node.cluster.state();
-    (node.membership.list_partners().into_iter())
-        .filter(|&partner| !node.membership.identity.is_compared(partner))
+fn list_uncompared_partners(replica: &Replica) -> BTreeSet<NodeId> {
+    let state = replica.cluster.state();
+    (list_partners(replica).into_iter())
+        .filter(|&partner| !replica.identity.is_compared(partner))
         .filter(|&partner| get_member_health(&state, partner) != MemberHealth::Lost)
         .map(|partner| partner.node_id)
         .collect()
 }
 
 /// Returns the member that replied, after which each side counts the other as compared.
-pub(super) async fn compare_with_partner(node: &NodeContext, node_id: NodeId) -> Option<Member> {
-    let request = create_comparison(node, node_id)?;
-    let reply = retry_on_timeout(node, || node.cluster.call_node(node_id, &request)).await??;
-    apply_comparison(node, reply).await;
+pub(crate) async fn compare_with_partner(replica: &Replica, node_id: NodeId) -> Option<Member> {
+    let request = create_comparison(replica, node_id)?;
+    let reply =
+        retry_on_timeout(replica, || replica.cluster.call_node(node_id, &request)).await??;
+    apply_comparison(replica, reply).await;
     Some(reply.sender)
 }
 
-pub(super) async fn handle_compare_witnesses(
-    node: &NodeContext,
+pub(crate) async fn handle_compare_witnesses(
+    replica: &Replica,
     request: CompareWitnesses,
 ) -> Option<CompareWitnesses> {
-    apply_comparison(node, request).await;
-    create_comparison(node, request.sender.node_id)
+    apply_comparison(replica, request).await;
+    create_comparison(replica, request.sender.node_id)
 }
 
-fn create_comparison(node: &NodeContext, receiver_id: NodeId) -> Option<CompareWitnesses> {
-    let sender = node.membership.get_member()?;
-    Some(CompareWitnesses { sender, witness: node.cluster.get_witness(receiver_id) })
+fn create_comparison(replica: &Replica, receiver_id: NodeId) -> Option<CompareWitnesses> {
+    let sender = replica.identity.get_member()?;
+    Some(CompareWitnesses { sender, witness: replica.cluster.get_witness(receiver_id) })
 }
 
-async fn apply_comparison(node: &NodeContext, comparison: CompareWitnesses) {
-    check_witness_durably(node, comparison.witness).await;
-    node.membership.identity.compared_members.borrow_mut().insert(comparison.sender);
+async fn apply_comparison(replica: &Replica, comparison: CompareWitnesses) {
+    check_witness_durably(replica, comparison.witness).await;
+    replica.identity.compared_members.borrow_mut().insert(comparison.sender);
 }
 
-pub(super) fn load_witnesses(node: &NodeContext) {
-    for &witness in node.journal.metadata().witnesses.values() {
-        node.cluster.record_witness(witness);
+pub(crate) fn load_witnesses(replica: &Replica) {
+    for &witness in replica.journal.metadata().witnesses.values() {
+        replica.cluster.record_witness(witness);
     }
 }
 
 /// Journals the partners' positions that have advanced, so that they outlive a restart of the
 /// whole cluster.
-pub(crate) fn save_witnesses(node: &NodeContext) {
-    let witnesses: Vec<_> = (node.membership.list_partners().into_iter())
-        .filter_map(|partner| node.cluster.get_witness(partner.node_id))
+pub(crate) fn save_witnesses(replica: &Replica) {
+    let witnesses: Vec<_> = (list_partners(replica).into_iter())
+        .filter_map(|partner| replica.cluster.get_witness(partner.node_id))
         .filter(|witness| {
-            node.journal.metadata().witnesses.get(&witness.member.node_id) != Some(witness)
+            replica.journal.metadata().witnesses.get(&witness.member.node_id) != Some(witness)
         })
         .collect();
     if !witnesses.is_empty() {
-        node.append_metadata(MetadataChange::SetWitnesses(witnesses));
+        replica.journal.append_metadata(MetadataChange::SetWitnesses(witnesses));
     }
 }
 
-pub(super) async fn save_witnesses_periodically(node: Rc<NodeContext>) {
+pub(crate) async fn save_witnesses_periodically(replica: Rc<Replica>) {
     loop {
-        sleep(node.align_delay(node.membership.config.heartbeat_interval)).await;
-        save_witnesses(&node);
+        sleep(replica.scheduler.align_delay(replica.config.membership.heartbeat_interval)).await;
+        save_witnesses(&replica);
     }
 }

@@ -1,45 +1,33 @@
 //! Divides the free rows of the record table between this node and its partners (R16).
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
-use qblock_protocol::message::block::Vote;
-use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
-use qblock_protocol::message::session::Witness;
+use qblock_protocol::message::rows::{RowAccount, RowGrant};
 use qblock_protocol::{Member, NodeId};
 use qblock_store::SpaceUsage;
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
-use tokio::time::sleep;
 
-use super::LedgerChange;
-use crate::context::NodeContext;
-use crate::service::Session;
+use super::ledger::{LedgerAction, LedgerChange, RowLedger};
 
 /// A grant is renewed once it differs from its plan by more than this fraction.
 const DRIFT_DIVISOR: u32 = 8;
-/// The first delay between two grants to one partner, as a fraction of `retry_delay`.
-const MIN_DELAY_DIVISOR: u32 = 100;
 
 /// The number of groups that this node shares with each partner.
-type GroupCounts = BTreeMap<Member, u64>;
+pub(super) type GroupCounts = BTreeMap<Member, u64>;
 
 #[derive(Default)]
 pub(super) struct Grantor {
     /// Number of sequences since the node started.
-    sequence_count: Cell<u64>,
-    deliveries: RefCell<BTreeMap<NodeId, Delivery>>,
+    sequence_count: u64,
+    deliveries: BTreeMap<NodeId, Delivery>,
     /// Free rows when the grants were last compared with their plan.
-    planned_free_count: Cell<u32>,
-    review_needed: Notify,
+    planned_free_count: u32,
 }
 
 /// The state of the `GrantRows` calls for one issued grant.
 #[derive(Clone, Copy, Default)]
 struct Delivery {
     latest_sequence: u64,
-    /// Whether the holder is known to use the grant's account.
+    /// Whether the grantee is known to use the grant's account.
     is_confirmed: bool,
     has_failed: bool,
 }
@@ -57,213 +45,239 @@ fn count_grantable_rows(usage: &SpaceUsage, withheld_count: u32) -> u32 {
     (2 * free_slots).clamp(base_count / 3 * 2, free_count - free_count.div_ceil(9))
 }
 
-impl NodeContext {
-    /// Has the grants compared with their plan. Call it when the partners may have changed.
-    pub fn request_grant_review(&self) {
-        self.rows.grantor.review_needed.notify_one();
+impl Grantor {
+    pub fn record_review(&mut self, usage: &SpaceUsage) {
+        self.planned_free_count = usage.count_free_rows();
     }
 
-    /// Requests a review if the table has filled or grown since the last one.
-    pub fn check_grant_drift(&self, usage: &SpaceUsage) {
-        let planned_count = self.rows.grantor.planned_free_count.get();
-        if planned_count.abs_diff(usage.count_free_rows()) > planned_count / DRIFT_DIVISOR {
-            self.request_grant_review();
-        }
+    /// Returns whether the table has filled or grown since the last review.
+    pub fn is_review_due(&self, usage: &SpaceUsage) -> bool {
+        let planned_count = self.planned_free_count;
+        planned_count.abs_diff(usage.count_free_rows()) > planned_count / DRIFT_DIVISOR
     }
 
-    /// Returns whether the table limits new blocks, and growth, lower grants or a confirmation can help.
-    pub fn is_row_release_expected(&self) -> bool {
-        self.store.count_spare_rows() == 0
-            && (self.store.is_table_growing()
-                || self.count_recoverable_rows() > self.config.store.reserve_share_slots)
-    }
-
-    /// Returns the free rows that depend on no absent partner.
-    pub(super) fn count_recoverable_rows(&self) -> u32 {
-        let usage = self.store.get_usage();
-        (usage.count_free_rows().saturating_sub(usage.retained_slots))
-            .saturating_sub(self.count_withheld_rows())
-    }
-
-    fn count_withheld_rows(&self) -> u32 {
-        (self.count_unrecoverable_rows(None))
-            .saturating_add(self.count_unconfirmed_rows() - self.count_confirmable_rows())
-    }
-
-    /// Sends `holder` a grant if it has none or one is due. Returns whether it uses this node's
-    /// current account.
-    pub async fn grant_rows(&self, holder: Member) -> bool {
-        let group_counts = self.review_accounts();
-        match self.plan_grant(holder, &group_counts) {
-            Some(row_count) => self.send_grant(holder, row_count).await,
-            None => group_counts.contains_key(&holder),
-        }
-    }
-
-    /// Closes the accounts of former partners and incarnations, and returns the present partners.
+    /// Closes the accounts of former partners and incarnations.
     ///
     /// A former partner keeps its grant, but has no group to spend it in. The join that gives it one
     /// replaces the grant first.
-    fn review_accounts(&self) -> GroupCounts {
-        let Some(grantor) = self.membership.get_checked_member() else { return GroupCounts::new() };
-        let group_counts = self.count_shared_groups();
-        let mut grants = Vec::from_iter(self.journal.row_ledger().issued.values().copied());
-        grants.retain(|RowGrant { account, .. }| {
-            account.grantor != grantor || !group_counts.contains_key(&account.holder)
-        });
-        for grant in grants {
-            let holder_id = grant.account.holder.node_id;
-            self.add_unconfirmed_rows(None, grant.count_unspent());
-            self.append_ledger_change(LedgerChange::RemoveIssued(holder_id));
-            self.rows.grantor.deliveries.borrow_mut().remove(&holder_id);
+    pub fn close_accounts(
+        &mut self,
+        ledger: &RowLedger,
+        grantor: Member,
+        group_counts: &GroupCounts,
+    ) -> Vec<LedgerAction> {
+        let mut actions = Vec::new();
+        for grant @ RowGrant { account, .. } in ledger.issued.values() {
+            if account.grantor != grantor || !group_counts.contains_key(&account.grantee) {
+                let grantee_id = account.grantee.node_id;
+                actions.push(LedgerAction::AddUnconfirmed(None, grant.count_unspent()));
+                actions.push(LedgerAction::Apply(LedgerChange::RemoveIssued(grantee_id)));
+                self.deliveries.remove(&grantee_id);
+            }
         }
-        self.reassign_unconfirmed_rows(|id| group_counts.keys().any(|other| other.node_id == id));
-        group_counts
+        actions
     }
 
-    fn get_issued_grant(&self, holder_id: NodeId) -> Option<RowGrant> {
-        self.journal.row_ledger().issued.get(&holder_id).copied()
-    }
-
-    fn get_delivery(&self, holder_id: NodeId) -> Delivery {
-        self.rows.grantor.deliveries.borrow().get(&holder_id).copied().unwrap_or_default()
-    }
-
-    fn update_delivery(&self, holder_id: NodeId, update: impl FnOnce(&mut Delivery)) {
-        update(self.rows.grantor.deliveries.borrow_mut().entry(holder_id).or_default());
+    fn get_delivery(&self, grantee_id: NodeId) -> Delivery {
+        self.deliveries.get(&grantee_id).copied().unwrap_or_default()
     }
 
     /// Returns the rows of the partners that do not reply, other than `excluded_id`.
-    fn count_unrecoverable_rows(&self, excluded_id: Option<NodeId>) -> u32 {
-        (self.journal.row_ledger().issued.iter())
+    pub fn count_unrecoverable_rows(&self, ledger: &RowLedger, excluded_id: Option<NodeId>) -> u32 {
+        (ledger.issued.iter())
             .filter(|&(&id, _)| Some(id) != excluded_id && self.get_delivery(id).has_failed)
             .fold(0, |row_count, (_, grant)| grant.count_unspent().saturating_add(row_count))
     }
 
-    /// Returns the unspent rows that `holder` should have, if it is a partner and a grant is due.
-    fn plan_grant(&self, holder: Member, group_counts: &GroupCounts) -> Option<u32> {
-        let group_count = *group_counts.get(&holder)?;
+    /// Returns the unspent rows that `grantee` should have, if it is a partner and a grant is due.
+    pub fn plan_grant(
+        &self,
+        ledger: &RowLedger,
+        grantee: Member,
+        group_counts: &GroupCounts,
+        usage: &SpaceUsage,
+        spare_count: u32,
+    ) -> Option<u32> {
+        let group_count = *group_counts.get(&grantee)?;
         let (partner_count, total_count) = (group_counts.iter())
-            .filter(|&(&other, _)| other == holder || !self.get_delivery(other.node_id).has_failed)
+            .filter(|&(&other, _)| other == grantee || !self.get_delivery(other.node_id).has_failed)
             .fold((0, 0), |(partners, total), (_, count)| (partners + 1, total + count));
-        let withheld_count = (self.count_unrecoverable_rows(Some(holder.node_id)))
-            .saturating_add(self.count_unconfirmed_rows());
-        let grantable_count =
-            u64::from(count_grantable_rows(&self.store.get_usage(), withheld_count));
+        let withheld_count = (self.count_unrecoverable_rows(ledger, Some(grantee.node_id)))
+            .saturating_add(ledger.count_unconfirmed_rows());
+        let grantable_count = u64::from(count_grantable_rows(usage, withheld_count));
         // Half is divided equally, because the load of few groups varies the most.
         let share_count =
             (grantable_count / partner_count + grantable_count * group_count / total_count) / 2;
-        let unspent_count =
-            self.get_issued_grant(holder.node_id).map_or(0, |grant| grant.count_unspent());
+        let unspent_count = ledger.issued.get(&grantee.node_id).map_or(0, RowGrant::count_unspent);
         // The other grants may have yet to shrink, and this node needs spare rows meanwhile.
-        let row_count = (share_count as u32)
-            .min(unspent_count.saturating_add(self.store.count_spare_rows().div_ceil(2)));
-        let Delivery { is_confirmed, has_failed, .. } = self.get_delivery(holder.node_id);
+        let row_count =
+            (share_count as u32).min(unspent_count.saturating_add(spare_count.div_ceil(2)));
+        let Delivery { is_confirmed, has_failed, .. } = self.get_delivery(grantee.node_id);
         let has_drifted = row_count.abs_diff(unspent_count) > row_count / DRIFT_DIVISOR;
         (has_drifted || has_failed || !is_confirmed).then_some(row_count)
     }
 
-    fn allocate_grant_sequence(&self) -> u64 {
-        let sequence_count = &self.rows.grantor.sequence_count;
-        sequence_count.update(|count| count + 1);
-        self.membership.add_boot_prefix(sequence_count.get())
+    pub fn allocate_sequence(&mut self) -> u64 {
+        self.sequence_count += 1;
+        self.sequence_count
     }
 
-    /// A higher limit is durable before it is sent. A lower one applies once the holder has stored it.
-    async fn send_grant(&self, holder: Member, row_count: u32) -> bool {
-        let Some(grantor) = self.membership.get_member() else { return false };
-        let (holder_id, sequence) = (holder.node_id, self.allocate_grant_sequence());
-        let account = RowAccount { grantor, holder, account_id: sequence };
-        let previous = (self.get_issued_grant(holder_id)).unwrap_or(RowGrant {
-            account,
-            spent_total: 0,
-            limit: 0,
-        });
+    /// Returns the grant to send, and the change that must be durable before that. A lower limit
+    /// applies only once the grantee has stored it. `account.account_id` is the request's sequence.
+    pub fn start_grant(
+        &mut self,
+        ledger: &RowLedger,
+        account: RowAccount,
+        row_count: u32,
+    ) -> (RowGrant, LedgerChange) {
+        let grantee_id = account.grantee.node_id;
+        let previous = ledger.issued.get(&grantee_id).copied();
+        let previous = previous.unwrap_or(RowGrant { account, spent_total: 0, limit: 0 });
         let grant = RowGrant { limit: previous.spent_total + u64::from(row_count), ..previous };
+        self.deliveries.entry(grantee_id).or_default().latest_sequence = account.account_id;
         let limit = grant.limit.max(previous.limit);
-        self.append_ledger_change(LedgerChange::SetIssued(RowGrant { limit, ..grant }));
-        self.update_delivery(holder_id, |delivery| delivery.latest_sequence = sequence);
-        self.wait_until_metadata_durable().await;
-
-        let request = GrantRows { sequence, position: self.membership.get_position(), grant };
-        let reply = self.cluster.call_node(holder_id, &request).await;
-        let is_latest = self.get_delivery(holder_id).latest_sequence == sequence;
-        let is_confirmed = reply.ok().flatten().is_some_and(|Vote { position, value }| {
-            self.cluster.record_witness(Witness { member: holder, position });
-            self.record_held_grant(value, is_latest)
-        });
-        if is_latest {
-            self.update_delivery(holder_id, |delivery| delivery.has_failed = !is_confirmed);
-        }
-        self.counters.borrow_mut().row_grant_count += u64::from(is_confirmed);
-        // The outcome changes the plan, also for the other partners.
-        self.request_grant_review();
-        is_confirmed
+        (grant, LedgerChange::SetIssued(RowGrant { limit, ..grant }))
     }
 
-    /// Applies a holder's report, and returns whether it names the current account. Its limit counts
-    /// only if it replies to the latest grant.
-    fn record_held_grant(&self, held: RowGrant, is_limit_final: bool) -> bool {
-        let holder_id = held.account.holder.node_id;
-        let issued = self.get_issued_grant(holder_id);
-        let Some(issued) = issued.filter(|issued| issued.account == held.account) else {
-            return false;
-        };
+    /// Applies the grantee's report, or its absence. Returns `None` unless it names the current
+    /// account. Its limit counts only if it replies to the latest grant.
+    pub fn handle_reply(
+        &mut self,
+        ledger: &RowLedger,
+        grantee_id: NodeId,
+        sequence: u64,
+        held: Option<RowGrant>,
+    ) -> Option<Vec<LedgerAction>> {
+        let is_latest = self.get_delivery(grantee_id).latest_sequence == sequence;
+        let grants = (ledger.issued.get(&grantee_id).copied().zip(held))
+            .filter(|(issued, held)| issued.account == held.account);
+        if is_latest {
+            self.deliveries.entry(grantee_id).or_default().has_failed = grants.is_none();
+        }
+        let (issued, held) = grants?;
+        self.deliveries.entry(grantee_id).or_default().is_confirmed = true;
         let spent_total = held.spent_total.clamp(issued.spent_total, issued.limit);
         let limit =
-            if is_limit_final { held.limit.clamp(spent_total, issued.limit) } else { issued.limit };
+            if is_latest { held.limit.clamp(spent_total, issued.limit) } else { issued.limit };
         let grant = RowGrant { spent_total, limit, ..issued };
-        if grant != issued {
-            self.add_unconfirmed_rows(Some(holder_id), (spent_total - issued.spent_total) as u32);
-            self.append_ledger_change(LedgerChange::SetIssued(grant));
-        }
-        self.update_delivery(holder_id, |delivery| delivery.is_confirmed = true);
-        true
+        let spent_count = (spent_total - issued.spent_total) as u32;
+        let actions = [
+            LedgerAction::AddUnconfirmed(Some(grantee_id), spent_count),
+            LedgerAction::Apply(LedgerChange::SetIssued(grant)),
+        ];
+        Some(actions.into_iter().filter(|_| grant != issued).collect())
     }
-}
 
-pub(super) async fn handle_request_rows(session: Rc<Session>, request: RequestRows) -> bool {
-    let node = &session.node;
-    let RequestRows { holder, account } = request;
-    if account != node.get_issued_grant(holder.node_id).map(|grant| grant.account)
-        && let Some(delivery) = node.rows.grantor.deliveries.borrow_mut().get_mut(&holder.node_id)
-    {
-        delivery.is_confirmed = false;
-    }
-    node.grant_rows(holder).await
-}
-
-pub(crate) async fn run_row_grants(node: Rc<NodeContext>) {
-    let grantor = &node.rows.grantor;
-    let (mut renewals, mut renewed_holders) = (JoinSet::new(), BTreeSet::new());
-    loop {
-        grantor.planned_free_count.set(node.store.get_usage().count_free_rows());
-        let group_counts = node.review_accounts();
-        for &holder in group_counts.keys() {
-            node.request_missing_grant(holder);
-            if node.plan_grant(holder, &group_counts).is_some() && renewed_holders.insert(holder) {
-                renewals.spawn_local(renew_grant(Rc::clone(&node), holder));
-            }
-        }
-        node.check_unconfirmed_rows();
-        node.store.set_withheld_rows(node.count_withheld_rows());
-        tokio::select! {
-            biased;
-            Some(Ok(holder)) = renewals.join_next() => {
-                renewed_holders.remove(&holder);
-            }
-            () = node.wait_for_event(&grantor.review_needed, node.config.maintenance_interval) => {}
+    /// Makes a grant due if the grantee holds another account than the issued one.
+    pub fn handle_request(
+        &mut self,
+        ledger: &RowLedger,
+        grantee_id: NodeId,
+        account: Option<RowAccount>,
+    ) {
+        if account != ledger.issued.get(&grantee_id).map(|grant| grant.account)
+            && let Some(delivery) = self.deliveries.get_mut(&grantee_id)
+        {
+            delivery.is_confirmed = false;
         }
     }
 }
 
-/// Sends grants until none is due. Each partner has its own task, so a silent one delays no other.
-async fn renew_grant(node: Rc<NodeContext>, holder: Member) -> Member {
-    let mut delay = node.config.retry_delay / MIN_DELAY_DIVISOR;
-    while let Some(row_count) = node.plan_grant(holder, &node.review_accounts()) {
-        node.send_grant(holder, row_count).await;
-        sleep(node.align_delay(delay)).await;
-        delay = (2 * delay).min(node.config.maintenance_interval);
+#[cfg(test)]
+mod tests {
+    use super::{Grantor, GroupCounts, RowAccount, RowGrant, RowLedger, SpaceUsage};
+    use crate::test_support::create_member;
+
+    /// An empty node of 1,000 slots.
+    fn create_usage() -> SpaceUsage {
+        let (allocated_row_count, base_row_count) = (2250, 2000);
+        SpaceUsage {
+            capacity_slots: 1000,
+            allocated_row_count,
+            base_row_count,
+            ..Default::default()
+        }
     }
-    holder
+
+    fn create_group_counts() -> GroupCounts {
+        [(create_member(1), 4), (create_member(2), 4)].into()
+    }
+
+    /// Starts a grant to node 1, and returns it.
+    fn start_grant(
+        grantor: &mut Grantor,
+        ledger: &mut RowLedger,
+        sequence: u64,
+        row_count: u32,
+    ) -> RowGrant {
+        let account = RowAccount {
+            grantor: create_member(0),
+            grantee: create_member(1),
+            account_id: sequence,
+        };
+        let (grant, change) = grantor.start_grant(ledger, account, row_count);
+        ledger.apply_change(change);
+        grant
+    }
+
+    fn apply_reply(grantor: &mut Grantor, ledger: &mut RowLedger, sequence: u64, held: RowGrant) {
+        let actions = grantor.handle_reply(ledger, create_member(1).node_id, sequence, Some(held));
+        for action in actions.expect("the reply names the account") {
+            ledger.apply_change(ledger.to_change(action));
+        }
+    }
+
+    #[test]
+    fn plans_rows_for_all_free_slots_for_each_of_two_partners() {
+        let (ledger, counts) = (RowLedger::default(), create_group_counts());
+
+        let plan = Grantor::default().plan_grant(
+            &ledger,
+            create_member(1),
+            &counts,
+            &create_usage(),
+            2250,
+        );
+
+        assert_eq!(plan, Some(1000));
+    }
+
+    #[test]
+    fn lowers_limit_only_after_reply_to_latest_grant() {
+        let (mut grantor, mut ledger) = (Grantor::default(), RowLedger::default());
+        let first = start_grant(&mut grantor, &mut ledger, 1, 10);
+        start_grant(&mut grantor, &mut ledger, 2, 100);
+        apply_reply(&mut grantor, &mut ledger, 1, first);
+        let third = start_grant(&mut grantor, &mut ledger, 3, 20);
+        assert_eq!(ledger.count_granted_rows(), 100);
+
+        apply_reply(&mut grantor, &mut ledger, 3, third);
+
+        assert_eq!(ledger.count_granted_rows(), 20);
+    }
+
+    #[test]
+    fn keeps_spent_rows_and_those_of_former_partner_as_unconfirmed() {
+        let (mut grantor, mut ledger) = (Grantor::default(), RowLedger::default());
+        let grant = start_grant(&mut grantor, &mut ledger, 1, 100);
+
+        apply_reply(&mut grantor, &mut ledger, 1, RowGrant { spent_total: 30, ..grant });
+        assert_eq!((ledger.count_unconfirmed_rows(), ledger.count_granted_rows()), (30, 100));
+        for action in grantor.close_accounts(&ledger, create_member(0), &GroupCounts::new()) {
+            ledger.apply_change(ledger.to_change(action));
+        }
+
+        assert_eq!((ledger.count_unconfirmed_rows(), ledger.count_granted_rows()), (100, 100));
+    }
+
+    #[test]
+    fn counts_grant_of_silent_partner_as_unrecoverable() {
+        let (mut grantor, mut ledger) = (Grantor::default(), RowLedger::default());
+        start_grant(&mut grantor, &mut ledger, 1, 100);
+
+        let actions = grantor.handle_reply(&ledger, create_member(1).node_id, 1, None);
+
+        assert!(actions.is_none());
+        assert_eq!(grantor.count_unrecoverable_rows(&ledger, None), 100);
+    }
 }

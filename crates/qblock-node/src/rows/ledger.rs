@@ -11,7 +11,7 @@ pub(super) type UnconfirmedCounts = BTreeMap<Option<NodeId>, u32>;
 
 #[derive(Default)]
 pub(crate) struct RowLedger {
-    /// By holder. The limit is at least the holder's, and the spent total at most the holder's.
+    /// By grantee. The limit is at least the grantee's, and the spent total at most the grantee's.
     pub(super) issued: BTreeMap<NodeId, RowGrant>,
     /// By grantor.
     pub(super) held: BTreeMap<NodeId, HeldGrant>,
@@ -19,7 +19,7 @@ pub(crate) struct RowLedger {
     pub(super) unconfirmed: UnconfirmedCounts,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HeldGrant {
     /// The spent total is an upper bound.
     pub grant: RowGrant,
@@ -35,11 +35,41 @@ pub(crate) enum LedgerChange {
     SetUnconfirmed(Option<NodeId>, u32),
 }
 
+/// A change that a state machine requests.
+#[derive(Clone, Copy)]
+pub(super) enum LedgerAction {
+    Apply(LedgerChange),
+    AddUnconfirmed(Option<NodeId>, u32),
+}
+
 impl RowLedger {
+    pub(super) fn to_change(&self, action: LedgerAction) -> LedgerChange {
+        match action {
+            LedgerAction::Apply(change) => change,
+            LedgerAction::AddUnconfirmed(partner_id, row_count) => {
+                let row_count = self.get_unconfirmed_count(partner_id).saturating_add(row_count);
+                LedgerChange::SetUnconfirmed(partner_id, row_count)
+            }
+        }
+    }
+
+    pub(super) fn is_changed_by(&self, change: LedgerChange) -> bool {
+        !matches!(change, LedgerChange::SetUnconfirmed(partner_id, row_count)
+            if row_count == self.get_unconfirmed_count(partner_id))
+    }
+
+    pub(super) fn get_unconfirmed_count(&self, partner_id: Option<NodeId>) -> u32 {
+        self.unconfirmed.get(&partner_id).copied().unwrap_or(0)
+    }
+
+    pub(super) fn count_unconfirmed_rows(&self) -> u32 {
+        self.unconfirmed.values().copied().fold(0, u32::saturating_add)
+    }
+
     pub fn apply_change(&mut self, change: LedgerChange) {
         match change {
             LedgerChange::SetIssued(grant) => {
-                self.issued.insert(grant.account.holder.node_id, grant);
+                self.issued.insert(grant.account.grantee.node_id, grant);
             }
             LedgerChange::RemoveIssued(node_id) => {
                 self.issued.remove(&node_id);
@@ -47,11 +77,11 @@ impl RowLedger {
             LedgerChange::SetHeld(held) => {
                 self.held.insert(held.grant.account.grantor.node_id, held);
             }
-            LedgerChange::SetUnconfirmed(holder_id, 0) => {
-                self.unconfirmed.remove(&holder_id);
+            LedgerChange::SetUnconfirmed(grantee_id, 0) => {
+                self.unconfirmed.remove(&grantee_id);
             }
-            LedgerChange::SetUnconfirmed(holder_id, row_count) => {
-                self.unconfirmed.insert(holder_id, row_count);
+            LedgerChange::SetUnconfirmed(grantee_id, row_count) => {
+                self.unconfirmed.insert(grantee_id, row_count);
             }
         }
     }
@@ -67,7 +97,7 @@ impl RowLedger {
             )
     }
 
-    pub(super) fn count_promised_rows(&self) -> u32 {
+    pub(super) fn count_granted_rows(&self) -> u32 {
         let unspent_counts = self.issued.values().map(RowGrant::count_unspent);
         unspent_counts.chain(self.unconfirmed.values().copied()).fold(0, u32::saturating_add)
     }

@@ -16,7 +16,7 @@ use tokio::task::yield_now;
 
 use crate::entries::LISTING_PAGE_SIZE;
 use crate::replica::Replica;
-use crate::report::convert_slots_to_bytes;
+use crate::space_report::convert_slots_to_bytes;
 
 /// Number of copies in a verified page: 16 MiB of disk reads.
 const VERIFIED_PAGE_SIZE: usize = 256;

@@ -28,13 +28,14 @@ pub(crate) use self::admission::WriteAdmission;
 use self::copies::CopyServer;
 pub(crate) use self::session::Session;
 use crate::context::NodeContext;
+use crate::report::create_report;
 use crate::route::bind_handler;
-use crate::{floor_votes, membership, repair, repair_debt, rows};
+use crate::{floor_votes, membership, repair, repair_debt};
 
 pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
     let replica = &node.replica;
-    let (node, cluster, grantor) = (node.clone(), node.cluster.clone(), node.grantor.clone());
-    let router = Router::with_grantor(grantor, move |connection| Session::new(&node, connection))
+    let (owner, cluster, grantor) = (node.clone(), node.cluster.clone(), node.grantor.clone());
+    let router = Router::with_grantor(grantor, move |connection| Session::new(&owner, connection))
         .refuse_revoked_peers(move |peer| {
             cluster.state().revocations().contains(peer.role, &peer.name)
         })
@@ -68,8 +69,9 @@ pub(crate) fn create_router(node: &Rc<NodeContext>) -> Router<Session> {
         .route(bind_handler(&CopyServer::new(replica.clone()), copies::handle_read_through))
         .route(bind_handler(replica, inspect::handle_list_copies))
         .route(bind_handler(replica, inspect::handle_locate_block))
-        .route(async |session: Rc<Session>, _: GetNodeReport| session.node.create_report())
+        .route(async |session: Rc<Session>, _: GetNodeReport| create_report(&session.node))
         .route(snapshot_usage::handle_measure_snapshots)
         .route(bind_handler(replica, inspect::handle_get_volume_usage));
-    membership::add_routes(repair::add_routes(rows::add_routes(router), replica))
+    let router = membership::add_routes(repair::add_routes(router, replica), replica);
+    node.changes.add_routes(node.purger.add_routes(node.rows.add_routes(router)))
 }

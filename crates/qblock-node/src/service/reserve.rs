@@ -10,7 +10,8 @@ use qblock_store::{Reservation, SpaceClass, Store, WriteError};
 use tokio::time::Instant;
 
 use crate::context::NodeContext;
-use crate::membership::ReclamationForecast;
+use crate::partners::list_group_partners;
+use crate::planner::ReclamationEstimate;
 use crate::rows::RowClaim;
 
 /// The sender retries, or completes the write on the other members.
@@ -78,8 +79,8 @@ pub(super) fn claim_rows(
     is_admitted: bool,
 ) -> Result<RowClaim, RowRefusal> {
     let group = node.cluster.state().get_group(group_id).copied();
-    let partners = group.iter().flat_map(|group| node.list_group_partners(group));
-    let grants = partners.map(|partner| (node.count_unclaimed_rows(partner), partner.node_id));
+    let partners = group.iter().flat_map(|group| list_group_partners(node, group));
+    let grants = partners.map(|partner| (node.rows.count_unclaimed_rows(partner), partner.node_id));
     if let Some((unclaimed_rows, node_id)) = grants.min() {
         let is_needed = !is_admitted && node.admission.are_rows_needed_by_credits(unclaimed_rows);
         if is_needed || node.admission.count_held_rows() >= unclaimed_rows {
@@ -94,7 +95,7 @@ pub(super) fn claim_rows(
             });
         }
     }
-    node.claim_rows(group_id)
+    node.rows.claim_rows(group_id)
 }
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.
@@ -122,14 +123,14 @@ pub(super) fn refuse_for_space(
     is_local_reclamation_expected: bool,
 ) -> BlockError {
     node.admission.reclaim_space(Instant::now());
-    let forecast = node.request_reclamation(is_local_reclamation_expected);
+    let forecast = node.planning.request_reclamation(is_local_reclamation_expected);
     let usage = node.store.get_usage();
     let lacks_rows =
         node.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
     let shortage = if lacks_rows {
         Shortage::Rows {
             used_rows: usage.row_count,
-            granted_rows: usage.promised_row_count,
+            granted_rows: usage.granted_row_count,
             max_rows: usage.max_row_count,
         }
     } else {
@@ -138,8 +139,8 @@ pub(super) fn refuse_for_space(
     };
     BlockError::OutOfSpace {
         shortage,
-        is_reclamation_expected: forecast != ReclamationForecast::None,
-        is_repair_expected: forecast == ReclamationForecast::Sufficient,
+        is_reclamation_expected: forecast != ReclamationEstimate::None,
+        is_repair_expected: forecast == ReclamationEstimate::Sufficient,
     }
 }
 
@@ -153,7 +154,7 @@ pub(super) fn count_refusals(node: &NodeContext, results: &[Result<(), BlockErro
             BlockError::OutOfSpace { is_reclamation_expected, .. } => {
                 counters.out_of_space_count += 1;
                 if !is_reclamation_expected {
-                    node.record_space_refusal();
+                    node.space.record_refusal();
                 }
             }
             BlockError::BlockRequired => counters.block_required_count += 1,

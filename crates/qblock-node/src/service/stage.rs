@@ -105,7 +105,7 @@ fn record_wait(
         queue.insert_write(first.key, age, EarlierDemand { slots, is_blocked }, Instant::now());
     }
     if is_refused && slots.new_count > 0 && age >= FAILING_WRITE_AGE {
-        node.record_space_refusal();
+        node.space.record_refusal();
     }
 }
 
@@ -220,7 +220,11 @@ impl Session {
         let node = &self.node;
         let count_rows = || {
             let partners = node.pending_limits.get_partners();
-            partners.iter().map(|&partner| node.count_unclaimed_rows(partner)).min().unwrap_or(0)
+            partners
+                .iter()
+                .map(|&partner| node.rows.count_unclaimed_rows(partner))
+                .min()
+                .unwrap_or(0)
         };
         node.admission.refill_credits(&mut self.space.borrow_mut().credits, count_rows, now)
     }

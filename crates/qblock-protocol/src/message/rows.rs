@@ -15,16 +15,16 @@ define_methods! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowAccount {
     pub grantor: Member,
-    pub holder: Member,
+    pub grantee: Member,
     /// Distinguishes the accounts of one grantor, across its restarts too.
     pub account_id: u64,
 }
 
-/// The holder may create `limit` keys for which the grantor has no reservation.
+/// The grantee may create `limit` keys for which the grantor has no reservation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowGrant {
     pub account: RowAccount,
-    /// The part of `limit` that the holder has used up.
+    /// The part of `limit` that the grantee has used up.
     pub spent_total: u64,
     pub limit: u64,
 }
@@ -35,10 +35,10 @@ impl RowGrant {
     }
 }
 
-/// Raises or lowers the holder's limit.
+/// Raises or lowers the grantee's limit.
 ///
-/// The reply is the holder's durable grant, whose limit still covers the writes in progress. It is
-/// `None` if the holder has another incarnation, or has seen a higher `sequence` of the grantor.
+/// The reply is the grantee's durable grant, whose limit still covers the writes in progress. It is
+/// `None` if the grantee has another incarnation, or has seen a higher `sequence` of the grantor.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GrantRows {
     pub sequence: u64,
@@ -47,11 +47,11 @@ pub struct GrantRows {
     pub grant: RowGrant,
 }
 
-/// Asks the receiver for a [`GrantRows`], unless `account` is its current one for `holder`.
+/// Asks the receiver for a [`GrantRows`], unless `account` is its current one for `grantee`.
 ///
-/// The reply is `true` if the receiver regards `holder` as a partner and both use the same account.
+/// The reply is `true` if the receiver regards `grantee` as a partner and both use the same account.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RequestRows {
-    pub holder: Member,
+    pub grantee: Member,
     pub account: Option<RowAccount>,
 }

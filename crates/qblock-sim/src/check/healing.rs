@@ -80,7 +80,7 @@ impl Cluster {
                     let account = node.get_held_grant(grantor.node_id).map(|grant| grant.account);
                     require!(
                         account.is_some_and(
-                            |account| (account.grantor, account.holder) == (*grantor, *member)
+                            |account| (account.grantor, account.grantee) == (*grantor, *member)
                         ),
                         "{name} has no rows of grantor={grantor:?}"
                     );

@@ -29,7 +29,7 @@ pub(crate) fn check_rows(cluster: &Cluster) {
                 .peekable();
             if shared_groups.peek().is_some()
                 && let Some(grant) = partner.get_held_grant(member.node_id)
-                && (grant.account.grantor, grant.account.holder) == (member, holder)
+                && (grant.account.grantor, grant.account.grantee) == (member, holder)
             {
                 unspent_count += partner.count_unclaimed_rows(member);
             }
@@ -39,7 +39,7 @@ pub(crate) fn check_rows(cluster: &Cluster) {
             }));
         }
         let usage = node.store().get_usage();
-        let kept_count = usage.promised_row_count;
+        let kept_count = usage.granted_row_count;
         assert!(
             missing_keys.len() as u32 + unspent_count <= kept_count.min(usage.count_free_rows()),
             "R16: {} has too few rows for unspent_count={unspent_count} and \

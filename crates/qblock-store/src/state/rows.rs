@@ -46,7 +46,7 @@ impl State {
         // Overwrites have their rows already.
         let reserved_rows = totals.reserved_slots.get() - totals.overwrite_slots.get();
         (self.rows.used_count() + reserved_rows + self.space.retained_slots)
-            .saturating_add(self.space.promised_rows.unwrap_or(0))
+            .saturating_add(self.space.granted_rows.unwrap_or(0))
     }
 
     /// Returns the rows that present demand and a data file of `slot_count` slots require.
@@ -107,7 +107,7 @@ impl State {
     /// Returns a smaller length for the table, if it holds space that it does not need.
     pub fn plan_table_shrink(&self) -> Option<u32> {
         let (capacity, base_count) = (self.rows.capacity(), self.space.base_rows);
-        if capacity <= base_count || self.space.promised_rows.is_none() {
+        if capacity <= base_count || self.space.granted_rows.is_none() {
             return None;
         }
         let needed_count = self.count_needed_rows().max(self.count_admitted_rows());

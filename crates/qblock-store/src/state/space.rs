@@ -28,10 +28,10 @@ pub(crate) struct Space {
     pub retained_slots: u32,
     /// Rows that stay free for keys that partners hold or may create. `None` until the node has
     /// restored its grants.
-    pub promised_rows: Option<u32>,
-    /// The part of `promised_rows` that only the return of a partner can free.
+    pub granted_rows: Option<u32>,
+    /// The part of `granted_rows` that only the return of a partner can free.
     pub withheld_rows: u32,
-    /// Slots that stay free for the third copies of groups that lack a member (R17).
+    /// Slots that stay free for the third copies of groups that lack a member (R18).
     pub missing_copy_slots: u32,
     pub(super) quota_bytes: u64,
     /// The division of the effective quota. The table's share is at least its present length.
@@ -71,12 +71,12 @@ impl State {
             required_slots: totals.required.slot_count,
             surplus_slots: totals.surplus.slot_count,
             cached_slots: totals.cached_slots,
-            reserved_slots: self.count_promised_slots(),
+            reserved_slots: self.count_reserved_slots(),
             retained_slots: self.space.retained_slots,
             missing_copy_slots: self.space.missing_copy_slots,
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
-            promised_row_count: self.space.promised_rows.unwrap_or(0),
+            granted_row_count: self.space.granted_rows.unwrap_or(0),
             allocated_row_count: self.rows.capacity(),
             base_row_count: self.space.base_rows,
             max_row_count: self.get_max_row_count(),
@@ -97,7 +97,7 @@ impl State {
         self.get_slot_limit(class).saturating_sub(admitted_slots + self.count_repair_slots(class))
     }
 
-    /// Returns the slots that `class` leaves to the copies that this node or its partners lack (R17).
+    /// Returns the slots that `class` leaves to the copies that this node or its partners lack (R18).
     fn count_repair_slots(&self, class: SpaceClass) -> u32 {
         match class {
             SpaceClass::NewBlock | SpaceClass::Relocation => {
@@ -175,7 +175,7 @@ impl State {
         let (step_slots, file_slots) =
             (self.config.growth_step_slots, self.slots.allocator.capacity());
         let demanded_slots = self.slots.allocator.used_count()
-            + self.count_promised_slots()
+            + self.count_reserved_slots()
             + self.count_excess_retained_slots()
             + self.space.awaited_slots;
         let headroom_slots = HEADROOM_STEPS * step_slots
@@ -243,7 +243,7 @@ impl State {
             return false;
         }
         for _ in 0..MAX_DEMOTION_BATCH {
-            if self.count_copy_slots() + self.count_promised_slots() + slot_count <= file_slots {
+            if self.count_copy_slots() + self.count_reserved_slots() + slot_count <= file_slots {
                 break;
             }
             let oldest = self.index.select_oldest_copies(1).pop();
@@ -331,11 +331,11 @@ impl State {
     }
 
     pub(super) fn count_admitted_slots(&self) -> u32 {
-        self.index.totals().required.slot_count + self.count_promised_slots()
+        self.index.totals().required.slot_count + self.count_reserved_slots()
     }
 
     /// Returns the slots of all reservations, including those that still wait.
-    fn count_promised_slots(&self) -> u32 {
+    fn count_reserved_slots(&self) -> u32 {
         self.get_reserved_slots() + self.space.totals.waiting_slots.get()
     }
 

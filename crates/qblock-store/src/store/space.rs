@@ -50,7 +50,7 @@ impl Store {
         self.engine.update_state(|state| state.space.retained_slots = slot_count);
     }
 
-    /// Keeps `slot_count` slots from new blocks and relocations, for missing third copies (R17).
+    /// Keeps `slot_count` slots from new blocks and relocations, for missing third copies (R18).
     pub fn set_missing_copy_slots(&self, slot_count: u32) {
         self.engine.update_state(|state| state.space.missing_copy_slots = slot_count);
     }
@@ -64,8 +64,8 @@ impl Store {
     }
 
     /// Keeps `row_count` rows from reservations and joins, for the keys of partners (R16).
-    pub fn set_promised_rows(&self, row_count: u32) {
-        self.engine.update_state(|state| state.space.promised_rows = Some(row_count));
+    pub fn set_granted_rows(&self, row_count: u32) {
+        self.engine.update_state(|state| state.space.granted_rows = Some(row_count));
     }
 
     /// Has the table make up for `row_count` promised rows that depend on an absent partner.

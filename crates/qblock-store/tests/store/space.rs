@@ -216,7 +216,7 @@ fn gives_free_slots_to_tombstones_and_overwrites_and_deletes_when_none_remain() 
         assert!(matches!(result, Err(WriteError::OutOfSpace { .. })), "result={result:?}");
         write_block(&store, create_key(0), 2).await.unwrap();
         drop_entries(&store, 0..2000).await;
-        store.set_promised_rows(0);
+        store.set_granted_rows(0);
         wait_until(|| store.count_available_slots(SpaceClass::NewBlock) > 1).await;
         write_block(&store, create_key(key_count), 1).await.unwrap();
         assert_eq!(
@@ -256,7 +256,7 @@ fn keeps_entries_when_power_fails_at_any_time_while_table_shrinks() {
         for step_count in 0.. {
             let (store, disk) = create_store_with_high_rows().await;
             let expected = (list_all_entries(&store), read_block(&store, create_key(0), 2).await);
-            store.set_promised_rows(0);
+            store.set_granted_rows(0);
 
             sleep(Duration::from_millis(2000 + step_count)).await;
             let is_shrunk = store.get_usage().capacity_slots == 32;
@@ -282,7 +282,7 @@ fn keeps_granted_rows_when_table_shrinks() {
         sleep(Duration::from_secs(10)).await;
         assert_eq!(store.get_usage().allocated_row_count, row_count, "the grants are unknown");
 
-        store.set_promised_rows(1000);
+        store.set_granted_rows(1000);
         sleep(Duration::from_secs(10)).await;
 
         let free_count = store.get_usage().count_free_rows();
@@ -314,12 +314,12 @@ fn shrinks_data_file_for_tombstones_when_it_has_filled_quota_or_filesystem() {
 }
 
 #[test]
-fn keeps_promised_rows_from_reservations_and_joins_but_not_from_partner_keys() {
+fn keeps_granted_rows_from_reservations_and_joins_but_not_from_partner_keys() {
     run_test(async {
         let (store, _disk) = create_store(32).await;
         let (state, reservation) = (BlockState::UNWRITTEN, &mut Reservation::default());
 
-        store.set_promised_rows(u32::MAX);
+        store.set_granted_rows(u32::MAX);
 
         store.reserve(SpaceClass::NewBlock, 1).await.unwrap_err();
         store.replace_state(create_key(0), state, None, reservation).unwrap_err();

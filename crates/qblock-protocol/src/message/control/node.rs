@@ -168,6 +168,6 @@ pub struct SpaceSummary {
     pub min_fill: f64,
     /// Whether any node admits a stripe of new blocks, or has yet to report to this leader.
     pub has_free_space: bool,
-    /// In a heartbeat's reply, the space that the node must keep for missing third copies (R17).
+    /// In a heartbeat's reply, the space that the node must keep for missing third copies (R18).
     pub missing_copy_bytes: u64,
 }

@@ -1,0 +1,389 @@
+//! Makes a joining node's entries for one group the highest of both remaining members' (R8).
+//!
+//! The same pass serves the background copy and the last difference. It compares the members with
+//! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join;
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_protocol::message::block::ReadCopy;
+use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentBlock};
+use qblock_protocol::message::repair::{GroupHeader, Selection};
+use qblock_protocol::{
+    AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, PageMask, Pages, PayloadStatus,
+    RecordKind, VolumeId,
+};
+use qblock_store::{
+    DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
+};
+
+use super::admission::get_space_class;
+use super::earlier_copies::drop_entry;
+use super::join::{CONCURRENT_BLOCK_COUNT, Join, JoinError, check_epoch};
+use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
+use crate::floor_votes::{has_floor_space, replace_floors};
+use crate::member_health::{MemberHealth, get_member_health};
+use crate::pacer::TransferKind;
+use crate::repair::{EntryPager, find_different_buckets};
+use crate::replica::Replica;
+
+/// Approximate number of keys that are listed and held in memory at once.
+const KEYS_PER_CHUNK: usize = 4096;
+/// A fetch is repeated only if the member's state changed to one without an intact payload.
+pub(super) const MAX_FETCH_COUNT: usize = 8;
+
+type Floors = BTreeMap<VolumeId, AttachEpoch>;
+/// A key's entry on each remaining member.
+type SourceStates = [Option<BlockState>; 2];
+
+pub(super) struct CatchUp<'a> {
+    replica: &'a Replica,
+    join: &'a Join<'a>,
+    header: GroupHeader,
+    /// Whether the change has begun, so that the group waits for this pass.
+    is_last_pass: bool,
+    /// The two remaining members.
+    pub sources: [Member; 2],
+}
+
+fn get_bucket_bit(key: BlockKey) -> u64 {
+    1 << compute_bucket_index(key.volume_id, key.block_index.to_stripe_index())
+}
+
+/// Returns the state that a joining node takes from the states of both remaining members.
+fn merge_states([first, second]: [BlockState; 2]) -> BlockState {
+    let highest = if first.ballot >= second.ballot { first } else { second };
+    let is_on_majority = first.ballot == second.ballot && !is_floor_ballot(highest.ballot);
+    BlockState {
+        prepared: first.prepared.max(second.prepared).max(highest.ballot),
+        is_committed: highest.is_committed || is_on_majority,
+        // The joining node stores a second payload, so the version counts against no limit (R15).
+        is_replicated: !(highest.is_committed || is_on_majority)
+            && (highest.is_replicated
+                || (highest.record.kind == RecordKind::Payload
+                    && highest.payload_status == PayloadStatus::Present)),
+        ..highest
+    }
+}
+
+impl<'a> CatchUp<'a> {
+    /// `group` must contain the offer's leaving member.
+    pub fn new(join: &'a Join<'a>, group_id: GroupId, group: GroupEntry) -> Self {
+        let mut members = group.members;
+        members.sort_by_key(|&member| member == join.offer.change.leaving);
+        Self {
+            replica: join.replica,
+            join,
+            header: GroupHeader { group_id, group_epoch: group.epoch },
+            is_last_pass: group.change.is_some(),
+            sources: [members[0], members[1]],
+        }
+    }
+
+    /// Returns the number of blocks copied. The result is not yet durable.
+    pub async fn run_pass(&self) -> Result<usize, JoinError> {
+        let ((first_floors, first_mask), (second_floors, second_mask)) =
+            try_join(self.survey_source(self.sources[0]), self.survey_source(self.sources[1]))
+                .await?;
+        let floors = [first_floors, second_floors];
+        let bucket_mask = first_mask | second_mask | self.find_unsettled_local_buckets().await;
+
+        let mut copied_count = 0;
+        for chunk_mask in self.split_buckets(bucket_mask) {
+            copied_count += stream::iter(self.list_states(chunk_mask).await?)
+                .map(|(key, states)| self.copy_key(key, states, &floors))
+                .buffer_unordered(CONCURRENT_BLOCK_COUNT)
+                .try_fold(0, async |count, is_copied| Ok(count + usize::from(is_copied)))
+                .await?;
+        }
+        check_epoch(self.replica, self.header)?;
+        if self.is_last_pass {
+            let [mut highest_floors, other_floors] = floors;
+            for (volume_id, floor) in other_floors {
+                let highest = highest_floors.entry(volume_id).or_default();
+                *highest = floor.max(*highest);
+            }
+            if !highest_floors.is_empty() && !has_floor_space(self.replica) {
+                return Err(JoinError::FloorOutOfSpace);
+            }
+            replace_floors(self.replica, self.header.group_id, highest_floors);
+        }
+        Ok(copied_count)
+    }
+
+    /// Returns the member's floors, and the buckets in which its entries may differ from this
+    /// node's. The replies also carry the member's fences.
+    ///
+    /// The floors are read before any entry. A later floor could outrank a record that was
+    /// committed after the listing, and so make this node vote that the block is absent.
+    async fn survey_source(&self, source: Member) -> Result<(Floors, u64), JoinError> {
+        let (mut floors, mut bucket_mask) = (Floors::new(), 0);
+        // Digests leave out promises, so the entries that can hold one are always compared.
+        let mut pager =
+            EntryPager::new(self.replica, source.node_id, self.header, Selection::Unsettled);
+        while let Some(page) = pager.fetch_page().await? {
+            floors.extend(page.floors);
+            page.entries.iter().for_each(|entry| bucket_mask |= get_bucket_bit(entry.key));
+        }
+        let differences =
+            find_different_buckets(self.replica, source.node_id, &[self.header]).await?;
+        let different_mask = differences.bucket_masks.into_iter().flatten().next();
+        Ok((
+            floors,
+            bucket_mask | different_mask.ok_or(JoinError::MemberUnavailable(source.node_id))?,
+        ))
+    }
+
+    /// Returns the buckets in which this node lacks a commit mark or a payload.
+    async fn find_unsettled_local_buckets(&self) -> u64 {
+        let group_id = self.header.group_id;
+        let counts = self.replica.store.get_group_counts(group_id);
+        let mut bucket_mask = 0;
+        if counts.pending_count > 0 || counts.incomplete_count > 0 {
+            let visit = |key, state: BlockState| {
+                if !state.is_committed || state.payload_status != PayloadStatus::Present {
+                    bucket_mask |= get_bucket_bit(key);
+                }
+            };
+            self.replica.entries.visit_entries(&Scope::Group(group_id), visit).await;
+        }
+        bucket_mask
+    }
+
+    fn split_buckets(&self, bucket_mask: u64) -> Vec<u64> {
+        let slot_count = self.join.offer.count_slots() as usize / self.join.offer.groups.len();
+        let buckets_per_chunk = (KEYS_PER_CHUNK * DIGEST_BUCKET_COUNT).div_ceil(slot_count.max(1));
+        let bits = (0..DIGEST_BUCKET_COUNT).map(|bucket_index| bucket_mask & (1 << bucket_index));
+        let bits: Vec<u64> = bits.filter(|&bit| bit != 0).collect();
+        bits.chunks(buckets_per_chunk).map(|chunk| chunk.iter().sum()).collect()
+    }
+
+    /// Returns every key of the buckets that this node or a remaining member has an entry for.
+    async fn list_states(
+        &self,
+        bucket_mask: u64,
+    ) -> Result<BTreeMap<BlockKey, SourceStates>, JoinError> {
+        let mut states = BTreeMap::<BlockKey, SourceStates>::new();
+        let scope = Scope::GroupBuckets(self.header.group_id, bucket_mask);
+        self.replica
+            .entries
+            .visit_entries(&scope, |key, _| _ = states.insert(key, [None; 2]))
+            .await;
+        for (source_index, source) in self.sources.iter().enumerate() {
+            let selection = Selection::Buckets(bucket_mask);
+            let mut pager = EntryPager::new(self.replica, source.node_id, self.header, selection);
+            while let Some(page) = pager.fetch_page().await? {
+                for entry in page.entries {
+                    states.entry(entry.key).or_default()[source_index] = Some(entry.state);
+                }
+            }
+        }
+        Ok(states)
+    }
+
+    /// Brings one key up to date, and returns whether that took a payload transfer.
+    async fn copy_key(
+        &self,
+        key: BlockKey,
+        mut states: SourceStates,
+        floors: &[Floors; 2],
+    ) -> Result<bool, JoinError> {
+        let mut fetched = None;
+        for _ in 0..MAX_FETCH_COUNT {
+            if states == [None; 2] || !self.replica.entries.is_reachable(key) {
+                return drop_entry(self.replica, self.header, key).await.map(|()| false);
+            }
+            let merged = merge_states([0, 1].map(|index| {
+                let floor = floors[index].get(&key.volume_id).copied().unwrap_or_default();
+                states[index].unwrap_or(BlockState::from_floor(floor))
+            }));
+            let record = merged.record;
+            if record.kind != RecordKind::Payload
+                || self.replica.store.has_payload(key, record.version)
+            {
+                return self.install_state(key, merged, None).await.map(|()| false);
+            }
+            if let Some((_, block)) = fetched.take().filter(|&(other, _)| other == record) {
+                return self.install_state(key, merged, Some(block)).await.map(|()| true);
+            }
+
+            let is_holder = |&index: &usize| {
+                states[index].is_some_and(|state| {
+                    state.record == record && state.payload_status == PayloadStatus::Present
+                })
+            };
+            let reason = self.join.offer.reason;
+            let is_last_copy =
+                reason == ChangeReason::Replacement && !(is_holder(&0) && is_holder(&1));
+            let is_urgent = self.is_last_pass || is_last_copy || reason == ChangeReason::Full;
+            let kind = match reason {
+                ChangeReason::Replacement => TransferKind::Replacement,
+                _ => TransferKind::Relocation,
+            };
+            if !is_urgent {
+                self.replica.pacer.wait_for_turn(kind).await;
+            }
+            // The member that is slower, or that also supplies other joins, sends fewer blocks.
+            let first_index = key.block_index.get() as usize % 2;
+            let holder_index = ([first_index, 1 - first_index].into_iter().filter(is_holder))
+                .min_by_key(|&index| {
+                    self.replica.cluster.count_pending_calls(self.sources[index].node_id)
+                });
+            let Some(holder_index) = holder_index else {
+                let is_on_both_sources =
+                    states.iter().all(|state| state.is_some_and(|state| state.record == record));
+                let block = self.fetch_unlisted_payload(key, &merged, is_on_both_sources).await?;
+                return self.install_state(key, merged, block).await.map(|()| true);
+            };
+            let current = self.fetch_current_block(self.sources[holder_index], key).await?;
+            states[holder_index] = current.state;
+            fetched = current.state.map(|state| state.record).zip(current.pages);
+        }
+        Err(JoinError::PayloadUnavailable(key))
+    }
+
+    async fn fetch_current_block(
+        &self,
+        source: Member,
+        key: BlockKey,
+    ) -> Result<CurrentBlock, JoinError> {
+        let request = FetchCurrentBlock { group_epoch: self.header.group_epoch, key };
+        let reply = self
+            .replica
+            .pacer
+            .measure_fetch(self.replica.cluster.call_node(source.node_id, &request))
+            .await?;
+        let mut current = reply.ok_or(JoinError::MemberUnavailable(source.node_id))?;
+        current.pages.take_if(|pages| pages.verify(key).is_err());
+        Ok(current)
+    }
+
+    /// Asks for a payload that no remaining member lists. Returns `None` if the change may be
+    /// activated without it, which needs the same report from every surviving member (R8).
+    async fn fetch_unlisted_payload(
+        &self,
+        key: BlockKey,
+        state: &BlockState,
+        is_on_both_sources: bool,
+    ) -> Result<Option<Pages>, JoinError> {
+        let leaving = self.join.offer.change.leaving;
+        let request = ReadCopy { key, version: state.record.version, pages: PageMask::ALL };
+        // A member that lists another record can still hold this version below it.
+        for source in self.sources {
+            let block = self.replica.cluster.call_node(source.node_id, &request).await?;
+            if block.as_ref().is_some_and(|block| block.verify(key).is_ok()) {
+                return Ok(block);
+            }
+        }
+        match self.replica.cluster.call_node(leaving.node_id, &request).await {
+            Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
+            // A second vote for a pending record would commit it over its intact predecessor. Its
+            // holder gives it up instead (R17).
+            _ if !state.is_committed && !is_on_both_sources => {
+                Err(JoinError::PayloadUnavailable(key))
+            }
+            Ok(None) if state.is_committed => Ok(None),
+            _ if get_member_health(&self.replica.cluster.state(), leaving)
+                == MemberHealth::Lost =>
+            {
+                Ok(None)
+            }
+            _ => Err(JoinError::PayloadUnavailable(key)),
+        }
+    }
+
+    async fn install_state(
+        &self,
+        key: BlockKey,
+        state: BlockState,
+        block: Option<Pages>,
+    ) -> Result<(), JoinError> {
+        let replica = self.replica;
+        let is_installed = replica.store.get_state(key).is_some_and(|local| {
+            let prepared = local.prepared.max(local.ballot);
+            BlockState { prepared, payload_status: state.payload_status, ..local } == state
+        });
+        let mut reservation = match block {
+            Some(_) => self.reserve_slot(key).await?,
+            None if is_installed => return Ok(()),
+            None => Reservation::default(),
+        };
+        replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
+        check_epoch(self.replica, self.header)?;
+        if replica.entries.is_reachable(key) {
+            replica.store.replace_state(key, state, block.as_ref(), &mut reservation)?;
+            replica.entries.drop_hidden_layers(key);
+            self.join.changes.rows.check_grant_drift(&replica.store.get_usage());
+            replica.entries.check_high_water();
+        }
+        if block.is_some() {
+            self.join.changes.record_received_block(self.join.offer.reason);
+        }
+        Ok(())
+    }
+
+    /// Takes an admitted slot for a new block. A block that replaces another, or that was written
+    /// after the admission, is reserved under the ordinary limit for its kind.
+    async fn reserve_slot(&self, key: BlockKey) -> Result<Reservation, WriteError> {
+        let store = &self.replica.store;
+        let class = match store.has_slot(key) {
+            true => SpaceClass::Overwrite,
+            false if self.join.reservation.borrow().slot_count() > 0 => {
+                return Ok(self.join.reservation.borrow_mut().split_off(1));
+            }
+            false => get_space_class(self.join.offer.reason),
+        };
+        let mut backoff =
+            self.replica.cluster.create_backoff(self.replica.config.membership.reply_timeout);
+        loop {
+            match store.reserve(class, 1).await {
+                Err(WriteError::OutOfSpace { is_reclamation_expected: true, .. })
+                    if backoff.wait_for_retry().await => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::{AttachEpoch, BlockState, Record, RecordKind, Version};
+
+    use super::merge_states;
+
+    fn create_pending_state(sequence: u64) -> BlockState {
+        let version = Version { attach_epoch: AttachEpoch::new(3), sequence };
+        let record = Record { version, kind: RecordKind::Payload };
+        BlockState { ballot: version.to_ballot(), record, ..BlockState::UNWRITTEN }
+    }
+
+    #[test]
+    fn takes_highest_record_and_highest_promise_from_different_members() {
+        let promise = create_pending_state(9).ballot.to_next_round(7);
+        let lower = BlockState { prepared: promise, is_committed: true, ..create_pending_state(1) };
+        let higher = create_pending_state(2);
+
+        for states in [[lower, higher], [higher, lower]] {
+            assert_eq!(
+                merge_states(states),
+                BlockState { prepared: promise, is_replicated: true, ..higher }
+            );
+        }
+    }
+
+    #[test]
+    fn marks_record_committed_when_both_members_accepted_its_ballot() {
+        assert!(merge_states([create_pending_state(1); 2]).is_committed);
+    }
+
+    #[test]
+    fn takes_uncommitted_absent_record_when_floor_outranks_pending_write() {
+        let floor_state = BlockState::from_floor(AttachEpoch::new(4));
+
+        for other in [create_pending_state(1), floor_state] {
+            let merged = merge_states([other, floor_state]);
+            assert_eq!((merged.record, merged.is_committed), (Record::ABSENT, false));
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! The Paxos register on the old replica set that decides whether a change is activated or aborted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::change::{
+    ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnChanges,
+};
+use qblock_protocol::{ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, StateUpdate};
+use tokio::time::timeout;
+
+use super::outcome::publish_outcomes;
+use crate::membership::{Decision, MetadataChange};
+use crate::replica::Replica;
+
+type Proposal = (ChangeId, Option<ChangeOutcome>);
+
+/// Returns the group's entry while this node does not know the change's outcome.
+pub(super) fn get_undecided_group(
+    replica: &Replica,
+    (group_id, epoch): ChangeId,
+) -> Option<GroupEntry> {
+    let group = *replica.cluster.state().get_group(group_id)?;
+    (group.epoch == epoch && group.change.is_some()).then_some(group)
+}
+
+pub(super) async fn handle_vote_on_changes(
+    replica: &Replica,
+    request: VoteOnChanges,
+) -> Option<ChangeVotes> {
+    let VoteOnChanges { update, witness, ballot, proposals } = request;
+    replica.cluster.merge_state(update);
+    witness.into_iter().for_each(|witness| replica.cluster.record_witness(witness));
+    let member = replica.identity.get_member()?;
+    let registers =
+        proposals.iter().map(|&proposal| cast_vote(replica, ballot, proposal)).collect();
+    let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
+    let update = replica.cluster.state().select_entries(group_ids, []);
+    replica.log.wait_until_metadata_durable().await;
+    let witness = replica.identity.get_witness().filter(|witness| witness.member == member)?;
+    Some(ChangeVotes { witness, registers, update })
+}
+
+fn cast_vote(
+    replica: &Replica,
+    ballot: DecisionBallot,
+    (change_id, outcome): Proposal,
+) -> Option<DecisionRegister> {
+    let mut decision = get_decision(replica, change_id)?;
+    if !replica.identity.is_trusted_member(&decision.group.members) {
+        return None;
+    }
+    decision.register.apply_vote(ballot, outcome);
+    replica.journal.append_metadata(MetadataChange::SetDecisions(vec![(change_id.0, decision)]));
+    Some(decision.register)
+}
+
+/// Returns the stored or initial register of an undecided change.
+fn get_decision(replica: &Replica, change_id: ChangeId) -> Option<Decision> {
+    let group = get_undecided_group(replica, change_id)?;
+    let stored = replica.journal.metadata().decisions.get(&change_id.0).copied();
+    let stored = stored.filter(|stored| stored.group.epoch == group.epoch);
+    Some(stored.unwrap_or(Decision { group, register: DecisionRegister::default() }))
+}
+
+/// Makes the joining node report the outcomes too. Every majority of the new replica set then has a
+/// node that does.
+pub(super) fn track_changes(replica: &Replica, change_ids: &[ChangeId]) {
+    let decisions = (change_ids.iter())
+        .filter_map(|&change_id| Some((change_id.0, get_decision(replica, change_id)?)));
+    replica.journal.append_metadata(MetadataChange::SetDecisions(decisions.collect()));
+}
+
+/// Makes one attempt to activate changes whose records and payloads this node durably holds (R8).
+pub(super) async fn propose_activation(replica: &Replica, change_ids: &[ChangeId]) {
+    let outcomes = change_ids.iter().map(|&change_id| (change_id, ChangeOutcome::Activate));
+    commit_outcomes(replica, DecisionBallot::ACTIVATION, outcomes.collect()).await;
+}
+
+/// Makes one attempt to end changes. Each is aborted unless its activation may have been decided.
+pub(super) async fn propose_abort(replica: &Replica, change_ids: &[ChangeId], round: &mut u32) {
+    let local_rounds = (change_ids.iter())
+        .filter_map(|&change_id| Some(get_decision(replica, change_id)?.register.promise.round));
+    *round = local_rounds.fold(*round, u32::max).saturating_add(1);
+    let ballot = DecisionBallot { round: *round, proposer: replica.cluster.generate_random() };
+    let proposals = change_ids.iter().map(|&change_id| (change_id, None)).collect();
+    let mut outcomes = BTreeMap::new();
+    for (change_id, registers) in collect_votes(replica, ballot, proposals).await {
+        *round = registers.iter().map(|register| register.promise.round).fold(*round, u32::max);
+        if is_granted(&registers, ballot) {
+            let granted = registers.iter().filter(|register| register.promise == ballot);
+            let accepted = granted.filter_map(|register| register.accepted);
+            let highest = accepted.max_by_key(|&(accepted_ballot, _)| accepted_ballot);
+            outcomes
+                .insert(change_id, highest.map_or(ChangeOutcome::Abort, |(_, outcome)| outcome));
+        }
+    }
+    commit_outcomes(replica, ballot, outcomes).await;
+}
+
+fn is_granted(registers: &[DecisionRegister], ballot: DecisionBallot) -> bool {
+    registers.iter().filter(|register| register.promise == ballot).count() >= QUORUM_SIZE
+}
+
+/// Runs phase 2, and applies and publishes the outcomes that a majority accepts.
+async fn commit_outcomes(
+    replica: &Replica,
+    ballot: DecisionBallot,
+    outcomes: BTreeMap<ChangeId, ChangeOutcome>,
+) {
+    let proposals = outcomes.iter().map(|(&change_id, &outcome)| (change_id, Some(outcome)));
+    let mut update = StateUpdate::default();
+    let mut involved_ids = BTreeSet::new();
+    for (change_id, registers) in collect_votes(replica, ballot, proposals.collect()).await {
+        if is_granted(&registers, ballot)
+            && let Some(group) = get_undecided_group(replica, change_id)
+        {
+            let outcome = outcomes[&change_id];
+            update.groups.extend(group.apply_outcome(outcome).map(|next| (change_id.0, next)));
+            let involved =
+                group.members.into_iter().chain(group.change.map(|change| change.joining));
+            involved_ids.extend(involved.map(|member| member.node_id));
+            replica.counters.borrow_mut().aborted_changes +=
+                u64::from(outcome == ChangeOutcome::Abort);
+        }
+    }
+    let group_ids: Vec<_> = update.groups.iter().map(|&(group_id, _)| group_id).collect();
+    replica.cluster.merge_state(update);
+    publish_outcomes(replica, &group_ids, &involved_ids);
+}
+
+/// Returns the registers of distinct members for each change that was undecided. Ends once every
+/// change is granted or decided, so a silent member causes no delay.
+async fn collect_votes(
+    replica: &Replica,
+    ballot: DecisionBallot,
+    proposals: Vec<Proposal>,
+) -> BTreeMap<ChangeId, Vec<DecisionRegister>> {
+    let mut proposals_by_node = BTreeMap::<NodeId, Vec<Proposal>>::new();
+    let mut registers = BTreeMap::<ChangeId, Vec<DecisionRegister>>::new();
+    for proposal @ (change_id, _) in proposals {
+        if let Some(group) = get_undecided_group(replica, change_id)
+            && registers.insert(change_id, Vec::new()).is_none()
+        {
+            for member in group.members {
+                proposals_by_node.entry(member.node_id).or_default().push(proposal);
+            }
+        }
+    }
+    let mut calls: FuturesUnordered<_> = (proposals_by_node.iter())
+        .map(async |(&node_id, proposals)| {
+            (proposals, request_votes(replica, node_id, ballot, proposals).await)
+        })
+        .collect();
+    while let Some((proposals, reply)) = calls.next().await {
+        let Some(votes) = reply else { continue };
+        replica.cluster.record_witness(votes.witness);
+        replica.cluster.merge_state(votes.update);
+        for (&(change_id, _), register) in proposals.iter().zip(votes.registers) {
+            registers.entry(change_id).or_default().extend(register);
+        }
+        if registers.iter().all(|(&change_id, registers)| {
+            is_granted(registers, ballot) || get_undecided_group(replica, change_id).is_none()
+        }) {
+            break;
+        }
+    }
+    registers
+}
+
+async fn request_votes(
+    replica: &Replica,
+    node_id: NodeId,
+    ballot: DecisionBallot,
+    proposals: &[Proposal],
+) -> Option<ChangeVotes> {
+    let group_ids = proposals.iter().map(|&((group_id, _), _)| group_id);
+    let update = replica.cluster.state().select_entries(group_ids, []);
+    let witness = replica.identity.get_witness();
+    let request = VoteOnChanges { update, witness, ballot, proposals: proposals.to_vec() };
+    if replica.identity.is_own_node(node_id) {
+        return handle_vote_on_changes(replica, request).await;
+    }
+    let call = replica.cluster.call_node(node_id, &request);
+    timeout(replica.config.membership.reply_timeout, call).await.ok()?.ok()?
+}

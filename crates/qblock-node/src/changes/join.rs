@@ -1,0 +1,307 @@
+//! The joining node's side of a replica set change: steps 1 to 4 for one batch of groups.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use futures::future::{join, join_all, try_join};
+use futures::{StreamExt, stream};
+use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
+use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
+use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::message::session::Hello;
+use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId};
+use qblock_quorum::{CallError, ControllersUnavailable};
+use qblock_store::{DropError, Reservation, WriteError};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Changes;
+use super::catch_up::CatchUp;
+use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
+use super::earlier_copies::verify_local_copies;
+use super::outcome::record_outcomes;
+use crate::membership::compare_with_partner;
+use crate::replica::Replica;
+
+/// Attempts after which a join fails. An attempt reuses the copies of the earlier ones, and
+/// usually fails because another member of the group was replaced first.
+const MAX_ATTEMPT_COUNT: u32 = 4;
+/// Background passes are repeated, up to this count, until one copies few blocks. That keeps the
+/// last pass, during which the group has only two voters, short.
+const MAX_BACKGROUND_PASS_COUNT: usize = 4;
+const MAX_BLOCKS_IN_LAST_PASS: usize = 256;
+const CONCURRENT_GROUP_COUNT: usize = 4;
+pub(super) const CONCURRENT_BLOCK_COUNT: usize = 8;
+/// Step 3 is abandoned after this multiple of `change_timeout`.
+const MAX_CHANGE_TIMEOUT_COUNT: u32 = 20;
+/// Consecutive calls that measure a member's latency.
+const PROBE_CALL_COUNT: usize = 4;
+/// A member is slow if its probe exceeds this multiple of the other member's by a fraction of
+/// `reply_timeout`.
+const SLOW_MEMBER_FACTOR: u32 = 4;
+const SLOW_MEMBER_TIMEOUT_DIVISOR: u32 = 64;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum JoinError {
+    #[error("the receiver would exceed its limit")]
+    NotAdmitted,
+    #[error("the receiver has yet to merge its absence floors")]
+    FloorOutOfSpace,
+    #[error("the replica set or epoch of group_id={0} changed")]
+    GroupChanged(GroupId),
+    #[error("the remaining member node_id={0} does not reply or does not vote")]
+    MemberUnavailable(NodeId),
+    #[error("the remaining member node_id={0} is slow, and writes would have to wait for it")]
+    MemberSlow(NodeId),
+    #[error("a call to a remaining member failed: {0}")]
+    Call(#[from] CallError),
+    #[error(
+        "no reachable member has an intact payload for {0}; if the missing member is gone for good, \
+         run `qblock node remove`"
+    )]
+    PayloadUnavailable(BlockKey),
+    #[error(transparent)]
+    ControllersUnavailable(#[from] ControllersUnavailable),
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error("the controllers refused the change: {0}")]
+    Refused(#[from] ChangeRefusal),
+    #[error(transparent)]
+    Write(#[from] WriteError),
+    #[error(transparent)]
+    Drop(#[from] DropError),
+}
+
+pub(super) struct Join<'a> {
+    pub replica: &'a Replica,
+    pub changes: &'a Changes,
+    pub offer: &'a Offer,
+    /// The admitted slots that are not filled yet.
+    pub reservation: RefCell<Reservation>,
+    last_error: RefCell<Option<JoinError>>,
+}
+
+impl<'a> Join<'a> {
+    pub fn new(changes: &'a Changes, offer: &'a Offer, reservation: Reservation) -> Self {
+        Self {
+            replica: &changes.replica,
+            changes,
+            offer,
+            reservation: RefCell::new(reservation),
+            last_error: RefCell::default(),
+        }
+    }
+
+    /// Succeeds once the leaving member belongs to none of the offered groups.
+    pub async fn run(self) -> Result<(), JoinError> {
+        for (group_id, _) in self.list_remaining_groups() {
+            verify_local_copies(self.replica, group_id).await;
+        }
+        let mut attempt_count = 0;
+        while let Some(&(group_id, _)) = self.list_remaining_groups().first() {
+            if attempt_count == MAX_ATTEMPT_COUNT || self.has_permanent_error() {
+                return Err(self.last_error.take().unwrap_or(JoinError::GroupChanged(group_id)));
+            }
+            if attempt_count > 0 {
+                sleep(self.replica.config.membership.change_timeout * attempt_count / 8).await;
+            }
+            attempt_count += 1;
+            let requests = self.copy_groups().await;
+            if let Some(change_ids) = self.record_result(self.begin_changes(requests).await) {
+                self.finish_changes(&change_ids).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_remaining_groups(&self) -> Vec<(GroupId, GroupEntry)> {
+        let state = self.replica.cluster.state();
+        (self.offer.iter_group_ids())
+            .filter_map(|group_id| Some((group_id, *state.get_group(group_id)?)))
+            .filter(|(_, group)| group.members.contains(&self.offer.change.leaving))
+            .collect()
+    }
+
+    fn has_permanent_error(&self) -> bool {
+        matches!(
+            *self.last_error.borrow(),
+            Some(
+                JoinError::MemberSlow(_)
+                    | JoinError::Write(_)
+                    | JoinError::ControllersUnavailable(_)
+                    | JoinError::Control(_)
+            )
+        )
+    }
+
+    /// A failure in one group does not stop the others of the batch.
+    fn record_result<T>(&self, result: Result<T, JoinError>) -> Option<T> {
+        result.map_err(|error| self.last_error.replace(Some(error))).ok()
+    }
+
+    /// Step 1: copies the groups while all three members vote.
+    async fn copy_groups(&self) -> Vec<ChangeRequest> {
+        let copies = stream::iter(self.list_remaining_groups()).map(async |(group_id, group)| {
+            self.record_result(self.copy_group(group_id, group).await)
+        });
+        copies.buffer_unordered(CONCURRENT_GROUP_COUNT).flat_map(stream::iter).collect().await
+    }
+
+    async fn copy_group(
+        &self,
+        group_id: GroupId,
+        group: GroupEntry,
+    ) -> Result<ChangeRequest, JoinError> {
+        let (replica, change) = (self.replica, self.offer.change);
+        // While a change is in progress, an earlier activation of this node may still be decided.
+        if group.change.is_some()
+            || group.members.contains(&change.joining)
+            || !FailureDomains::new(&replica.cluster.state()).permits_change(&group, change)
+        {
+            return Err(JoinError::GroupChanged(group_id));
+        }
+        let catch_up = CatchUp::new(self, group_id, group);
+        for source in catch_up.sources {
+            if !replica.identity.is_compared(source)
+                && compare_with_partner(replica, source.node_id).await != Some(source)
+            {
+                return Err(JoinError::MemberUnavailable(source.node_id));
+            }
+        }
+        for _ in 0..MAX_BACKGROUND_PASS_COUNT {
+            if catch_up.run_pass().await? <= MAX_BLOCKS_IN_LAST_PASS {
+                break;
+            }
+        }
+        // From step 2 on, the remaining members spend this node's rows on new keys (R16).
+        for source in catch_up.sources {
+            if !self.changes.rows.grant_rows(source).await {
+                return Err(JoinError::MemberUnavailable(source.node_id));
+            }
+        }
+        replica.log.wait_until_all_durable().await;
+        Ok(ChangeRequest { group_id, expected_epoch: group.epoch, change })
+    }
+
+    /// Fails if a remaining member is slow. Every quorum includes it until the change ends (R7).
+    async fn check_member_latency(&self) -> Result<(), JoinError> {
+        let Some((group_id, group)) = self.list_remaining_groups().pop() else { return Ok(()) };
+        let probe_member = async |Member { node_id, .. }| {
+            let start_time = Instant::now();
+            for _ in 0..PROBE_CALL_COUNT {
+                self.replica.cluster.call_node(node_id, &Hello { witness: None }).await?;
+            }
+            Ok::<_, CallError>((start_time.elapsed(), node_id))
+        };
+        let [first, second] = CatchUp::new(self, group_id, group).sources;
+        let (first, second) = try_join(probe_member(first), probe_member(second)).await?;
+        let ((min_duration, _), (max_duration, node_id)) = (first.min(second), first.max(second));
+        let margin = self.replica.config.membership.reply_timeout / SLOW_MEMBER_TIMEOUT_DIVISOR;
+        if max_duration > min_duration * SLOW_MEMBER_FACTOR + margin {
+            return Err(JoinError::MemberSlow(node_id));
+        }
+        Ok(())
+    }
+
+    /// Step 2: has the controllers raise the epochs.
+    async fn begin_changes(&self, changes: Vec<ChangeRequest>) -> Result<Vec<ChangeId>, JoinError> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        if self.offer.is_deferrable {
+            self.check_member_latency().await?;
+        }
+        let request = BeginChanges { changes };
+        let reply = self.replica.cluster.call_controller(&request).await??;
+        self.replica.cluster.merge_state(reply.update);
+        let change_ids =
+            request.changes.iter().zip(reply.results).filter_map(|(change, result)| {
+                self.record_result(result.map_err(JoinError::from))?;
+                Some((change.group_id, change.expected_epoch.next()))
+            });
+        Ok(change_ids.collect())
+    }
+
+    /// Steps 3 and 4: activates the changes that this node catches up with, and aborts the others.
+    async fn finish_changes(&self, change_ids: &[ChangeId]) {
+        let replica = self.replica;
+        track_changes(replica, change_ids);
+        let activation = async {
+            let passes = change_ids.iter().map(async |&change_id| {
+                self.record_result(self.run_last_pass(change_id).await).map(|()| change_id)
+            });
+            let ready_ids: Vec<_> = join_all(passes).await.into_iter().flatten().collect();
+            let (grants, ()) =
+                join(self.obtain_row_grants(&ready_ids), replica.log.wait_until_all_durable())
+                    .await;
+            if self.record_result(grants).is_some()
+                && replica.identity.get_member() == Some(self.offer.change.joining)
+            {
+                propose_activation(replica, &ready_ids).await;
+            }
+        };
+        let max_duration = replica.config.membership.change_timeout * MAX_CHANGE_TIMEOUT_COUNT;
+        tokio::select! {
+            biased;
+            () = activation => {}
+            Err(error) = self.extend_changes(change_ids) => drop(self.last_error.replace(Some(error))),
+            () = sleep(max_duration) => {}
+        }
+        propose_abort(replica, change_ids, &mut 0).await;
+        timeout(replica.config.membership.reply_timeout, record_outcomes(replica)).await.ok();
+    }
+
+    async fn run_last_pass(&self, change_id @ (group_id, _): ChangeId) -> Result<(), JoinError> {
+        let group = get_undecided_group(self.replica, change_id)
+            .ok_or(JoinError::GroupChanged(group_id))?;
+        CatchUp::new(self, group_id, group).run_pass().await.map(drop)
+    }
+
+    /// Replaces any grant from an earlier partnership, whose rows are no longer kept free (R16).
+    async fn obtain_row_grants(&self, change_ids: &[ChangeId]) -> Result<(), JoinError> {
+        let requests = self.list_voters(change_ids).into_iter().map(async |voter| {
+            let is_granted = self.changes.rows.obtain_grant(voter.node_id).await;
+            is_granted.then_some(()).ok_or(JoinError::MemberUnavailable(voter.node_id))
+        });
+        join_all(requests).await.into_iter().collect()
+    }
+
+    fn list_voters(&self, change_ids: &[ChangeId]) -> BTreeSet<Member> {
+        (change_ids.iter().filter_map(|&change_id| get_undecided_group(self.replica, change_id)))
+            .flat_map(|group| group.iter_voters())
+            .collect()
+    }
+
+    /// Restarts the members' abort timers. Fails when a remaining member is silent, because its
+    /// groups have no majority until the change ends.
+    async fn extend_changes(&self, change_ids: &[ChangeId]) -> Result<Infallible, JoinError> {
+        let replica = self.replica;
+        let config = &replica.config.membership;
+        let request = ExtendChanges { changes: change_ids.to_vec() };
+        let voters = self.list_voters(change_ids);
+        let interval = config.change_timeout / 4;
+        loop {
+            sleep(interval).await;
+            self.changes.extend_timers(&request);
+            let voter_calls = voters.iter().map(async |voter| {
+                let call = replica.cluster.call_node(voter.node_id, &request);
+                match timeout(config.reply_timeout, call).await {
+                    Ok(Ok(())) => Ok(()),
+                    _ => Err(JoinError::MemberUnavailable(voter.node_id)),
+                }
+            });
+            let leaving_call =
+                replica.cluster.call_node(self.offer.change.leaving.node_id, &request);
+            let (results, _) = join(join_all(voter_calls), timeout(interval, leaving_call)).await;
+            results.into_iter().collect::<Result<(), _>>()?;
+        }
+    }
+}
+
+/// Guards each mutation: this node does not vote in `header`'s epoch, but could in a later one.
+pub(super) fn check_epoch(replica: &Replica, header: GroupHeader) -> Result<(), JoinError> {
+    match replica.cluster.state().get_group(header.group_id) {
+        Some(group) if group.epoch == header.group_epoch => Ok(()),
+        _ => Err(JoinError::GroupChanged(header.group_id)),
+    }
+}

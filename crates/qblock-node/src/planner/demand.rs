@@ -1,0 +1,196 @@
+//! Decides from local state which members should leave which replica sets, and why.
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::change::ChangeReason;
+use qblock_protocol::message::control::SpaceSummary;
+use qblock_protocol::{ClusterState, FailureDomains, Member, NodeId, NodeMode, Settings};
+
+use crate::local_groups::ReplicaSet;
+use crate::member_health::{MemberHealth, get_member_health};
+
+/// A node rebalances while its fill exceeds the mean by more than this.
+const OVERFULL_MARGIN: f64 = 0.10;
+/// Nodes above the mean rebalance while some node is below it by more than this part of the mean,
+/// and by more than `MIN_UNDERFULL_MARGIN`.
+const UNDERFULL_RATIO: f64 = 0.125;
+const MIN_UNDERFULL_MARGIN: f64 = 0.02;
+/// Least fraction of its capacity that a node which refuses writes tries to relocate.
+const MIN_RECLAIMED_FRACTION: f64 = 0.005;
+
+/// This node's space, with the copies that it has yet to repair and without the groups
+/// that it is already relocating.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct LocalSpace {
+    pub capacity_slots: u32,
+    pub required_slots: u32,
+    /// The settings' limits, or lower ones where the recovery reserve's minimum size applies.
+    pub write_limit: f64,
+    pub repair_limit: f64,
+}
+
+impl LocalSpace {
+    pub fn get_fill_without(self, slot_count: u32) -> f64 {
+        f64::from(self.required_slots.saturating_sub(slot_count)) / f64::from(self.capacity_slots)
+    }
+
+    pub fn get_fill(self) -> f64 {
+        self.get_fill_without(0)
+    }
+
+    pub fn count_slots_above(self, fill: f64) -> u32 {
+        self.required_slots.saturating_sub((fill * f64::from(self.capacity_slots)) as u32)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pressure {
+    None,
+    /// Required copies crossed the high-water mark and are still above the low-water mark.
+    HighWater,
+    /// The node refuses writes, or exceeds every limit because its quota was lowered.
+    Full,
+}
+
+/// What a move should achieve.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Goal {
+    pub reason: ChangeReason,
+    /// Fill that a receiver must stay below, in addition to its own limit for `reason`.
+    pub max_fill: f64,
+    /// Slots to relocate, under R13's comparison. `None` moves all groups without it.
+    pub excess_slots: Option<u32>,
+    /// Whether the goal applies only if no replica set has a receiver for the preferred one.
+    pub is_fallback: bool,
+}
+
+impl Goal {
+    fn for_all_groups(reason: ChangeReason, max_fill: f64) -> Self {
+        Self { reason, max_fill, excess_slots: None, is_fallback: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Demand {
+    pub goal: Goal,
+    pub members: ReplicaSet,
+    pub leaving: Member,
+}
+
+/// Returns the relocations that reduce `pressure`, the preferred one first.
+///
+/// A receiver stays below high water, so that a relocation causes no other. Only a full node that
+/// finds no such receiver uses the space between high water and the write limit.
+pub(super) fn list_pressure_goals(
+    space: LocalSpace,
+    pressure: Pressure,
+    settings: &Settings,
+) -> Vec<Goal> {
+    let create_goal = |reason, max_fill, expected_fill| {
+        let excess_slots = space.count_slots_above(expected_fill);
+        let is_fallback = max_fill > settings.high_water;
+        (excess_slots > 0).then_some(Goal {
+            reason,
+            max_fill,
+            excess_slots: Some(excess_slots),
+            is_fallback,
+        })
+    };
+    let target_fill = space.write_limit.min(space.get_fill() - MIN_RECLAIMED_FRACTION);
+    let goals = match pressure {
+        Pressure::None => [None, None],
+        Pressure::HighWater => {
+            [create_goal(ChangeReason::HighWater, settings.high_water, settings.low_water), None]
+        }
+        Pressure::Full => [
+            create_goal(
+                ChangeReason::Full,
+                settings.high_water,
+                target_fill.min(settings.low_water),
+            ),
+            create_goal(ChangeReason::Full, 1.0, target_fill),
+        ],
+    };
+    goals.into_iter().flatten().collect()
+}
+
+pub(super) fn find_rebalance_goal(
+    space: LocalSpace,
+    cluster: SpaceSummary,
+    settings: &Settings,
+) -> Option<Goal> {
+    let mean_fill = cluster.mean_fill;
+    let underfull_margin = (mean_fill * UNDERFULL_RATIO).max(MIN_UNDERFULL_MARGIN);
+    let (expected_fill, max_fill) = if space.get_fill() > mean_fill + OVERFULL_MARGIN {
+        (mean_fill + OVERFULL_MARGIN, mean_fill + OVERFULL_MARGIN / 2.0)
+    } else if space.get_fill() > mean_fill && cluster.min_fill < mean_fill - underfull_margin {
+        (mean_fill, mean_fill - underfull_margin / 2.0)
+    } else {
+        return None;
+    };
+    Some(Goal {
+        reason: ChangeReason::Rebalance,
+        max_fill: max_fill.min(settings.low_water),
+        excess_slots: Some(space.count_slots_above(expected_fill)),
+        is_fallback: false,
+    })
+}
+
+/// The inputs that are the same for all replica sets of one node.
+pub(super) struct NodeCondition<'a> {
+    pub state: &'a ClusterState,
+    pub domains: FailureDomains<'a>,
+    pub member: Member,
+    pub is_full: bool,
+    /// Partners whose rows for new keys are running out (R16).
+    pub depleted_grantor_ids: &'a BTreeSet<NodeId>,
+    pub relocation_goals: Vec<Goal>,
+}
+
+impl NodeCondition<'_> {
+    /// Returns the changes that this node should start in `members`, which must contain it.
+    pub fn list_demands(&self, members: ReplicaSet) -> Vec<Demand> {
+        let mut ordered = members.map(|member| (get_member_health(self.state, member), member));
+        ordered.sort_by_key(|&(health, member)| (member != self.member, health));
+        let [_, (MemberHealth::Up, partner), (health, other)] = ordered else { return Vec::new() };
+        let create_demand = |leaving, goal| Demand { goal, members, leaving };
+        let replace_other = |reason| vec![create_demand(other, Goal::for_all_groups(reason, 1.0))];
+        match health {
+            MemberHealth::Dead | MemberHealth::Lost if self.is_coordinator(partner) => {
+                replace_other(ChangeReason::Replacement)
+            }
+            MemberHealth::Down
+                if self.is_full || self.depleted_grantor_ids.contains(&other.node_id) =>
+            {
+                replace_other(ChangeReason::EarlyReplacement)
+            }
+            // A voluntary change needs both other members (R7).
+            MemberHealth::Up => (self.list_voluntary_goals([partner, other]).into_iter())
+                .map(|goal| create_demand(self.member, goal))
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Selects one of the two survivors, such that each node coordinates about half of its sets.
+    fn is_coordinator(&self, partner: Member) -> bool {
+        let (own_id, partner_id) = (self.member.node_id.get(), partner.node_id.get());
+        (own_id < partner_id) == (own_id % 2 == partner_id % 2)
+    }
+
+    fn list_voluntary_goals(&self, partners: [Member; 2]) -> Vec<Goal> {
+        let Some(entry) = self.state.get_node(self.member.node_id) else { return Vec::new() };
+        if entry.mode == NodeMode::Draining {
+            return vec![Goal::for_all_groups(ChangeReason::Drain, 1.0)];
+        }
+        let mut goals = self.relocation_goals.clone();
+        // Of two members in one failure domain, the one with the higher identifier leaves.
+        if (partners.iter().filter_map(|partner| self.state.get_node(partner.node_id)))
+            .any(|other| other.node_id < entry.node_id && !self.domains.permits_pair(entry, other))
+        {
+            let max_fill = self.state.settings().low_water;
+            goals.push(Goal::for_all_groups(ChangeReason::FailureDomain, max_fill));
+        }
+        goals
+    }
+}

@@ -1,0 +1,315 @@
+//! Decides which groups move where. It performs no I/O and reads no clock.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qblock_protocol::message::change::{ChangeReason, Offer};
+use qblock_protocol::message::control::Candidate;
+use qblock_protocol::{FailureDomains, GroupId, Liveness, NodeMode};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+use super::backlog::Backlog;
+use super::candidates::{CandidateCache, MapSurvey, get_fetch_interval};
+use super::demand::{
+    Demand, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
+};
+use super::estimate::ReclamationEstimate;
+use super::growth::FillHistory;
+use super::offers::{OfferResult, Offers};
+use super::receivers::{BlockedReason, OfferRequest};
+use super::view::NodeView;
+use crate::MembershipConfig;
+
+/// Heartbeat intervals without progress after which replacements no longer postpone relocation.
+const STALL_INTERVAL_COUNT: u32 = 60;
+
+/// The best prospect of each reason for which this node could start no further offer.
+pub(super) type BlockedReasons = BTreeMap<ChangeReason, BlockedReason>;
+
+pub(super) enum PlannerAction {
+    /// Call [`Planner::handle_candidates`], and plan again.
+    FetchCandidates,
+    Apply(Plan),
+}
+
+pub(super) struct Plan {
+    /// Each ends with [`Planner::handle_offer_result`].
+    pub offers: Vec<Offer>,
+    /// The finding about a full node, and the end of its validity.
+    pub estimate: Option<(ReclamationEstimate, Instant)>,
+    /// Whether a member should be replaced, and no receiver or no controller is available.
+    pub is_replacement_blocked: bool,
+    pub is_receiver_busy: bool,
+    pub backlog: Backlog,
+}
+
+pub(super) struct Planner {
+    pub(super) config: MembershipConfig,
+    pub(super) offers: Offers,
+    pub(super) candidates: CandidateCache,
+    pub(super) pressure: Pressure,
+    pub(super) fill_history: FillHistory,
+    imbalance_time: Option<Instant>,
+    random: SmallRng,
+}
+
+impl Planner {
+    pub fn new(config: MembershipConfig, seed: u64) -> Self {
+        Self {
+            offers: Offers::new(config.heartbeat_interval),
+            config,
+            candidates: CandidateCache::default(),
+            pressure: Pressure::None,
+            fill_history: FillHistory::default(),
+            imbalance_time: None,
+            random: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn handle_candidates(
+        &mut self,
+        now: Instant,
+        candidates: Option<Vec<Candidate>>,
+        survey: MapSurvey,
+    ) {
+        self.candidates.store_candidates(now, candidates, survey);
+    }
+
+    pub fn handle_offer_result(&mut self, now: Instant, offer: &Offer, result: &OfferResult) {
+        let receivers = self.candidates.receivers.as_mut();
+        let receiver = receivers.and_then(|all| all.find_receiver(offer.change.joining));
+        self.offers.handle_result(now, offer, result, receiver);
+    }
+
+    /// Call it when a move has completed or the topology has changed.
+    pub fn reset_backoff(&mut self) {
+        self.candidates.reset_backoff();
+    }
+
+    pub fn plan_moves(&mut self, view: &NodeView<'_>) -> PlannerAction {
+        let fetch_interval = self.get_fetch_interval(view);
+        let mut demands = self.list_demands(view);
+        if !demands.is_empty() {
+            if self.candidates.is_outdated(view.now, fetch_interval, self.is_refusing_writes(view))
+            {
+                return PlannerAction::FetchCandidates;
+            }
+        } else if self.offers.in_progress().is_empty() && self.pressure == Pressure::None {
+            self.candidates.expire(view.now, fetch_interval);
+        }
+        let (mut offers, mut blocked_reasons) = (Vec::new(), BlockedReasons::new());
+        while let Some(offer) = self.create_next_offer(view, &demands, &mut blocked_reasons) {
+            offers.push(self.offers.add_offer(offer));
+            demands = self.list_demands(view);
+            blocked_reasons.clear();
+        }
+        let estimate = self.estimate_reclamation(view, &blocked_reasons);
+        let plan = Plan {
+            offers,
+            estimate: estimate.map(|estimate| (estimate, view.now + fetch_interval * 2)),
+            is_replacement_blocked: self.is_replacement_blocked(&blocked_reasons),
+            is_receiver_busy: blocked_reasons.values().any(|&reason| reason == BlockedReason::Busy),
+            backlog: self.create_backlog(view, &demands, &blocked_reasons),
+        };
+        if (blocked_reasons.get(&ChangeReason::HighWater))
+            .is_some_and(|&reason| reason != BlockedReason::Busy)
+        {
+            self.pressure = Pressure::None;
+        }
+        PlannerAction::Apply(plan)
+    }
+
+    fn get_fetch_interval(&self, view: &NodeView<'_>) -> Duration {
+        get_fetch_interval(view.state, self.config.heartbeat_interval)
+    }
+
+    fn is_refusing_writes(&self, view: &NodeView<'_>) -> bool {
+        view.is_recent(view.observations.refusal_time, self.config.heartbeat_interval)
+    }
+
+    fn get_local_space(&self, view: &NodeView<'_>) -> LocalSpace {
+        let capacity_slots = view.space.capacity_slots;
+        let outgoing_slots = self.offers.count_outgoing_slots(view);
+        LocalSpace {
+            capacity_slots,
+            write_limit: view.queries.compute_write_limit(capacity_slots),
+            repair_limit: f64::from(view.space.repair_limit_slots) / f64::from(capacity_slots),
+            required_slots: view.space.needed_slots.saturating_sub(outgoing_slots),
+        }
+    }
+
+    fn update_pressure(&mut self, view: &NodeView<'_>, space: LocalSpace) {
+        let (settings, fill) = (view.state.settings(), space.get_fill());
+        let mark =
+            if self.pressure == Pressure::None { settings.high_water } else { settings.low_water };
+        // Further refusals during a relocation are no reason to go below low water.
+        let is_above_target =
+            fill > settings.low_water || self.offers.count_outgoing_slots(view) == 0;
+        self.pressure =
+            if fill > space.repair_limit || (self.is_refusing_writes(view) && is_above_target) {
+                Pressure::Full
+            } else if fill > mark {
+                Pressure::HighWater
+            } else {
+                Pressure::None
+            };
+    }
+
+    /// Returns the changes that this node should start, the most important first.
+    fn list_demands(&mut self, view: &NodeView<'_>) -> Vec<Demand> {
+        let (space, settings) = (self.get_local_space(view), view.state.settings());
+        self.update_pressure(view, space);
+        let max_report_age = self.config.heartbeat_interval + self.get_fetch_interval(view);
+        self.fill_history.record_fill(view.now, space.get_fill(), max_report_age);
+        let Some(member) = view.member else { return Vec::new() };
+
+        let rebalance_goal = (view.observations.cluster_space)
+            .and_then(|cluster| find_rebalance_goal(space, cluster, settings));
+        self.imbalance_time = rebalance_goal.map(|_| self.imbalance_time.unwrap_or(view.now));
+        let is_imbalance_new = view.is_recent(self.imbalance_time, self.config.rebalance_delay);
+        let mut relocation_goals = list_pressure_goals(space, self.pressure, settings);
+        relocation_goals.extend(rebalance_goal.filter(|_| !is_imbalance_new));
+
+        let condition = NodeCondition {
+            state: view.state,
+            domains: FailureDomains::new(view.state),
+            member,
+            is_full: self.pressure == Pressure::Full || view.space.is_exhausted,
+            depleted_grantor_ids: &view.depleted_grantor_ids,
+            relocation_goals,
+        };
+        let mut demands: Vec<_> = (view.groups.replica_sets().keys())
+            .filter(|members| view.queries.is_trusted_member(members))
+            .flat_map(|&members| condition.list_demands(members))
+            .collect();
+        // Members of one set that chose it at the same time would compete for its groups.
+        demands.shuffle(&mut self.random);
+        demands.sort_by_cached_key(|demand| {
+            (demand.goal.reason, demand.goal.is_fallback, Reverse(estimate_risk(view, demand)))
+        });
+        demands
+    }
+
+    /// Returns an offer for the first demand that has a receiver.
+    fn create_next_offer(
+        &mut self,
+        view: &NodeView<'_>,
+        demands: &[Demand],
+        blocked_reasons: &mut BlockedReasons,
+    ) -> Option<Offer> {
+        let is_last_offer =
+            self.offers.in_progress().len() + 1 >= self.config.max_concurrent_batches;
+        let mut is_last_copy_waiting = false;
+        for &demand in demands {
+            // An offer can take minutes, so the last one is kept for last copies that wait briefly.
+            let has_last_copy = estimate_risk(view, &demand).is_some_and(|(count, _)| count > 0);
+            if is_last_offer && is_last_copy_waiting && !has_last_copy {
+                break;
+            }
+            // A receiver below high water that is only busy is worth waiting for.
+            if demand.goal.is_fallback
+                && blocked_reasons.get(&demand.goal.reason) >= Some(&BlockedReason::SpaceWithheld)
+            {
+                continue;
+            }
+            match self.create_offer(view, demand) {
+                Ok(Some(offer)) => return Some(offer),
+                Ok(None) => {}
+                Err(reason) => {
+                    let best = blocked_reasons.entry(demand.goal.reason).or_insert(reason);
+                    *best = reason.max(*best);
+                    is_last_copy_waiting |= has_last_copy && reason == BlockedReason::Busy;
+                }
+            }
+        }
+        None
+    }
+
+    fn get_max_offer_count(&self, view: &NodeView<'_>, reason: ChangeReason) -> usize {
+        // Redundancy outranks balance, and receivers that cross high water during a repair would
+        // otherwise pass its copies on to receivers that are about to cross it too.
+        let stall_timeout = self.config.heartbeat_interval * STALL_INTERVAL_COUNT;
+        let is_replacing = view.is_recent(self.candidates.get_replacement_time(), stall_timeout);
+        match reason {
+            _ if reason >= ChangeReason::HighWater && is_replacing => 0,
+            _ if reason > ChangeReason::HighWater => 1,
+            _ => self.config.max_concurrent_batches,
+        }
+    }
+
+    fn create_offer(
+        &mut self,
+        view: &NodeView<'_>,
+        demand: Demand,
+    ) -> Result<Option<Offer>, BlockedReason> {
+        if self.offers.in_progress().len() >= self.get_max_offer_count(view, demand.goal.reason) {
+            return Ok(None);
+        }
+        let (state, groups) = (view.state, self.list_movable_groups(view, &demand)?);
+        let Some(&group) = groups.first().and_then(|&(group_id, _)| state.get_group(group_id))
+        else {
+            return Ok(None);
+        };
+        let request = OfferRequest {
+            demand,
+            group,
+            groups: &groups,
+            source: self.get_local_space(view),
+            is_source_refusing_writes: self.is_refusing_writes(view),
+            settings: state.settings(),
+            domains: FailureDomains::new(state),
+            queries: view.queries,
+        };
+        let Some(receivers) = &mut self.candidates.receivers else { return Ok(None) };
+        // A new leader lists a node only after its first heartbeat, and a rejoin may copy far less.
+        let successor = state.get_node(demand.leaving.node_id).filter(|entry| {
+            (entry.liveness, entry.mode) == (Liveness::Up, NodeMode::Active)
+                && entry.to_member() > demand.leaving
+        });
+        if successor.is_some_and(|entry| receivers.find_receiver(entry.to_member()).is_none()) {
+            return Err(BlockedReason::Busy);
+        }
+        receivers.create_offer(&request, view.now, &mut self.random).map(Some)
+    }
+
+    /// Returns the demand's groups with their slot counts, the riskiest and then the largest first.
+    fn list_movable_groups(
+        &self,
+        view: &NodeView<'_>,
+        demand: &Demand,
+    ) -> Result<Vec<(GroupId, u32)>, BlockedReason> {
+        let offered_ids = BTreeSet::from_iter(self.offers.iter_group_ids());
+        let mut groups: Vec<_> = (view.groups.replica_sets()[&demand.members]
+            .difference(&offered_ids))
+        .map(|&group_id| (group_id, view.queries.get_group_counts(group_id)))
+        .filter(|(_, counts)| counts.count_needed_slots() > 0 || demand.goal.excess_slots.is_none())
+        .collect();
+        let group_count = groups.len();
+        groups.retain(|&(group_id, _)| {
+            self.offers.find_failure(group_id, view.now).is_none()
+                && view.state.get_group(group_id).is_some_and(|group| group.change.is_none())
+        });
+        if groups.is_empty() && group_count > 0 {
+            return Err(BlockedReason::Busy);
+        }
+        groups.sort_by_key(|(_, counts)| Reverse((counts.incomplete_count, counts.slot_count)));
+        Ok(groups.into_iter().map(|(id, counts)| (id, counts.count_needed_slots())).collect())
+    }
+}
+
+/// Ranks the sets that have lost a member: by blocks of which this node has no intact copy either,
+/// and then by whether the other survivor has failed to answer lately.
+fn estimate_risk(view: &NodeView<'_>, demand: &Demand) -> Option<(u32, bool)> {
+    (demand.goal.reason == ChangeReason::Replacement).then(|| {
+        let group_ids = &view.groups.replica_sets()[&demand.members];
+        let counts = group_ids.iter().map(|&group_id| view.queries.get_group_counts(group_id));
+        let is_survivor_suspected = (demand.members.iter()).any(|&member| {
+            member != demand.leaving && view.queries.is_node_suspected(member.node_id)
+        });
+        (counts.map(|counts| counts.incomplete_count).sum(), is_survivor_suspected)
+    })
+}

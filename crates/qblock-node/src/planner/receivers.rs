@@ -1,0 +1,290 @@
+//! Chooses the receiver and the groups of an offer from the candidates' reported space.
+
+use qblock_protocol::message::change::{ChangeReason, Offer};
+use qblock_protocol::message::control::{Candidate, SpaceReport};
+use qblock_protocol::{
+    BLOCK_BYTES, FailureDomains, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, Settings,
+};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::Instant;
+
+use super::demand::{Demand, Goal, LocalSpace};
+use super::view::NodeQueries;
+use crate::space_report::convert_slots_to_bytes;
+
+/// Number of partners above which a node avoids further ones. Each partner costs a connection, and
+/// each pair of partners is a pair of failures that makes a group unavailable.
+const MAX_PARTNER_COUNT: usize = 32;
+/// Factor on a receiver's weight for each pair of partners that it would add above the limit.
+const NEW_PARTNER_WEIGHT: f64 = 1e-3;
+/// Factor on the weight of a receiver that is fuller than the mean.
+const ABOVE_MEAN_WEIGHT: f64 = 0.1;
+/// Batches are small, so that the groups of one node spread over many receivers.
+const MAX_BATCH_GROUP_COUNT: usize = 16;
+const MAX_BATCH_BYTES: u64 = 256 << 20;
+const BATCHES_PER_CAPACITY: u64 = 64;
+
+pub(super) struct Receiver {
+    pub member: Member,
+    pub space: SpaceReport,
+    /// Size of the largest batch worth offering, which a refusal for space lowers.
+    pub max_batch_slots: Option<u32>,
+    pub busy_until: Option<Instant>,
+}
+
+impl Receiver {
+    pub fn get_fill_with(&self, slot_count: u32) -> f64 {
+        let reserved_bytes =
+            self.space.reserved_bytes.saturating_add(convert_slots_to_bytes(slot_count));
+        SpaceReport { reserved_bytes, ..self.space }.get_fill()
+    }
+
+    fn was_size_refused(&self, slot_count: u32) -> bool {
+        self.max_batch_slots.is_some_and(|max_batch_slots| slot_count > max_batch_slots)
+    }
+}
+
+/// Why no offer can be made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum BlockedReason {
+    /// No active node is up outside the remaining members' failure domains.
+    NoFailureDomain,
+    NoFreeSpace,
+    /// A receiver has ample free slots, but reservations hold them or it lacks spare rows. Both
+    /// usually end within a second.
+    SpaceWithheld,
+    /// A receiver has free space, but asked for a delay or failed a moment ago.
+    Busy,
+}
+
+/// For each node, the nodes with which it shares a group.
+pub(super) type Partners = FxHashMap<NodeId, FxHashSet<NodeId>>;
+
+pub(super) struct Receivers {
+    receivers: Vec<Receiver>,
+    mean_fill: f64,
+    partners: Partners,
+}
+
+/// One demand with what is needed to evaluate receivers for it.
+#[derive(Clone, Copy)]
+pub(super) struct OfferRequest<'a> {
+    pub demand: Demand,
+    /// The entry of any of the groups.
+    pub group: GroupEntry,
+    /// The movable groups with their slot counts, in order of preference. Not empty.
+    pub groups: &'a [(GroupId, u32)],
+    pub source: LocalSpace,
+    pub is_source_refusing_writes: bool,
+    pub settings: &'a Settings,
+    pub domains: FailureDomains<'a>,
+    pub queries: &'a dyn NodeQueries,
+}
+
+impl OfferRequest<'_> {
+    fn get_write_limit(&self, receiver: &Receiver) -> f64 {
+        let capacity_slots = receiver.space.capacity_bytes / BLOCK_BYTES as u64;
+        self.queries.compute_write_limit(capacity_slots.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Returns the fill that is as far below the receiver's write limit as `mark` is configured.
+    fn adjust_water_mark(&self, receiver: &Receiver, mark: f64) -> f64 {
+        self.get_write_limit(receiver) - (self.settings.write_limit - mark)
+    }
+
+    /// R13 compares each fill relative to the node's own write limit, because a small node refuses
+    /// writes at a low fill.
+    fn get_max_fill(&self, receiver: &Receiver, slot_count: u32) -> f64 {
+        let Goal { reason, max_fill, excess_slots, .. } = self.demand.goal;
+        if excess_slots.is_none() {
+            return max_fill;
+        }
+        let ratio = self.get_write_limit(receiver) / self.source.write_limit.max(f64::EPSILON);
+        let mut source_fill = self.source.get_fill_without(slot_count) * ratio;
+        // Otherwise a node whose groups are all large would refuse writes beside an empty one.
+        if reason == ChangeReason::Full && self.is_source_refusing_writes {
+            let high_water = self.adjust_water_mark(receiver, self.settings.high_water);
+            source_fill = source_fill.max(high_water.min(self.source.get_fill() * ratio));
+        }
+        max_fill.min(source_fill)
+    }
+
+    /// Returns whether the receiver's required copies alone would admit the slots below low water.
+    fn has_withheld_space(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        let reserved_bytes = convert_slots_to_bytes(slot_count);
+        let fill = SpaceReport { reserved_bytes, ..receiver.space }.get_fill();
+        let low_water = self.adjust_water_mark(receiver, self.settings.low_water);
+        fill < low_water.min(self.get_max_fill(receiver, slot_count))
+    }
+
+    /// A new incarnation of the leaving node may hold most of the copies already.
+    fn is_rejoin(&self, receiver: &Receiver) -> bool {
+        receiver.member.node_id == self.demand.leaving.node_id
+    }
+
+    /// Predicts the receiver's decision (R13).
+    fn is_admitted(&self, receiver: &Receiver, slot_count: u32) -> bool {
+        let fill = receiver.get_fill_with(slot_count);
+        let is_within_limit = match self.demand.goal.reason {
+            ChangeReason::Replacement => fill <= self.settings.repair_limit,
+            _ => convert_slots_to_bytes(slot_count) <= receiver.space.available_bytes,
+        };
+        let has_free_space = is_within_limit && fill < self.get_max_fill(receiver, slot_count);
+        (slot_count == 0 || has_free_space || self.is_rejoin(receiver))
+            && !receiver.was_size_refused(slot_count)
+    }
+
+    /// Returns the groups that fit the receiver and the goal, or else only `smallest`.
+    fn select_batch(&self, receiver: &Receiver, smallest: (GroupId, u32)) -> Vec<(GroupId, u32)> {
+        let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / BATCHES_PER_CAPACITY);
+        let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
+        let (mut batch, mut batch_slots) = (Vec::new(), 0);
+        for &(group_id, slot_count) in self.groups {
+            let total_slots = batch_slots + slot_count;
+            if batch.len() < MAX_BATCH_GROUP_COUNT
+                && total_slots <= excess_slots
+                && (batch_slots == 0 || convert_slots_to_bytes(total_slots) <= max_bytes)
+                && self.is_admitted(receiver, total_slots)
+            {
+                batch.push((group_id, slot_count));
+                batch_slots = total_slots;
+            }
+        }
+        if batch.is_empty() { vec![smallest] } else { batch }
+    }
+}
+
+impl Receivers {
+    pub fn new(candidates: Vec<Candidate>, partners: Partners) -> Self {
+        let sum_bytes = |get_bytes: fn(&SpaceReport) -> f64| {
+            candidates.iter().map(|candidate| get_bytes(&candidate.space)).sum::<f64>()
+        };
+        let mean_fill = sum_bytes(|space| space.get_fill() * space.capacity_bytes as f64)
+            / sum_bytes(|space| space.capacity_bytes as f64);
+        let receivers = candidates.into_iter().map(|Candidate { member, space }| Receiver {
+            member,
+            space,
+            max_batch_slots: None,
+            busy_until: None,
+        });
+        Self { receivers: receivers.collect(), mean_fill, partners }
+    }
+
+    pub fn find_receiver(&mut self, member: Member) -> Option<&mut Receiver> {
+        self.receivers.iter_mut().find(|receiver| receiver.member == member)
+    }
+
+    /// Returns this node's share of the slots below `max_fill` on the receivers that `is_eligible`
+    /// accepts. The other nodes above `max_fill` compete for them.
+    pub fn count_shared_free_slots(
+        &self,
+        max_fill: f64,
+        is_eligible: impl Fn(Member) -> bool,
+    ) -> u32 {
+        let get_free_fraction = |receiver: &Receiver| max_fill - receiver.space.get_fill();
+        let free_bytes: f64 = (self
+            .receivers
+            .iter()
+            .filter(|receiver| is_eligible(receiver.member)))
+        .map(|receiver| get_free_fraction(receiver).max(0.0) * receiver.space.capacity_bytes as f64)
+        .sum();
+        let sender_count =
+            self.receivers.iter().filter(|receiver| get_free_fraction(receiver) < 0.0).count();
+        (free_bytes / (sender_count.max(1) * BLOCK_BYTES) as f64) as u32
+    }
+
+    /// Returns an offer, and counts its slots as reserved on the receiver.
+    ///
+    /// The receiver is drawn at random in proportion to its free space, because many nodes choose
+    /// from the same reports at once and would all pick the emptiest.
+    pub fn create_offer(
+        &mut self,
+        request: &OfferRequest<'_>,
+        now: Instant,
+        random: &mut impl Rng,
+    ) -> Result<Offer, BlockedReason> {
+        let Demand { goal, leaving, members } = request.demand;
+        let smallest = request.groups.iter().copied().min_by_key(|&(_, slot_count)| slot_count);
+        let smallest @ (_, min_slots) = smallest.expect("request.groups is not empty");
+
+        let mut eligible: Vec<&Receiver> = self.receivers.iter().collect();
+        eligible.retain(|receiver| {
+            let change = ReplicaSetChange { leaving, joining: receiver.member };
+            !members.contains(&receiver.member)
+                && request.domains.permits_change(&request.group, change)
+        });
+        if eligible.is_empty() {
+            return Err(BlockedReason::NoFailureDomain);
+        }
+        let (mut eligible, refusing): (Vec<_>, Vec<_>) =
+            eligible.into_iter().partition(|receiver| request.is_admitted(receiver, min_slots));
+        if eligible.is_empty() {
+            let is_withheld =
+                refusing.iter().any(|receiver| request.has_withheld_space(receiver, min_slots));
+            return Err(if is_withheld {
+                BlockedReason::SpaceWithheld
+            } else {
+                BlockedReason::NoFreeSpace
+            });
+        }
+
+        // The lowest water mark that some receiver stays below excludes all that cross it.
+        let Settings { low_water, high_water, .. } = *request.settings;
+        let get_mark = |receiver: &Receiver| match receiver.get_fill_with(min_slots) {
+            _ if request.is_rejoin(receiver) => 0.0,
+            fill => [low_water, high_water].into_iter().find(|&mark| fill < mark).unwrap_or(1.0),
+        };
+        let mark = eligible.iter().map(|receiver| get_mark(receiver)).fold(1.0, f64::min);
+        eligible.retain(|receiver| {
+            get_mark(receiver) == mark && receiver.busy_until.is_none_or(|time| time <= now)
+        });
+        let receiver = *eligible
+            .choose_weighted(random, |receiver| {
+                let free_fraction = mark.min(goal.max_fill) - receiver.get_fill_with(min_slots);
+                self.compute_weight(&request.demand, receiver, free_fraction)
+            })
+            .map_err(|_| BlockedReason::Busy)?;
+
+        // Other nodes may have filled the receiver since its report. It then refuses to cross the
+        // mark, so a repair causes no relocation while other receivers have free space.
+        let mut request = *request;
+        if goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver) {
+            request.demand.goal.max_fill = mark;
+        }
+        let groups = request.select_batch(receiver, smallest);
+        let change = ReplicaSetChange { leaving, joining: receiver.member };
+        let mut offer =
+            Offer { change, reason: goal.reason, groups, max_fill: 0.0, is_deferrable: false };
+        offer.max_fill = request.get_max_fill(receiver, offer.count_slots());
+        if let Some(Receiver { space, .. }) = self.find_receiver(change.joining) {
+            let offered_bytes = convert_slots_to_bytes(offer.count_slots());
+            space.reserved_bytes = space.reserved_bytes.saturating_add(offered_bytes);
+            space.available_bytes = space.available_bytes.saturating_sub(offered_bytes);
+        }
+        Ok(offer)
+    }
+
+    /// `free_fraction` is the fraction of its capacity that the receiver has left after the move.
+    fn compute_weight(&self, demand: &Demand, receiver: &Receiver, free_fraction: f64) -> f64 {
+        let find_saturated = |node_id| {
+            self.partners.get(&node_id).filter(|partners| partners.len() >= MAX_PARTNER_COUNT)
+        };
+        let receiver_id = receiver.member.node_id;
+        let excess_pair_count = (demand.members.iter().filter(|&&member| member != demand.leaving))
+            .filter(|member| {
+                find_saturated(receiver_id)
+                    .is_some_and(|partners| !partners.contains(&member.node_id))
+                    || find_saturated(member.node_id).is_some_and(|partners| {
+                        !partners.contains(&receiver_id) && self.partners.contains_key(&receiver_id)
+                    })
+            })
+            .count();
+        let fill_weight =
+            if receiver.space.get_fill() > self.mean_fill { ABOVE_MEAN_WEIGHT } else { 1.0 };
+        (free_fraction * receiver.space.capacity_bytes as f64).max(1.0)
+            * fill_weight
+            * NEW_PARTNER_WEIGHT.powi(excess_pair_count as i32)
+    }
+}

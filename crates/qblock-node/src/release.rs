@@ -1,0 +1,43 @@
+//! Makes the copies of the groups that this node has left surplus (R11).
+
+use std::rc::Rc;
+
+use qblock_protocol::GroupId;
+
+use crate::floor_votes::drop_floors;
+use crate::replica::Replica;
+
+pub(crate) fn schedule_release(replica: &Replica, group_ids: impl IntoIterator<Item = GroupId>) {
+    replica.groups.borrow_mut().queue_releases(group_ids);
+    replica.events.release_needed.notify_one();
+}
+
+/// Releases each scheduled group whose replica set excludes this node.
+pub(crate) async fn release_groups(replica: &Replica) {
+    if !replica.groups.borrow().has_queued_release() {
+        return;
+    }
+    // The group entries must precede any drop in the log, or a crash could leave a node that
+    // believes it is a member and lacks the records.
+    replica.log.wait_for_space(0, 0).await;
+    let group_ids = replica.groups.borrow_mut().take_releases();
+    // A node without an incarnation may have lost entries. Its first heartbeat schedules all groups.
+    let Some(member) = replica.identity.get_member() else { return };
+    let state = replica.cluster.state();
+    for group_id in group_ids {
+        if state.get_group(group_id).is_some_and(|group| !group.involves_node(member.node_id))
+            && !replica.groups.borrow().is_joining(group_id)
+        {
+            replica.store.set_group_surplus(group_id, true);
+            drop_floors(replica, group_id);
+            replica.entries.check_high_water();
+        }
+    }
+}
+
+pub(crate) async fn run_releases(replica: Rc<Replica>) {
+    loop {
+        replica.events.release_needed.notified().await;
+        release_groups(&replica).await;
+    }
+}
