@@ -41,8 +41,11 @@ pub async fn write_synthetic_copies(
 ) -> Result<(), OpenError> {
     let (files, mut superblock, _) = open_files(disk, config).await?;
     let layout = files.layout;
-    let slot_count = layout.compute_slot_count(config.quota_bytes, 0);
-    let (row_count, used_count) = (Layout::compute_row_count(slot_count), copy_count + spare_count);
+    let used_count = copy_count + spare_count;
+    // The node may have granted all of its present rows to its partners.
+    let min_row_count = (superblock.row_count + used_count).next_multiple_of(ROWS_PER_PAGE);
+    let slot_count = layout.compute_slot_count(config.quota_bytes, min_row_count);
+    let row_count = Layout::compute_row_count(slot_count).max(min_row_count);
     if used_count > slot_count {
         let message = format!("used_count={used_count} exceeds slot_count={slot_count}");
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
