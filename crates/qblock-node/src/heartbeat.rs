@@ -1,6 +1,7 @@
 //! Registration with the controllers, and heartbeats.
 
 use std::convert::Infallible;
+use std::rc::Rc;
 
 use qblock_protocol::message::control::{ControlError, Heartbeat, HeartbeatReply, RegisterNode};
 use qblock_protocol::message::session::Witness;
@@ -11,68 +12,83 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::changes::record_outcomes;
-use crate::context::NodeContext;
+use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
     request_incarnation, run_rollback_check,
 };
+use crate::missing_copies::MissingCopies;
+use crate::planner::Planning;
 use crate::release::schedule_release;
-use crate::report::create_report;
+use crate::replica::Replica;
+use crate::report::Reporter;
+
+/// The subsystems that supply a heartbeat or receive its reply.
+pub(crate) struct HeartbeatSender {
+    pub replica: Rc<Replica>,
+    pub reporter: Rc<Reporter>,
+    pub map_observer: Rc<MapObserver>,
+    pub missing_copies: Rc<MissingCopies>,
+    pub planning: Rc<Planning>,
+}
 
 /// Keeps the node registered, under a new incarnation whenever it loses the current one.
-pub(crate) async fn run_incarnations(node: &NodeContext) -> Result<Infallible, NodeError> {
+pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infallible, NodeError> {
+    let replica = &*sender.replica;
     loop {
-        let Some(member) = node.identity.get_member() else {
-            register_node(node).await?;
+        let Some(member) = replica.identity.get_member() else {
+            register_node(sender).await?;
             continue;
         };
         // The first heartbeat would redirect all clients to this process.
         let address =
-            node.cluster.state().get_node(member.node_id).map(|entry| entry.address.clone());
-        if address.is_some_and(|address| address != node.config.description.address) {
-            check_for_duplicate(node, member.node_id).await?;
+            replica.cluster.state().get_node(member.node_id).map(|entry| entry.address.clone());
+        if address.is_some_and(|address| address != replica.config.description.address) {
+            check_for_duplicate(replica, member.node_id).await?;
         }
-        if node.identity.get_member().is_none() {
+        if replica.identity.get_member().is_none() {
             continue;
         }
         tokio::select! {
             biased;
-            () = node.identity.member_lost.notified() => {}
-            Err(error) = send_heartbeats(node, member) => return Err(error),
-            never = run_rollback_check(node, member) => match never {},
+            () = replica.identity.member_lost.notified() => {}
+            Err(error) = send_heartbeats(sender, member) => return Err(error),
+            never = run_rollback_check(replica, member) => match never {},
         }
     }
 }
 
 /// Makes one attempt to obtain the incarnation that the journal requests.
-async fn register_node(node: &NodeContext) -> Result<(), NodeError> {
-    let registration = node.journal.metadata().registration;
+async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
+    let replica = &*sender.replica;
+    let registration = replica.journal.metadata().registration;
     let Some(Registration::Requested { request_id, replaces }) = registration else {
         unreachable!("the node has no member, but registration={registration:?}");
     };
-    node.log.wait_until_metadata_durable().await;
+    replica.log.wait_until_metadata_durable().await;
     if let Some(replaced) = replaces {
         // Without the controllers the registration fails too.
-        node.cluster.refresh_state().await.ok();
-        check_for_duplicate(node, replaced.node_id).await?;
+        replica.cluster.refresh_state().await.ok();
+        check_for_duplicate(replica, replaced.node_id).await?;
     }
     let request =
-        RegisterNode { request_id, replaces, description: node.config.description.clone() };
-    match node.cluster.call_controller(&request).await {
+        RegisterNode { request_id, replaces, description: replica.config.description.clone() };
+    match replica.cluster.call_controller(&request).await {
         Ok(Ok(member)) => {
-            node.journal
+            replica
+                .journal
                 .append_metadata(MetadataChange::SetRegistration(Registration::Granted(member)));
-            node.log.wait_until_metadata_durable().await;
+            replica.log.wait_until_metadata_durable().await;
             tracing::info!(node_id = %member.node_id, incarnation = %member.incarnation, "registered");
-            node.identity.member.set(Some(member));
-            node.map_observer.apply_whole_state();
+            replica.identity.member.set(Some(member));
+            sender.map_observer.apply_whole_state();
         }
         Ok(Err(ControlError::IncarnationMismatch { current })) => {
             let registration = Registration::Requested { request_id, replaces: Some(current) };
-            node.journal.append_metadata(MetadataChange::SetRegistration(registration));
+            replica.journal.append_metadata(MetadataChange::SetRegistration(registration));
         }
-        Ok(Err(error)) => wait_after_failure(node, &check_refusal(error)?).await,
-        Err(error) => wait_after_failure(node, &check_revocation(error)?).await,
+        Ok(Err(error)) => wait_after_failure(replica, &check_refusal(error)?).await,
+        Err(error) => wait_after_failure(replica, &check_revocation(error)?).await,
     }
     Ok(())
 }
@@ -93,62 +109,67 @@ fn check_revocation(error: ControllersUnavailable) -> Result<ControllersUnavaila
     }
 }
 
-async fn wait_after_failure(node: &NodeContext, error: &dyn std::error::Error) {
+async fn wait_after_failure(replica: &Replica, error: &dyn std::error::Error) {
     tracing::warn!(%error, "cannot register with the controllers");
-    sleep(node.config.membership.heartbeat_interval).await;
+    sleep(replica.config.membership.heartbeat_interval).await;
 }
 
-async fn send_heartbeats(node: &NodeContext, member: Member) -> Result<Infallible, NodeError> {
+async fn send_heartbeats(
+    sender: &HeartbeatSender,
+    member: Member,
+) -> Result<Infallible, NodeError> {
+    let replica = &*sender.replica;
     let mut is_first_reply = true;
     let mut last_failure = None;
     loop {
-        let mode = node.cluster.state().get_node(member.node_id).map(|entry| entry.mode);
+        let mode = replica.cluster.state().get_node(member.node_id).map(|entry| entry.mode);
         if mode == Some(NodeMode::Removed) {
             return Err(NodeError::Removed);
         }
-        let known_revision = node.cluster.state().revision();
+        let known_revision = replica.cluster.state().revision();
         let request = Heartbeat {
-            witness: Witness { member, position: node.identity.get_position() },
-            description: node.config.description.clone(),
+            witness: Witness { member, position: replica.identity.get_position() },
+            description: replica.config.description.clone(),
             known_revision,
-            highest_revision: node.cluster.state().highest_revision(),
-            report: create_report(node),
+            highest_revision: replica.cluster.state().highest_revision(),
+            report: sender.reporter.create_report(),
         };
-        let failure = match node.cluster.call_controller(&request).await {
+        let failure = match replica.cluster.call_controller(&request).await {
             // State that cannot be stored would accumulate in memory.
             Ok(Ok(_)) if request.report.disk_stall_seconds.is_some() => None,
             Ok(Ok(reply)) => {
-                apply_reply(node, reply);
+                apply_reply(sender, reply);
                 if std::mem::take(&mut is_first_reply) {
-                    schedule_release(node, node.store.list_group_ids());
+                    schedule_release(replica, replica.store.list_group_ids());
                 }
-                record_outcomes(node).await;
+                record_outcomes(replica).await;
                 None
             }
-            Ok(Err(error)) => Some(handle_refusal(node, member, error)?),
+            Ok(Err(error)) => Some(handle_refusal(replica, member, error)?),
             Err(error) => Some(check_revocation(error)?.to_string()),
         };
         if let Some(error) = failure.as_ref().filter(|_| last_failure.is_none()) {
             tracing::warn!(%error, "heartbeat failed; serving from the stored cluster map");
         }
         last_failure = failure;
-        let delay = node.scheduler.align_delay(node.config.membership.heartbeat_interval);
-        timeout(delay, node.events.report_changed.notified()).await.ok();
+        let delay = replica.scheduler.align_delay(replica.config.membership.heartbeat_interval);
+        timeout(delay, replica.events.report_changed.notified()).await.ok();
     }
 }
 
-fn apply_reply(node: &NodeContext, reply: HeartbeatReply) {
-    reply.witnesses.into_iter().for_each(|witness| check_witness(node, witness));
+fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) {
+    let replica = &*sender.replica;
+    reply.witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-    node.cluster.merge_state(whole_state.unwrap_or(reply.update));
-    node.missing_copies.handle_assignment(reply.space.missing_copy_bytes);
-    node.planning.record_cluster_space(reply.space);
-    node.events.purge_needed.notify_one();
+    replica.cluster.merge_state(whole_state.unwrap_or(reply.update));
+    sender.missing_copies.handle_assignment(reply.space.missing_copy_bytes);
+    sender.planning.record_cluster_space(reply.space);
+    replica.events.purge_needed.notify_one();
 }
 
 /// Returns the refusal's message if the node can carry on.
 fn handle_refusal(
-    node: &NodeContext,
+    replica: &Replica,
     member: Member,
     error: ControlError,
 ) -> Result<String, NodeError> {
@@ -160,8 +181,8 @@ fn handle_refusal(
                 node_id: current.node_id,
             });
         }
-        ControlError::IncarnationMismatch { current } => check_incarnation(node, current),
-        ControlError::NodeNotFound { .. } => request_incarnation(node, None),
+        ControlError::IncarnationMismatch { current } => check_incarnation(replica, current),
+        ControlError::NodeNotFound { .. } => request_incarnation(replica, None),
         _ => {}
     }
     Ok(error.to_string())

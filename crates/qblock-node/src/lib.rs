@@ -1,13 +1,12 @@
 //! Storage node: request handling, reclamation, repair and relocation. See [`Node`].
 //!
-//! `service` answers clients. `reclamation`, `resolution`, `repair`, `rows` and `membership` run
-//! in the background. All of them share one `NodeContext` on one thread.
+//! Every subsystem builds on the parts in `replica`, and keeps its own state private. `wiring`
+//! connects them, all on one thread.
 
 mod activity;
 mod changes;
 mod comparisons;
 mod config;
-mod context;
 mod counters;
 mod disk_watchdog;
 mod entries;
@@ -46,6 +45,7 @@ mod space_report;
 mod test_support;
 mod ticket_lock;
 mod voting;
+mod wiring;
 
 pub use config::NodeConfig;
 pub use counters::NodeCounters;

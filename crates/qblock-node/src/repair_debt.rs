@@ -3,16 +3,17 @@
 //! A skipped copy is repair debt. The node permits only as much as it has recently repaired, so
 //! the debt follows its real speed. Beyond that its writers slow down.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::lag::{RequestSkips, SKIP_PERMIT_LIFETIME};
 use qblock_protocol::timeouts::is_ascending;
 use tokio::time::Instant;
 
 use crate::replica::Replica;
-use crate::service::Session;
 
 /// The debt stays below what the node repaired in this time. That is half of the time in which it
 /// must be able to repair the debt, so its speed may still halve.
@@ -92,13 +93,31 @@ impl DebtLimiter {
     }
 }
 
-pub(crate) async fn handle_request_skips(session: Rc<Session>, request: RequestSkips) -> u32 {
-    let node = &session.node;
-    let repair = RepairProgress::from_replica(node);
-    let granted_count =
-        node.debt.borrow_mut().handle_request(request.block_count, repair, Instant::now());
-    node.counters.borrow_mut().permitted_skip_count += u64::from(granted_count);
-    granted_count
+/// Connects the [`DebtLimiter`] to the node's repair.
+pub(crate) struct SkipPermits {
+    replica: Rc<Replica>,
+    limiter: RefCell<DebtLimiter>,
+}
+
+impl SkipPermits {
+    pub fn new(replica: Rc<Replica>) -> Rc<Self> {
+        Rc::new(Self { replica, limiter: RefCell::default() })
+    }
+
+    pub async fn handle_request(&self, request: RequestSkips) -> u32 {
+        let repair = RepairProgress::from_replica(&self.replica);
+        let granted_count =
+            self.limiter.borrow_mut().handle_request(request.block_count, repair, Instant::now());
+        self.replica.counters.borrow_mut().permitted_skip_count += u64::from(granted_count);
+        granted_count
+    }
+
+    pub fn extend_report(&self, report: &mut NodeReport) {
+        let (limiter, now) = (self.limiter.borrow(), Instant::now());
+        report.repair_debt_limit_count =
+            limiter.get_limit(RepairProgress::from_replica(&self.replica), now);
+        report.slow_seconds = limiter.get_slow_duration(now).map(|duration| duration.as_secs());
+    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use qblock_protocol::StateUpdate;
 use qblock_quorum::Cluster;
 use qblock_store::Store;
 
@@ -20,7 +21,7 @@ use crate::space_report::SpaceReporter;
 use crate::voting::Voter;
 use crate::{NodeConfig, NodeCounters};
 
-/// It has no logic, and none of a subsystem's state. Code that needs few parts takes only those.
+/// It has none of a subsystem's state. Code that needs few parts takes only those.
 pub(crate) struct Replica {
     pub config: NodeConfig,
     pub store: Store,
@@ -71,6 +72,27 @@ impl Replica {
             identity,
             events,
             counters,
+        }
+    }
+
+    /// Journals newly merged entries, and wakes the background work that they concern.
+    pub fn handle_state_update(&self, update: &StateUpdate) {
+        self.journal.append_state(update);
+        if let Some(settings) = &update.settings {
+            self.store.set_limits(&settings.value);
+            self.events.demotion_needed.notify_one();
+        }
+        if let Some(deleted) = &update.deleted_volumes {
+            self.activity.retain_volumes(|volume_id| !deleted.value.contains(volume_id));
+        }
+        if update.deleted_volumes.is_some()
+            || update.volumes.iter().any(|volume| self.entries.needs_layer_sweep(volume))
+        {
+            self.events.collection_needed.notify_one();
+        }
+        if update.volumes.iter().any(|volume| volume.unclean_epoch.is_some()) {
+            self.events.are_volumes_clean.set(false);
+            self.events.resolution_needed.notify_one();
         }
     }
 }

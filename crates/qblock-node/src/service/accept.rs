@@ -177,7 +177,7 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             if node.entries.apply_commit_mark(mark.key, mark.ballot)
                 && let Some(partner_id) = mark.missed_by
             {
-                node.queue_hint(partner_id, mark.key);
+                node.hints.queue_hint(partner_id, mark.key);
             }
         }
     }

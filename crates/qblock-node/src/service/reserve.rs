@@ -9,7 +9,7 @@ use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, GroupId, Re
 use qblock_store::{Reservation, SpaceClass, Store, WriteError};
 use tokio::time::Instant;
 
-use crate::context::NodeContext;
+use super::Acceptor;
 use crate::partners::list_group_partners;
 use crate::planner::ReclamationEstimate;
 use crate::rows::RowClaim;
@@ -74,7 +74,7 @@ pub(super) async fn reserve_slot(
 /// Claims the other members' rows for a new key. Only a write that `is_admitted` may take the rows
 /// on which credits rely.
 pub(super) fn claim_rows(
-    node: &NodeContext,
+    node: &Acceptor,
     group_id: GroupId,
     is_admitted: bool,
 ) -> Result<RowClaim, RowRefusal> {
@@ -99,11 +99,11 @@ pub(super) fn claim_rows(
 }
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.
-pub(super) fn check_spare_row(node: &NodeContext) -> Result<(), BlockError> {
+pub(super) fn check_spare_row(node: &Acceptor) -> Result<(), BlockError> {
     if node.store.count_spare_rows() > 0 { Ok(()) } else { Err(refuse_for_space(node, false)) }
 }
 
-pub(super) fn convert_write_error(node: &NodeContext, error: WriteError) -> BlockError {
+pub(super) fn convert_write_error(node: &Acceptor, error: WriteError) -> BlockError {
     match error {
         WriteError::OutOfSpace { is_reclamation_expected, .. } => {
             refuse_for_space(node, is_reclamation_expected)
@@ -118,10 +118,7 @@ pub(super) fn convert_write_error(node: &NodeContext, error: WriteError) -> Bloc
 }
 
 /// Starts everything that can free space, and returns the refusal.
-pub(super) fn refuse_for_space(
-    node: &NodeContext,
-    is_local_reclamation_expected: bool,
-) -> BlockError {
+pub(super) fn refuse_for_space(node: &Acceptor, is_local_reclamation_expected: bool) -> BlockError {
     node.admission.reclaim_space(Instant::now());
     let forecast = node.planning.request_reclamation(is_local_reclamation_expected);
     let usage = node.store.get_usage();
@@ -144,7 +141,7 @@ pub(super) fn refuse_for_space(
     }
 }
 
-pub(super) fn count_refusals(node: &NodeContext, results: &[Result<(), BlockError>]) {
+pub(super) fn count_refusals(node: &Acceptor, results: &[Result<(), BlockError>]) {
     for error in results.iter().filter_map(|result| result.err()) {
         let mut counters = node.counters.borrow_mut();
         match error {

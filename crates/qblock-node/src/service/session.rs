@@ -11,19 +11,19 @@ use qblock_store::Reservation;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::Acceptor;
 use super::credits::Credits;
-use crate::context::NodeContext;
 use crate::rows::RowClaim;
 
 /// State of one accepted connection.
 pub(crate) struct Session {
-    pub node: Rc<NodeContext>,
-    pub connection: ServerConnection,
+    pub(super) node: Rc<Acceptor>,
+    pub(super) connection: ServerConnection,
     pub(super) space: Rc<RefCell<SessionSpace>>,
 }
 
 impl Session {
-    pub(super) fn new(node: &Rc<NodeContext>, connection: ServerConnection) -> Self {
+    pub fn new(node: &Rc<Acceptor>, connection: ServerConnection) -> Self {
         let space = Rc::new(RefCell::new(SessionSpace {
             connection: connection.clone(),
             credits: Credits::new(Instant::now()),

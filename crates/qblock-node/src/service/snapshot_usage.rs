@@ -1,7 +1,6 @@
 //! The space that a volume's snapshots retain on this node.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 
 use qblock_protocol::message::inspect::{MeasureSnapshots, SnapshotUsage, SnapshotUsagePage};
 use qblock_protocol::{
@@ -10,7 +9,7 @@ use qblock_protocol::{
 use qblock_store::Scope;
 use tokio::task::yield_now;
 
-use super::Session;
+use crate::replica::Replica;
 
 /// Number of entries that are listed at once.
 const BATCH_SIZE: usize = 256;
@@ -19,10 +18,10 @@ const STEPS_PER_YIELD: usize = 8192;
 const MAX_STEPS_PER_PAGE: usize = 256 * STEPS_PER_YIELD;
 
 pub(super) async fn handle_measure_snapshots(
-    session: Rc<Session>,
+    replica: &Replica,
     MeasureSnapshots { volumes, mut after }: MeasureSnapshots,
 ) -> SnapshotUsagePage {
-    let (store, group_count) = (&session.node.store, session.node.config.store.group_count);
+    let (store, group_count) = (&replica.store, replica.config.store.group_count);
     let (mut usages, mut step_count) = (Vec::new(), 0);
     for volume in volumes {
         let volume_id = volume.volume_id;

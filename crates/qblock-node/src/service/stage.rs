@@ -13,6 +13,7 @@ use qblock_protocol::{Content, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, WriteError};
 use tokio::time::Instant;
 
+use super::Acceptor;
 use super::Session;
 use super::accept::check_ballot;
 use super::reserve::{
@@ -22,12 +23,11 @@ use super::reserve::{
 use super::session::BlockSpace;
 use super::space_queue::EarlierDemand;
 use super::validation::validate_proposals;
-use crate::context::NodeContext;
 use crate::entries::MUTATIONS_PER_COMMIT;
 
 /// The parts of a [`Stage`] that apply to each of its blocks.
 struct StageContext<'a> {
-    node: &'a NodeContext,
+    node: &'a Acceptor,
     header: VoteHeader,
     volume: Arc<VolumeEntry>,
     demand: SlotDemand,
@@ -74,7 +74,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     Ok(node.voter.cast_vote(LogSequence::default(), reply).await)
 }
 
-fn needs_slot(node: &NodeContext, proposal: &Proposal) -> bool {
+fn needs_slot(node: &Acceptor, proposal: &Proposal) -> bool {
     let has_base = matches!(proposal.content, Content::Patch { base_version, .. }
         if node.store.has_payload(proposal.key, base_version));
     !has_base && lacks_payload(&node.store, proposal)
@@ -82,7 +82,7 @@ fn needs_slot(node: &NodeContext, proposal: &Proposal) -> bool {
 
 /// Gives a write that has waited for `age` precedence over later ones, unless it cannot succeed.
 fn record_wait(
-    node: &NodeContext,
+    node: &Acceptor,
     first: &Proposal,
     age: Duration,
     slots: SlotDemand,

@@ -1,0 +1,75 @@
+//! The subsystems on which a write depends.
+
+use std::ops::Deref;
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::StateUpdate;
+
+use super::admission::WriteAdmission;
+use crate::missing_copies::MissingCopies;
+use crate::partners::count_shared_groups;
+use crate::pending_limits::PendingLimits;
+use crate::planner::Planning;
+use crate::repair::HintSender;
+use crate::replica::Replica;
+use crate::rows::Rows;
+
+/// Serves prepares, stages, accepts and commit marks. It owns only the clients' space.
+pub(crate) struct Acceptor {
+    replica: Rc<Replica>,
+    pub(super) admission: WriteAdmission,
+    pub(super) pending_limits: Rc<PendingLimits>,
+    pub(super) rows: Rc<Rows>,
+    pub(super) planning: Rc<Planning>,
+    pub(super) hints: Rc<HintSender>,
+    missing_copies: Rc<MissingCopies>,
+}
+
+impl Deref for Acceptor {
+    type Target = Replica;
+
+    fn deref(&self) -> &Replica {
+        &self.replica
+    }
+}
+
+impl Acceptor {
+    pub fn new(
+        replica: Rc<Replica>,
+        pending_limits: Rc<PendingLimits>,
+        rows: Rc<Rows>,
+        planning: Rc<Planning>,
+        hints: Rc<HintSender>,
+        missing_copies: Rc<MissingCopies>,
+    ) -> Rc<Self> {
+        let admission = WriteAdmission::new(replica.clone());
+        Rc::new(Self { replica, admission, pending_limits, rows, planning, hints, missing_copies })
+    }
+
+    pub async fn run(self: Rc<Self>) {
+        let list_partners = || count_shared_groups(&self).into_keys().collect();
+        let release_rows = |row_count| self.rows.add_unconfirmed_rows(None, row_count);
+        tokio::join!(biased; self.admission.run_expiry(), self.pending_limits.run(list_partners, release_rows));
+    }
+
+    pub fn handle_state_update(&self, update: &StateUpdate) {
+        self.pending_limits.handle_state_update(update);
+        if !update.groups.is_empty() {
+            // Leaving a group ends the refunds of the rows that were spent until then.
+            self.admission.spend_held_rows(Duration::ZERO);
+        }
+    }
+
+    pub fn count_credits(&self) -> u32 {
+        self.admission.count_credits()
+    }
+
+    /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
+    pub(super) fn check_high_water(&self) {
+        let usage = self.store.get_usage();
+        self.rows.check_grant_drift(&usage);
+        self.missing_copies.check_growth(usage.required_slots);
+        self.entries.check_high_water();
+    }
+}
