@@ -38,6 +38,12 @@ pub(crate) fn encode_as_hex(value: &impl Serialize) -> String {
     encode_value(value).iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
+#[cfg(test)]
+pub(crate) fn parse_hex(line: &str) -> Vec<u8> {
+    let parse_byte = |index| u8::from_str_radix(&line[index..index + 2], 16).unwrap();
+    (0..line.len()).step_by(2).map(parse_byte).collect()
+}
+
 /// Decodes a type whose encoding in version 1 is valid in the current version.
 #[cfg(any(test, feature = "raft"))]
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {

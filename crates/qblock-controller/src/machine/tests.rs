@@ -12,7 +12,7 @@ use qblock_protocol::{
 
 use super::version_1::AdminRequestV1;
 use super::{AdminRequest, Command, StateMachine, StateMachineV1};
-use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value};
+use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value, parse_hex};
 
 /// Returns commands that together fill every collection of the state.
 fn create_commands() -> Vec<Command> {
@@ -119,11 +119,6 @@ fn encodes_commands_and_their_result_as_in_format_version_2() {
         std::fs::write(path, &actual).unwrap();
     }
     assert!(actual == std::fs::read_to_string(path).unwrap(), "actual:\n{actual}");
-}
-
-fn parse_hex(line: &str) -> Vec<u8> {
-    let parse_byte = |index| u8::from_str_radix(&line[index..index + 2], 16).unwrap();
-    (0..line.len()).step_by(2).map(parse_byte).collect()
 }
 
 #[test]

@@ -135,3 +135,22 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         bytes.map(parse_snapshot).transpose().map_err(io::Error::other)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{AppliedPosition, decode_state};
+    use crate::encoding::parse_hex;
+
+    #[test]
+    fn decodes_snapshot_of_format_version_1() {
+        let machine =
+            parse_hex(include_str!("../../tests/golden/machine-v1.hex").lines().last().unwrap());
+        let position = postcard::to_stdvec(&AppliedPosition::default()).unwrap();
+        let body = [&machine[4..8], &position, &machine[8..]].concat();
+        let bytes = [&crc_fast::crc32_iscsi(&body).to_le_bytes()[..], &body].concat();
+
+        let state = decode_state(&bytes).unwrap();
+
+        assert!(state.machine.cluster().find_volume("w").unwrap().parent.is_some());
+    }
+}

@@ -40,3 +40,20 @@ impl Backup {
         encode_value(self)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::Backup;
+    use crate::encoding::{decode_value, parse_hex};
+
+    #[test]
+    fn reads_backup_of_format_version_1() {
+        let bytes = parse_hex(include_str!("../../tests/golden/backup-v1.hex").trim());
+
+        let backup = Backup::from_bytes(&bytes, decode_value(&bytes).unwrap()).unwrap();
+
+        let volume = backup.state.find_volume("odd").unwrap();
+        assert_eq!((volume.size_bytes, &*volume.snapshots[0].name), (500_000_000, "a"));
+        assert_eq!((backup.state.group_count(), backup.state.iter_nodes().count()), (2, 3));
+    }
+}

@@ -87,8 +87,10 @@ impl Leader {
             SessionOutcome::Silent => {}
         }
         // A holder that reported the volume as closed can have opened it again while it was silent.
-        let may_have_guest =
-            find_record().unwrap_or_else(|| !volume.is_incomplete && !is_gateway_running());
+        let is_removed =
+            self.borrow_machine().cluster().revocations().contains(Role::Gateway, &session.name);
+        let may_have_guest = !is_removed
+            && find_record().unwrap_or_else(|| !volume.is_incomplete && !is_gateway_running());
         if !may_have_guest {
             let holder = session.clone();
             self.commit(Command::CloseVolume(volume_id, vec![holder.clone()])).await?;

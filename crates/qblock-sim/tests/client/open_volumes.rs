@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qblock_client::admin::AdminError;
-use qblock_protocol::message::control::{ControlError, VolumeCommand};
+use qblock_protocol::Role;
+use qblock_protocol::message::control::{AdminCommand, ControlError, VolumeCommand};
 use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
@@ -82,6 +83,20 @@ fn permits_deletion_after_guest_of_dead_gateway_has_run_on_another() {
 
         cluster.write("gateway-1", "disk", 0..1).await.unwrap();
         cluster.close_volume("gateway-1", "disk").await.unwrap();
+
+        cluster.administer_volume("disk", DELETE).await.unwrap();
+    });
+}
+
+#[test]
+fn permits_deletion_after_dead_gateway_was_removed() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+        cluster.kill_process("gateway-0");
+
+        let revocation = AdminCommand::Revoke { role: Role::Gateway, name: "gateway-0".into() };
+        cluster.administer(revocation).await.unwrap();
 
         cluster.administer_volume("disk", DELETE).await.unwrap();
     });

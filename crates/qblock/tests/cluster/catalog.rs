@@ -261,3 +261,18 @@ fn deletes_snapshot_of_killed_export() {
     volume.disconnect();
     cluster.run("volume delete disk --yes");
 }
+
+#[test]
+fn hands_volume_over_with_credentials_of_holding_gateway_only() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 2");
+    let (source, data) = (cluster.create_volume("disk", "1MiB"), generate_data(1, 4096));
+    source.write_all(0, &data);
+    let target = cluster.open_volume(1, "disk");
+    let transfer = "volume transfer disk --to gateway-1 --cluster cluster";
+
+    cluster.assert_fails(&format!("{transfer}/gateway-1"), "may not act for the holder");
+    cluster.run(&format!("{transfer}/gateway-0"));
+
+    target.write_all(0, &data);
+    source.write(0, &data).unwrap_err();
+}
