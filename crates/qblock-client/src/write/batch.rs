@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
+use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
@@ -48,7 +49,7 @@ impl VolumeState {
     }
 
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
-        let result = self.apply_requests(&batch.requests).await;
+        let result = self.apply_requests(&batch.requests, false).await;
         // Some of the merged requests may fit by themselves, or come from a newer handle.
         let needs_separate_attempts = batch.requests.len() > 1
             && matches!(
@@ -63,7 +64,7 @@ impl VolumeState {
         }
         for request in batch.requests {
             let result = if needs_separate_attempts {
-                Box::pin(self.apply_requests(slice::from_ref(&request))).await
+                Box::pin(self.apply_requests(slice::from_ref(&request), true)).await
             } else {
                 result.clone()
             };
@@ -76,8 +77,8 @@ impl VolumeState {
         }
     }
 
-    /// Applies `requests` as one write.
-    async fn apply_requests(self: &Rc<Self>, requests: &[WriteRequest]) -> Result<(), VolumeError> {
+    /// Applies `requests` as one write. If it `has_waited` in a batch, it expects no reclamation.
+    async fn apply_requests(self: &Rc<Self>, requests: &[WriteRequest], has_waited: bool) -> Result<(), VolumeError> {
         if !self.unresolved_writes.borrow().is_empty() {
             for request in requests {
                 // Boxed to keep the future of the common case small.
@@ -98,6 +99,7 @@ impl VolumeState {
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
-        self.run_write(plan_write).await
+        let space_timeout = if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
+        self.run_write(space_timeout, plan_write).await
     }
 }

@@ -38,6 +38,8 @@ pub(super) struct PlannedWrite<'a> {
 
 struct Write<'a> {
     volume: &'a Rc<VolumeState>,
+    /// Longest wait for space that no work in flight holds.
+    space_timeout: Duration,
     /// `None` while the write holds no reservation.
     attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>)>,
     /// The stripes that are not committed.
@@ -87,10 +89,11 @@ impl VolumeState {
     /// which can take a read. After the first accept, the only error is an indeterminate one (R2).
     pub(super) async fn run_write<'a>(
         self: &'a Rc<Self>,
+        space_timeout: Duration,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
     ) -> Result<(), VolumeError> {
         let (attachment, rounds, retries) = Default::default();
-        let mut write = Write { volume: self, attachment, rounds, is_admitted: false, retries };
+        let mut write = Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
         loop {
             let Err(failure) = write.advance(&plan_write).await else { return Ok(()) };
             // Boxed to keep the future of the common case small.
@@ -227,7 +230,7 @@ impl<'a> Write<'a> {
     /// Decides whether the write is repeated, and waits until it may be.
     async fn prepare_retry(&mut self, failure: Failure) -> Result<(), VolumeError> {
         let context = &self.volume.context;
-        let retries = self.retries.get_or_insert_with(|| Box::new(Retries::new(context)));
+        let retries = self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
         if let Failure::Space(refusal) = failure {
             return retries.wait_for_space(context, refusal).await;
@@ -314,11 +317,11 @@ impl<'a> Write<'a> {
 }
 
 impl Retries {
-    fn new(context: &ClientContext) -> Self {
+    fn new(context: &ClientContext, space_timeout: Duration) -> Self {
         Self {
             backoff: context.create_backoff(context.compute_deadline()),
             deadline: None,
-            space_wait: SpaceWait::new(context.config.space_timeout),
+            space_wait: SpaceWait::new(space_timeout),
             wait_start_time: None,
             poll_lock: None,
             has_stalled: false,

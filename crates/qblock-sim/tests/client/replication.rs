@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_client::Volume;
+use qblock_client::{Volume, VolumeError};
 use qblock_protocol::Method;
 use qblock_protocol::message::block::{Accept, Prepare};
 use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::relay::DeliverPacket;
 use qblock_protocol::{Ballot, Version};
+use qblock_quorum::QuorumError;
 use qblock_sim::{Cluster, RuleAction, RuleId, wait_until};
 use tokio::time::sleep;
 
@@ -44,14 +45,13 @@ fn acknowledges_without_waiting_for_paused_or_killed_member() {
             write_data(&volume, 0, BLOCK, 0).await;
             inject_fault(cluster, "node-1");
 
-            // New blocks are staged to claim the absent member's rows, and overwrites are not.
             for index in (1..40).chain(1..40) {
                 let duration =
                     measure_duration(write_data(&volume, index * BLOCK, BLOCK, index)).await;
                 assert!(duration < create_config("").third_reservation_timeout, "{duration:?}");
             }
 
-            assert!(client.get_counters().one_round_trip_write_count >= 35);
+            assert!(client.get_counters().one_round_trip_write_count >= 70);
             cluster.restore_process("node-1");
             cluster.wait_until_healed().await;
         });
@@ -267,7 +267,8 @@ fn never_returns_older_version_after_read_of_pending_write() {
         let lost_write_backs = cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_request::<Accept>() && message.is_to("node-1")
         });
-        assert!(reader.read_bytes(0, BLOCK as usize).await.is_err());
+        let error = reader.read_bytes(0, BLOCK as usize).await.unwrap_err();
+        assert!(matches!(error, VolumeError::Quorum(QuorumError::NoQuorum { .. })), "error={error:?}");
         cluster.network().remove_rule(lost_write_backs);
 
         let seen_data = reader.read_bytes(0, BLOCK as usize).await.unwrap();

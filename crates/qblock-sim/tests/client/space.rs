@@ -116,6 +116,19 @@ fn applies_request_that_was_merged_with_refused_request() {
 }
 
 #[test]
+fn refuses_merged_requests_without_a_wait_for_each() {
+    run_on_full_cluster(async |_, _, volume, end| {
+        let start_time = Instant::now();
+
+        let writes = (0..16).map(|index| volume.write(end + index * PAGE, generate_data(index, PAGE)));
+        let kinds = Vec::from_iter(join_all(writes).await.into_iter().map(get_error_kind));
+
+        assert_eq!(kinds, [Some(ErrorKind::OutOfSpace); 16]);
+        assert!(start_time.elapsed() < 3 * MIN_SPACE_TIMEOUT, "duration={:?}", start_time.elapsed());
+    });
+}
+
+#[test]
 fn completes_large_overwrites_that_compete_with_small_ones_on_full_cluster() {
     run_on_full_cluster(async |cluster, _, volume, _| {
         let share_bytes = u64::from(get_share_slots()) * BLOCK;
