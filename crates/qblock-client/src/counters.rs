@@ -31,7 +31,7 @@ pub struct ClientCounters {
     pub missed_block_count: u64,
     /// Third copies that were never sent, because their node was slow or silent.
     pub skipped_message_count: u64,
-    /// Stripes that took two phases, because a member had no reservation or an accept failed.
+    /// Stripes that took two phases, because a member had reached a pending limit.
     pub two_phase_stripe_count: u64,
     /// Repeated reservations and accepts, for any reason.
     pub write_retry_count: u64,

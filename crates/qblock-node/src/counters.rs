@@ -21,6 +21,8 @@ pub struct NodeCounters {
     pub write_count: u64,
     pub written_bytes: u64,
     pub staged_block_count: u64,
+    /// Accepts that exceeded a pending limit, so that the node did not vote at once.
+    pub persisted_only_count: u64,
     pub prepare_count: u64,
     pub rejected_ballot_count: u64,
     pub block_required_count: u64,

@@ -15,6 +15,7 @@ use super::flow::split_stripes;
 use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::retry_loop::PlannedWrite;
+use super::third_member::LateCalls;
 use crate::VolumeError;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
@@ -49,7 +50,9 @@ impl VolumeState {
     }
 
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
+        let mut late_calls = None;
         let result = self.apply_requests(&batch.requests, false).await;
+        let result = result.map(|calls| late_calls = Some(calls));
         // Some of the merged requests may fit by themselves, or come from a newer handle.
         let needs_separate_attempts = batch.requests.len() > 1
             && matches!(
@@ -64,7 +67,9 @@ impl VolumeState {
         }
         for request in batch.requests {
             let result = if needs_separate_attempts {
-                Box::pin(self.apply_requests(slice::from_ref(&request), true)).await
+                Box::pin(self.apply_requests(slice::from_ref(&request), true))
+                    .await
+                    .map(LateCalls::complete_in_background)
             } else {
                 result.clone()
             };
@@ -75,10 +80,17 @@ impl VolumeState {
         for next_batch in self.queue.borrow_mut().release_blocks(batch.block_indexes) {
             spawn_local(Rc::clone(&self).run_batch(next_batch));
         }
+        if let Some(late_calls) = &mut late_calls {
+            late_calls.complete().await;
+        }
     }
 
     /// Applies `requests` as one write. If it `has_waited` in a batch, it expects no reclamation.
-    async fn apply_requests(self: &Rc<Self>, requests: &[WriteRequest], has_waited: bool) -> Result<(), VolumeError> {
+    async fn apply_requests(
+        self: &Rc<Self>,
+        requests: &[WriteRequest],
+        has_waited: bool,
+    ) -> Result<LateCalls, VolumeError> {
         if !self.unresolved_writes.borrow().is_empty() {
             for request in requests {
                 // Boxed to keep the future of the common case small.
@@ -99,7 +111,8 @@ impl VolumeState {
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
-        let space_timeout = if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
+        let space_timeout =
+            if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
         self.run_write(space_timeout, plan_write).await
     }
 }

@@ -44,6 +44,8 @@ pub(super) struct CreditAccount {
     /// The window that the demand in the current interval needs, and that in the previous one.
     window: u32,
     previous_window: u32,
+    /// Intervals that must end before the latest demand no longer counts as recent.
+    recent_interval_count: u8,
     fullness: Fullness,
 }
 
@@ -57,14 +59,16 @@ impl CreditAccount {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.previous_window == 0 && self.window == 0
+        self.recent_interval_count == 0
     }
 
+    /// Only repeated demand requests credits. Returning unused ones takes more messages than staging,
+    /// and in a large cluster most connections see few whole blocks.
     pub fn spend_credits(&mut self, block_count: u64, min_window: u32) -> CreditUse {
         let attached_count = block_count.min(self.count_credits());
         self.spent_total += attached_count;
         self.demand_total += block_count;
-        if block_count > 0 {
+        if block_count > 0 && mem::replace(&mut self.recent_interval_count, 2) > 0 {
             let demand = (self.demand_total - self.answered_total) * WINDOW_FACTOR;
             self.window = self.window.max(demand.min(MAX_WINDOW) as u32).max(min_window);
         }
@@ -120,12 +124,15 @@ impl CreditAccount {
 
     /// Starts a new interval, and returns the update that gives back the credits beyond its window.
     pub fn end_interval(&mut self) -> Option<CreditUse> {
-        self.previous_window = mem::take(&mut self.window);
+        let has_requested =
+            mem::replace(&mut self.previous_window, mem::take(&mut self.window)) > 0;
+        self.recent_interval_count = self.recent_interval_count.saturating_sub(1);
         if self.is_idle() && self.fullness == Fullness::Free {
             self.fullness = Fullness::Unknown;
         }
         // The reply to the last request can have been lost or dropped together with its grant.
-        let is_grant_unknown = self.is_idle() && self.answered_total < self.demand_total;
+        let is_grant_unknown =
+            has_requested && self.is_idle() && self.answered_total < self.demand_total;
         self.return_excess_credits().or_else(|| is_grant_unknown.then(|| self.spend_credits(0, 0)))
     }
 
@@ -143,6 +150,10 @@ mod tests {
 
     const MIN_WINDOW: u32 = 8;
 
+    fn create_active_account() -> CreditAccount {
+        CreditAccount { recent_interval_count: 2, ..Default::default() }
+    }
+
     fn grant_in_full(account: &mut CreditAccount, credit_use: CreditUse) {
         let update = credit_use.update;
         let granted_total = update.spent_total + u64::from(update.requested_count);
@@ -151,8 +162,20 @@ mod tests {
     }
 
     #[test]
-    fn covers_repeated_burst_after_first_grant() {
+    fn requests_credits_only_for_repeated_demand() {
         let mut account = CreditAccount::default();
+        let request = |account: &mut CreditAccount| {
+            account.spend_credits(1, MIN_WINDOW).update.requested_count
+        };
+
+        assert_eq!(request(&mut account), 0);
+        assert!(account.end_interval().is_none() && account.end_interval().is_none());
+        assert_eq!([request(&mut account), request(&mut account)], [0, MIN_WINDOW]);
+    }
+
+    #[test]
+    fn covers_repeated_burst_after_first_grant() {
+        let mut account = create_active_account();
         let first_burst = [16; 4].map(|count| account.spend_credits(count, MIN_WINDOW));
         first_burst.into_iter().for_each(|credit_use| grant_in_full(&mut account, credit_use));
 
@@ -164,7 +187,7 @@ mod tests {
 
     #[test]
     fn has_rows_only_for_credits_up_to_row_total() {
-        let mut account = CreditAccount::default();
+        let mut account = create_active_account();
         let grant = CreditGrant { granted_total: 8, row_total: 2, has_free_space: true };
         account.handle_grant(CreditUse::default(), grant);
 
@@ -178,7 +201,7 @@ mod tests {
 
     #[test]
     fn returns_all_credits_after_interval_without_demand() {
-        let mut account = CreditAccount::default();
+        let mut account = create_active_account();
         let credit_use = account.spend_credits(1, MIN_WINDOW);
         grant_in_full(&mut account, credit_use);
 
@@ -191,7 +214,7 @@ mod tests {
 
     #[test]
     fn asks_for_totals_when_idle_after_lost_reply() {
-        let mut account = CreditAccount::default();
+        let mut account = create_active_account();
         account.spend_credits(1, MIN_WINDOW);
         account.end_interval();
 
@@ -203,7 +226,7 @@ mod tests {
 
     #[test]
     fn stays_exhausted_until_grant_shows_free_space() {
-        let mut account = CreditAccount::default();
+        let mut account = create_active_account();
         account.handle_refusal();
         let credit_use = account.spend_credits(1, MIN_WINDOW);
 

@@ -1,12 +1,12 @@
 //! A write from its plan to its result: the one loop that repeats it, and the one collector of votes.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::join_all;
 use qblock_protocol::NodeId;
 use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
 use qblock_quorum::{Backoff, QuorumError};
@@ -18,10 +18,10 @@ use super::plan::StripeWrite;
 use super::reserve::{count_slot_demand, wait_for_space_checks};
 use super::round::{Health, Round};
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
+use super::third_member::LateCalls;
 use super::voter_call::StageRequest;
 use crate::attachment::Attachment;
 use crate::context::ClientContext;
-use crate::join::try_join_stripes;
 use crate::volume_state::VolumeState;
 use crate::{VolumeError, WritePath};
 
@@ -42,7 +42,6 @@ struct Write<'a> {
     space_timeout: Duration,
     /// `None` while the write holds no reservation.
     attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>)>,
-    /// The stripes that are not committed.
     rounds: SmallVec<[Round; 1]>,
     /// Whether every block has had its space, after which every error is indeterminate (R2).
     is_admitted: bool,
@@ -91,11 +90,14 @@ impl VolumeState {
         self: &'a Rc<Self>,
         space_timeout: Duration,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
-    ) -> Result<(), VolumeError> {
+    ) -> Result<LateCalls, VolumeError> {
         let (attachment, rounds, retries) = Default::default();
-        let mut write = Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
+        let mut write =
+            Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
         loop {
-            let Err(failure) = write.advance(&plan_write).await else { return Ok(()) };
+            let Err(failure) = write.advance(&plan_write).await else {
+                return Ok(LateCalls::new(self, write.rounds));
+            };
             // Boxed to keep the future of the common case small.
             if let Err(error) = Box::pin(write.prepare_retry(failure)).await {
                 return Err(write.abort(error));
@@ -119,13 +121,10 @@ impl<'a> Write<'a> {
             Box::pin(self.finish_staging()).await?;
         }
         self.collect_votes(Health::Waiting).await.map_err(Failure::Rounds)?;
-        let Ok(_) = try_join_stripes(&self.rounds, async |round: &Round| {
-            round.limit_replica_lag().await;
-            Ok::<_, Infallible>(())
-        })
-        .await;
-        for round in self.rounds.drain(..) {
-            self.volume.complete_third_member(round);
+        match &self.rounds[..] {
+            [round] => round.limit_replica_lag().await,
+            // Boxed to keep the future of the common case small.
+            rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
         }
         Ok(())
     }
@@ -230,7 +229,8 @@ impl<'a> Write<'a> {
     /// Decides whether the write is repeated, and waits until it may be.
     async fn prepare_retry(&mut self, failure: Failure) -> Result<(), VolumeError> {
         let context = &self.volume.context;
-        let retries = self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
+        let retries =
+            self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
         if let Failure::Space(refusal) = failure {
             return retries.wait_for_space(context, refusal).await;
@@ -304,14 +304,13 @@ impl<'a> Write<'a> {
             self.release_rounds();
             return error;
         }
-        for mut round in self.rounds.drain(..) {
+        for round in &mut self.rounds {
             round.record_commits();
             let blocks = round.iter_blocks().filter(|&(index, _)| !round.has_quorum(index));
             self.volume.record_indeterminate_writes(blocks.map(|(_, block)| block));
-            if round.is_complete() {
-                self.volume.complete_third_member(round);
-            }
         }
+        self.rounds.retain(|round| round.is_complete());
+        LateCalls::new(self.volume, self.rounds).complete_in_background();
         error.into_indeterminate()
     }
 }

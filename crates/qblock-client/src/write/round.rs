@@ -1,5 +1,6 @@
 //! One stripe's write under one group epoch: the calls to its voters and their tally (R6, R15).
 
+use std::mem;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
@@ -25,6 +26,7 @@ pub(super) struct Round {
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
     is_retry: bool,
+    is_two_phase: bool,
     /// The voters that were waiting when the commit marks were queued; `None` before that.
     pub late_voter_mask: Option<u8>,
 }
@@ -156,6 +158,7 @@ impl Round {
             voters,
             stage: None,
             is_retry,
+            is_two_phase: false,
             late_voter_mask: None,
         })
     }
@@ -273,7 +276,9 @@ impl Round {
                 has_started = true;
             }
         }
-        self.context.counters.borrow_mut().two_phase_stripe_count += u64::from(has_started);
+        if has_started && !mem::replace(&mut self.is_two_phase, true) {
+            self.context.counters.borrow_mut().two_phase_stripe_count += 1;
+        }
         has_started
     }
 

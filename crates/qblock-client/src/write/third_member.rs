@@ -4,28 +4,48 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
 
+use smallvec::SmallVec;
 use tokio::task::spawn_local;
 
 use super::round::{Round, Voter, VoterStatus};
 use crate::volume_state::VolumeState;
 
-impl VolumeState {
-    /// Continues the calls that are still outstanding after the quorum, in the background.
-    pub(super) fn complete_third_member(self: &Rc<Self>, mut round: Round) {
-        if !round.voters.iter().any(Voter::is_waiting) {
-            return round.settle_late_voters();
+/// The committed rounds of one write, with the calls that are still outstanding.
+#[must_use]
+pub(super) struct LateCalls {
+    volume: Rc<VolumeState>,
+    rounds: SmallVec<[Round; 1]>,
+    pending_id: u64,
+}
+
+impl LateCalls {
+    pub fn new(volume: &Rc<VolumeState>, rounds: SmallVec<[Round; 1]>) -> Self {
+        Self {
+            volume: Rc::clone(volume),
+            rounds,
+            pending_id: volume.pending_replicas.begin_operation(),
         }
-        let pending_id = self.pending_replicas.begin_operation();
-        let volume = Rc::clone(self);
-        spawn_local(poll_fn(move |task_context| {
-            round.poll_calls(task_context);
-            if round.voters.iter().any(Voter::is_waiting) {
-                return Poll::Pending;
-            }
-            round.settle_late_voters();
-            volume.pending_replicas.end_operation(pending_id);
-            Poll::Ready(())
-        }));
+    }
+
+    /// Waits for the calls. The write can be acknowledged first.
+    pub async fn complete(&mut self) {
+        poll_fn(|task_context| {
+            self.rounds.retain(|round| {
+                round.poll_calls(task_context);
+                let is_waiting = round.voters.iter().any(Voter::is_waiting);
+                if !is_waiting {
+                    round.settle_late_voters();
+                }
+                is_waiting
+            });
+            if self.rounds.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        self.volume.pending_replicas.end_operation(self.pending_id);
+    }
+
+    pub fn complete_in_background(mut self) {
+        spawn_local(async move { self.complete().await });
     }
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::block::{Accept, AcceptMode, Commit};
+use qblock_protocol::message::block::{
+    Accept, AcceptMode, Commit, PollCreditRecall, UpdateCredits,
+};
 use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::timeouts::SPACE_TIMEOUT;
 use qblock_sim::{Cluster, RuleAction};
@@ -142,5 +144,24 @@ fn completes_overwrite_whose_slots_another_write_holds_beyond_space_timeout() {
         let (data, ()) = tokio::join!(biased; write_data(volume, 0, BLOCK, 1), release);
 
         assert_content(volume, 0, &data).await;
+    });
+}
+
+#[test]
+fn sends_no_credit_messages_for_occasional_writes() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let updates = record_requests::<UpdateCredits>(cluster);
+        let polls = record_requests::<PollCreditRecall>(cluster);
+
+        for seed in 0..5 {
+            write_data(&volume, 0, BLOCK, seed).await;
+            for page_index in 0..5 {
+                sleep(Duration::from_secs(1)).await;
+                write_data(&volume, page_index * PAGE, PAGE, seed).await;
+            }
+        }
+
+        assert_eq!((updates.borrow().len(), polls.borrow().len()), (0, 0));
+        assert_eq!(client.get_counters().staged_write_count, 5);
     });
 }

@@ -268,7 +268,10 @@ fn never_returns_older_version_after_read_of_pending_write() {
             message.is_request::<Accept>() && message.is_to("node-1")
         });
         let error = reader.read_bytes(0, BLOCK as usize).await.unwrap_err();
-        assert!(matches!(error, VolumeError::Quorum(QuorumError::NoQuorum { .. })), "error={error:?}");
+        assert!(
+            matches!(error, VolumeError::Quorum(QuorumError::NoQuorum { .. })),
+            "error={error:?}"
+        );
         cluster.network().remove_rule(lost_write_backs);
 
         let seen_data = reader.read_bytes(0, BLOCK as usize).await.unwrap();

@@ -51,7 +51,8 @@ pub fn run_on_full_cluster(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Vo
 #[test]
 fn returns_credits_when_idle() {
     run_on_three_nodes(async |cluster, client, volume| {
-        write_data(&volume, 0, PAGE, 1).await;
+        write_data(&volume, 0, BLOCK, 1).await;
+        write_data(&volume, 0, BLOCK, 2).await;
         let node_id = cluster.borrow_state().find_node("node-0").unwrap().node_id;
         let connection = client.cluster().connect_node(node_id).unwrap();
         assert!(cluster.get_node("node-0").unwrap().store().get_usage().reserved_slots > 0);
@@ -120,11 +121,16 @@ fn refuses_merged_requests_without_a_wait_for_each() {
     run_on_full_cluster(async |_, _, volume, end| {
         let start_time = Instant::now();
 
-        let writes = (0..16).map(|index| volume.write(end + index * PAGE, generate_data(index, PAGE)));
+        let writes =
+            (0..16).map(|index| volume.write(end + index * PAGE, generate_data(index, PAGE)));
         let kinds = Vec::from_iter(join_all(writes).await.into_iter().map(get_error_kind));
 
         assert_eq!(kinds, [Some(ErrorKind::OutOfSpace); 16]);
-        assert!(start_time.elapsed() < 3 * MIN_SPACE_TIMEOUT, "duration={:?}", start_time.elapsed());
+        assert!(
+            start_time.elapsed() < 3 * MIN_SPACE_TIMEOUT,
+            "duration={:?}",
+            start_time.elapsed()
+        );
     });
 }
 
