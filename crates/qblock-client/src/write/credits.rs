@@ -91,7 +91,7 @@ impl CreditAccount {
         self.granted_total = self.granted_total.max(grant.granted_total);
         self.row_total = self.row_total.max(grant.row_total);
         self.answered_total = self.answered_total.max(credit_use.demand_total);
-        if credit_use.update.requested_count > 0 {
+        if credit_use.update.requested_count > 0 || !credit_use.is_covered {
             self.fullness = match self.fullness {
                 _ if grant.has_free_space => Fullness::Free,
                 Fullness::Exhausted => Fullness::Exhausted,

@@ -49,7 +49,9 @@ impl VolumeState {
             }
             Ok(PlannedWrite { attachment, drain_guard: None, stripes })
         };
-        self.run_write(plan_write).await?;
+        self.run_write(self.context.config.space_timeout, plan_write)
+            .await?
+            .complete_in_background();
         Ok(copied_count.get())
     }
 

@@ -191,10 +191,14 @@ impl PendingLimits {
             })
     }
 
-    /// Keeps the limits of `list_partners` in line with the free slots. `release_rows` receives the
-    /// number of inherited slots when they end, because their writes spent no granted rows (R16).
-    pub async fn run(&self, list_partners: impl Fn() -> Vec<Member>, release_rows: impl Fn(u32)) {
+    /// Keeps the limits of `list_partners` in line with the free slots.
+    ///
+    /// The writes that rely on inherited slots have spent no granted rows (R16). `add_rows` receives
+    /// their number at the start, and again once the partners that may hold them have replied.
+    pub async fn run(&self, list_partners: impl Fn() -> Vec<Member>, add_rows: impl Fn(u32)) {
         let Replica { cluster, config, identity, scheduler, .. } = &*self.replica;
+        let inherited_slots = self.replica.journal.limit_ledger().inherited_slots;
+        add_rows(inherited_slots);
         let mut calls = JoinSet::new();
         let (mut renewal_time, mut growth_time) = (Instant::now(), None);
         loop {
@@ -208,9 +212,7 @@ impl PendingLimits {
                 let (requests, send_time) = grantor.poll_requests(self.compute_budget(), now);
                 drop(grantor);
                 actions.extend(requests);
-                actions
-                    .into_iter()
-                    .for_each(|action| self.execute(action, &mut calls, &release_rows));
+                actions.into_iter().for_each(|action| self.execute(action, &mut calls, &add_rows));
                 let other_times =
                     send_time.into_iter().chain(growth_time.filter(|&time| time > now));
                 next_time = other_times.fold(next_time, Ord::min);
@@ -227,7 +229,7 @@ impl PendingLimits {
                 Some(Ok((sent, report))) = calls.join_next() => {
                     growth_time = report.and(Some(Instant::now() + GROWTH_DELAY));
                     let action = self.grantor.borrow_mut().handle_reply(sent, report, Instant::now());
-                    action.into_iter().for_each(|action| self.execute(action, &mut calls, &release_rows));
+                    action.into_iter().for_each(|action| self.execute(action, &mut calls, &add_rows));
                 }
                 () = self.review_needed.notified() => {}
                 () = sleep_until(next_time) => {}
@@ -239,7 +241,7 @@ impl PendingLimits {
         &self,
         action: Action,
         calls: &mut JoinSet<(IssuedLimit, Option<LimitReport>)>,
-        release_rows: impl Fn(u32),
+        add_rows: impl Fn(u32),
     ) {
         match action {
             Action::Store(change) => self.replica.journal.append(Change::Limits(change)),
@@ -247,7 +249,7 @@ impl PendingLimits {
                 calls.spawn_local(send_limit(Rc::clone(&self.replica), issued, limit));
             }
             Action::ReleaseInherited(slot_count) => {
-                release_rows(slot_count);
+                add_rows(slot_count);
                 self.replica.journal.append(Change::InheritedSlots(0));
                 self.review_needed.notify_one();
             }

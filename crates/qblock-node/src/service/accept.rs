@@ -139,8 +139,11 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
 
     let is_persisted_only = matches!(kind, AcceptKind::PersistOnly { .. });
     node.counters.borrow_mut().persisted_only_count += u64::from(is_persisted_only);
-    let reply =
-        WriteReply { credits: session.refill_credits(arrival_time), results, is_persisted_only };
+    let reply = WriteReply {
+        credits: session.refill_credits(block_count > 0, arrival_time),
+        results,
+        is_persisted_only,
+    };
     let vote = node.voter.cast_vote(sequence, reply).await;
     node.pacer.record_foreground_latency(arrival_time.elapsed());
     Ok(vote)

@@ -66,13 +66,15 @@ impl WriteAdmission {
 
     /// Grants the requested credits that can be reserved without waiting. They serve new keys too
     /// while every partner's grant, of which `count_unclaimed_rows` returns the least, covers them.
+    /// A client that `has_demand` learns whether there is free space, also if it requests none.
     pub(super) fn refill_credits(
         &self,
         credits: &mut Credits,
+        has_demand: bool,
         count_unclaimed_rows: impl FnOnce() -> u32,
         now: Instant,
     ) -> CreditGrant {
-        if credits.needs_refill() {
+        if credits.needs_refill() || (has_demand && !credits.is_requested()) {
             let Replica { store, config, .. } = &*self.replica;
             // The last slots stay free for staged writes, so credits alone cannot fill a node.
             let free_slots = (store.count_available_slots(SpaceClass::NewBlock))

@@ -113,6 +113,10 @@ impl Credits {
         }
     }
 
+    pub fn is_requested(&self) -> bool {
+        self.requested_count > 0
+    }
+
     pub fn needs_refill(&self) -> bool {
         let requested_count = self.requested_count.min(MAX_CREDIT_COUNT);
         self.count_unspent() + requested_count / REFILL_DIVISOR < requested_count

@@ -69,7 +69,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     record_wait(node, &proposals[0], age, slots, &results);
     count_refusals(node, &results);
     drop(credit_slots);
-    let credits = session.refill_credits(Instant::now());
+    let credits = session.refill_credits(true, Instant::now());
     let reply = WriteReply { credits, results, is_persisted_only: false };
     Ok(node.voter.cast_vote(LogSequence::default(), reply).await)
 }
@@ -188,7 +188,7 @@ pub(super) async fn handle_update_credits(
 ) -> CreditGrant {
     let now = Instant::now();
     session.space.borrow_mut().credits.handle_update(request, now);
-    session.refill_credits(now)
+    session.refill_credits(false, now)
 }
 
 pub(super) async fn handle_poll_credit_recall(session: Rc<Session>, _: PollCreditRecall) -> bool {
@@ -216,7 +216,7 @@ impl Session {
         Ok((volume, slots))
     }
 
-    pub(super) fn refill_credits(&self, now: Instant) -> CreditGrant {
+    pub(super) fn refill_credits(&self, has_demand: bool, now: Instant) -> CreditGrant {
         let node = &self.node;
         let count_rows = || {
             let partners = node.pending_limits.get_partners();
@@ -226,6 +226,11 @@ impl Session {
                 .min()
                 .unwrap_or(0)
         };
-        node.admission.refill_credits(&mut self.space.borrow_mut().credits, count_rows, now)
+        node.admission.refill_credits(
+            &mut self.space.borrow_mut().credits,
+            has_demand,
+            count_rows,
+            now,
+        )
     }
 }

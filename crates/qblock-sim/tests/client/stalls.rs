@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::{ClientConfig, WritePath};
 use qblock_protocol::message::block::{Accept, ReadCopy, Stage};
+use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_sim::{Cluster, Message, RuleAction};
 use qblock_store::{Reservation, SpaceClass};
 use tokio::time::sleep;
@@ -53,6 +54,8 @@ fn repeats_refused_overwrite_soon_after_space_returns_while_other_member_is_sile
     run_on_three_nodes(async |cluster, _, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.wait_until_healed().await;
+        // Lower pending limits would free slots.
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<SetPendingLimit>);
         let reservation = reserve_all_slots(cluster, SpaceClass::Overwrite).await;
         cluster.network().add_rule(RuleAction::Hold, |message| is_write_to(message, "node-1"));
         let write = async { volume.write(0, generate_data(2, BLOCK)).await.unwrap() };

@@ -1,7 +1,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_node::NodeCounters;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
@@ -39,16 +38,17 @@ async fn abandon_write_on_stopped_node(cluster: &Cluster) {
 fn recovers_lost_commit_marks_without_prepare() {
     Cluster::run(create_options(100, 4), async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, [50]).await;
+        sleep(Duration::from_secs(1)).await;
         cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Commit>());
 
-        write_blocks(&cluster, 0..50).await;
+        // More blocks at once would exceed the pending limits, and a third member would not vote.
+        for first_index in (0..50).step_by(5) {
+            write_blocks(&cluster, first_index..first_index + 5).await;
+            cluster.wait_until_healed().await;
+        }
 
-        cluster.wait_until_healed().await;
-        // A third member that has only persisted a block takes the record instead of its mark.
-        let count_marks = |counters: NodeCounters| {
-            counters.recovered_commit_mark_count + counters.repaired_record_count
-        };
-        assert_eq!(sum_counter(&cluster, count_marks), 150);
+        assert_eq!(sum_counter(&cluster, |counters| counters.recovered_commit_mark_count), 150);
         assert_eq!(sum_counter(&cluster, |counters| counters.prepare_count), 0);
     });
 }

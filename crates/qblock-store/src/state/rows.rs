@@ -45,7 +45,7 @@ impl State {
         let totals = &self.space.totals;
         // Overwrites have their rows already.
         let reserved_rows = totals.reserved_slots.get() - totals.overwrite_slots.get();
-        (self.rows.used_count() + reserved_rows + self.space.retained_slots)
+        (self.rows.used_count() + reserved_rows)
             .saturating_add(self.space.granted_rows.unwrap_or(0))
     }
 
@@ -80,7 +80,7 @@ impl State {
     fn count_needed_rows(&self) -> u32 {
         let required = self.index.totals().required;
         let free_slots = self.space.quota_slots.saturating_sub(required.slot_count);
-        let withheld_count = self.space.withheld_rows.saturating_add(self.space.retained_slots);
+        let withheld_count = self.space.withheld_rows;
         // A partner that is down keeps its grant, which leaves one partner to provide for.
         let free_count =
             (free_slots / 4 * 9).max(withheld_count.saturating_add(free_slots / 4 * 5));
