@@ -18,7 +18,7 @@ use qblock_protocol::message::pending_limit::{
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{ClusterState, GroupEntry, GroupId, Member, StateUpdate};
-use qblock_store::{LogSequence, SpaceClass};
+use qblock_store::{LogSequence, SpaceClass, SpaceUsage};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -271,10 +271,10 @@ impl PendingLimits {
 
     fn compute_budget(&self) -> SlotBudget {
         let store = &self.replica.store;
-        let used_slots = store.get_usage().required_slots;
+        let SpaceUsage { required_slots: used_slots, missing_copy_slots, .. } = store.get_usage();
         let is_recalled = self.recall_time.get().is_some_and(|time| time.elapsed() < RECALL_PERIOD);
         let slot_limit = if is_recalled { 0 } else { store.get_slot_limit(SpaceClass::Repair) };
-        let free_slots = slot_limit.saturating_sub(used_slots);
+        let free_slots = slot_limit.saturating_sub(used_slots + missing_copy_slots);
         let borrowed_slots = (free_slots / BORROWED_DIVISOR)
             .min((used_slots / BORROWED_DIVISOR).max(MIN_BORROWED_SLOTS));
         let reserve_slots = store.count_write_back_reserve();

@@ -11,9 +11,9 @@ impl State {
         let settled_slots =
             totals.required.slot_count - totals.pending_slots - totals.discarded_slots;
         if class != SpaceClass::Overwrite {
-            return self
-                .get_slot_limit(class)
-                .saturating_sub(settled_slots + self.count_withheld_slots(class));
+            return self.get_slot_limit(class).saturating_sub(
+                settled_slots + self.count_withheld_slots(class) + self.count_repair_slots(class),
+            );
         }
         let capacity_slots = self.get_capacity_slots();
         let free_slots =

@@ -98,7 +98,7 @@ impl State {
     }
 
     /// Returns the slots that `class` leaves to the copies that this node or its partners lack (R18).
-    fn count_repair_slots(&self, class: SpaceClass) -> u32 {
+    pub(super) fn count_repair_slots(&self, class: SpaceClass) -> u32 {
         match class {
             SpaceClass::NewBlock | SpaceClass::Relocation => {
                 self.space.missing_copy_slots + self.index.totals().required.incomplete_count
