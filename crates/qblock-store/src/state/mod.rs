@@ -32,7 +32,7 @@ use loan::Loan;
 use log::Log;
 pub(crate) use log::{Attachments, MAX_CONCURRENT_FRAMES, SealedFrame, estimate_log_bytes};
 pub(crate) use overlay::Overlay;
-pub(crate) use read::{ReadMode, ReadStep};
+pub(crate) use read::{ReadMode, ReadPlan, ReadStep};
 use slots::Slots;
 pub(crate) use space::Growth;
 use space::Space;

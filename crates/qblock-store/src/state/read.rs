@@ -17,8 +17,12 @@ pub(crate) enum ReadMode {
 
 pub(crate) enum ReadStep {
     Done(Pages),
-    /// The checksums are in this table page. Plan again after caching it.
-    LoadTablePage(u32),
+    /// The checksums of the slot's `pages` are in this table page. Plan again after caching it.
+    LoadTablePage {
+        page_index: u32,
+        slot_index: SlotIndex,
+        pages: PageMask,
+    },
     ReadSlot(Box<ReadPlan>),
 }
 
@@ -111,7 +115,14 @@ impl State {
             }
             match self.get_row_checksums(entry.row_index, remaining) {
                 Some(checksums) => plan.checksums = checksums,
-                None => return Ok(ReadStep::LoadTablePage(entry.row_index.to_page_index())),
+                None => {
+                    let page_index = entry.row_index.to_page_index();
+                    return Ok(ReadStep::LoadTablePage {
+                        page_index,
+                        slot_index,
+                        pages: remaining,
+                    });
+                }
             }
         }
         remaining = remaining & plan.checksums.nonzero;
