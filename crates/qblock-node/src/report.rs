@@ -45,7 +45,7 @@ impl Reporter {
             disk_stall_seconds: replica.events.disk_stall.get().map(|duration| duration.as_secs()),
             needs_map: replica.cluster.state().group_count() == 0,
             // The rest of a journal snapshot is for the node's own metadata.
-            max_state_bytes: Some(replica.store.get_max_snapshot_bytes() / 16 * 15),
+            max_state_bytes: Some(replica.store.get_max_state_bytes() / 16 * 15),
             pool_bytes: sum_pool_bytes(&replica.store, &replica.cluster.state()),
             counters,
             ..NodeReport::default()

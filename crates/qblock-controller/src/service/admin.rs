@@ -244,7 +244,7 @@ impl Leader {
             ensure_argument!(
                 state_bytes < max_bytes,
                 "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \
-                 store; delete volumes or snapshots, or use nodes with a larger initial quota",
+                 store; delete volumes or snapshots, or give that node more space",
                 node.name
             );
         }

@@ -12,6 +12,7 @@ mod replay;
 mod resizer;
 mod row_map;
 mod row_restorer;
+mod snapshot_files;
 mod store_file;
 #[cfg(feature = "synthetic")]
 pub(crate) mod synthetic;

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::files::Files;
 use super::migration::migrate_superblock;
 use super::replay::replay_log;
+use super::snapshot_files::open_snapshot_file;
 use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
@@ -51,9 +52,14 @@ pub(crate) async fn open_engine(
     log.boundaries.push_back(header.get_end(frame.count_stored_bytes()));
 
     let is_log_incomplete = superblock.is_damaged || log.is_damaged || sequence > end.sequence;
-    let loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
+    let mut loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
-    let journal_snapshot = read_snapshot(&files, snapshot_location).await?;
+    let journal_snapshot = read_snapshot(&*disk, &files, snapshot_location).await?;
+    if let Some(location) = snapshot_location
+        && let Some(file) = open_snapshot_file(&*disk, location.area_index)?
+    {
+        loaded.state.set_snapshot_file_bytes(file.get_length()?);
+    }
     let is_snapshot_lost = snapshot_location.is_some() && journal_snapshot.is_none();
     if loaded.is_damaged || is_snapshot_lost {
         tracing::warn!(is_log_incomplete, is_snapshot_lost, "the store's metadata is damaged");
@@ -233,6 +239,7 @@ async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> 
 
 /// Returns `None` if there is no snapshot or it is damaged.
 async fn read_snapshot(
+    disk: &dyn Disk,
     files: &Files,
     location: Option<SnapshotLocation>,
 ) -> io::Result<Option<Bytes>> {
@@ -240,10 +247,13 @@ async fn read_snapshot(
         return Ok(None);
     };
     let padded_bytes = (length_bytes as usize).max(1).next_multiple_of(PAGE_BYTES);
-    let area = files
-        .data
-        .read_metadata(files.layout.get_snapshot_offset(area_index), padded_bytes)
-        .await?;
+    let area = match open_snapshot_file(disk, area_index)? {
+        Some(file) => file.read_metadata(0, padded_bytes).await?,
+        None => {
+            let offset_bytes = files.layout.get_snapshot_offset(area_index);
+            files.data.read_metadata(offset_bytes, padded_bytes).await?
+        }
+    };
     let snapshot = area.into_bytes().slice(..length_bytes as usize);
     Ok((compute_crc(&snapshot) == crc).then_some(snapshot))
 }

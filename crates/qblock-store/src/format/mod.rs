@@ -36,6 +36,9 @@ pub const DISK_FORMAT_VERSION: u32 = 2;
 pub const DATA_FILE_NAME: &str = "store.data";
 /// File that holds the record table and the row map.
 pub const TABLE_FILE_NAME: &str = "store.table";
+/// The snapshot areas from `FIRST_FILE_AREA_INDEX` on. They exist only once a snapshot needs them.
+pub(crate) const SNAPSHOT_FILE_NAMES: [&str; 2] = ["store.journal-0", "store.journal-1"];
+pub(crate) const FIRST_FILE_AREA_INDEX: u8 = 2;
 
 pub(crate) fn compute_crc(data: &[u8]) -> u32 {
     checksum(CrcAlgorithm::Crc32Iscsi, data) as u32

@@ -2,11 +2,16 @@
 //! the sequence of block mutations.
 
 use bytes::Bytes;
+use qblock_protocol::PAGE_BYTES;
 
 use super::State;
 use super::overlay::ResidentKey;
-use crate::format::{LogEntry, SnapshotLocation, compute_crc};
+use crate::format::{FIRST_FILE_AREA_INDEX, LogEntry, SnapshotLocation, compute_crc};
 use crate::{JournalError, LogSequence};
+
+const QUOTA_PER_SNAPSHOT_BYTE: u64 = 16;
+/// Limits the cluster state to 64 MiB, like the areas of the largest nodes.
+const MAX_COUNTED_QUOTA_BYTES: u64 = 1 << 30;
 
 impl State {
     pub fn append_journal(&mut self, record: Bytes) -> Result<LogSequence, JournalError> {
@@ -20,16 +25,24 @@ impl State {
     }
 
     pub fn replace_journal(&mut self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
-        let (snapshot_bytes, limit_bytes) =
-            (snapshot.len() as u64, self.layout.snapshot_area_bytes);
+        let snapshot_bytes = snapshot.len() as u64;
+        // The controllers keep the state below a quarter of this, unless the quota was lowered since.
+        let limit_bytes = self.compute_snapshot_limit(QUOTA_PER_SNAPSHOT_BYTE / 4);
         if snapshot_bytes > limit_bytes {
             return Err(JournalError::SnapshotTooLarge { snapshot_bytes, limit_bytes });
         }
         self.log.check_space(0)?;
-        let area_index = match self.log.open_attachments.snapshot {
+        let mut area_index = match self.log.open_attachments.snapshot {
             Some((unwritten_area_index, _)) => unwritten_area_index,
             None => self.get_snapshot_location().map_or(0, |location| location.area_index ^ 1),
         };
+        if snapshot_bytes > self.layout.snapshot_area_bytes {
+            area_index |= FIRST_FILE_AREA_INDEX;
+        }
+        if area_index >= FIRST_FILE_AREA_INDEX && snapshot_bytes > self.space.snapshot_file_bytes {
+            let length_bytes = snapshot_bytes + snapshot_bytes / 4;
+            self.set_snapshot_file_bytes(length_bytes.next_multiple_of(PAGE_BYTES as u64));
+        }
         let (length_bytes, crc) = (snapshot.len() as u32, compute_crc(&snapshot));
         self.log.open_attachments.snapshot = Some((area_index, snapshot));
         Ok(self.append_journal_entry(LogEntry::ReplaceJournal {
@@ -40,6 +53,22 @@ impl State {
 
     pub fn get_max_snapshot_bytes(&self) -> u64 {
         self.layout.snapshot_area_bytes
+    }
+
+    /// Returns the size up to which the cluster state may grow. The slots give up the space.
+    pub fn get_max_state_bytes(&self) -> u64 {
+        let limit_bytes = self.compute_snapshot_limit(QUOTA_PER_SNAPSHOT_BYTE);
+        let file_bytes = self.space.filesystem_limit_bytes.unwrap_or(u64::MAX);
+        // Both files grow by a quarter more than the snapshot.
+        let growth_bytes = file_bytes.saturating_sub(self.count_file_bytes()) / 3;
+        (limit_bytes.min(self.space.snapshot_file_bytes.saturating_add(growth_bytes)))
+            .max(self.layout.snapshot_area_bytes)
+    }
+
+    fn compute_snapshot_limit(&self, quota_divisor: u64) -> u64 {
+        (self.space.quota_bytes.min(MAX_COUNTED_QUOTA_BYTES) / quota_divisor)
+            .max(self.layout.snapshot_area_bytes)
+            .max(self.space.snapshot_file_bytes)
     }
 
     pub fn get_snapshot_location(&self) -> Option<SnapshotLocation> {

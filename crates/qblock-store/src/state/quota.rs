@@ -47,12 +47,19 @@ impl State {
     pub(super) fn count_file_bytes(&self) -> u64 {
         self.layout.compute_data_bytes(self.slots.allocator.capacity())
             + Layout::compute_table_bytes(self.rows.capacity())
+            + 2 * self.space.snapshot_file_bytes
+    }
+
+    pub fn set_snapshot_file_bytes(&mut self, length_bytes: u64) {
+        self.space.snapshot_file_bytes = length_bytes;
+        self.divide_quota();
     }
 
     /// Gives the slots what the table's share leaves of the effective quota.
     pub(super) fn divide_quota(&mut self) {
         let row_count = self.space.table_share_rows.max(self.rows.capacity());
-        let quota_bytes = self.get_effective_quota_bytes();
+        let quota_bytes =
+            self.get_effective_quota_bytes().saturating_sub(2 * self.space.snapshot_file_bytes);
         let [slot_count, base_slots] =
             [row_count, 0].map(|row_count| self.layout.compute_slot_count(quota_bytes, row_count));
         let min_slots = 2 * self.config.reserve_share_slots;

@@ -33,6 +33,8 @@ pub(crate) struct Space {
     pub withheld_rows: u32,
     /// Slots that stay free for the third copies of groups that lack a member (R18).
     pub missing_copy_slots: u32,
+    /// Length of each of the two snapshot files.
+    pub snapshot_file_bytes: u64,
     pub(super) quota_bytes: u64,
     /// The division of the effective quota. The table's share is at least its present length.
     pub(super) quota_slots: u32,

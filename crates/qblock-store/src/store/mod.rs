@@ -115,6 +115,11 @@ impl Store {
         self.engine.state().get_max_snapshot_bytes()
     }
 
+    /// Returns the size up to which snapshots fit, in files of their own if necessary.
+    pub fn get_max_state_bytes(&self) -> u64 {
+        self.engine.state().get_max_state_bytes()
+    }
+
     /// Atomically replaces the journal's snapshot and all its records. It needs no free space.
     pub fn replace_journal(&self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
         self.engine.update_state(|state| state.replace_journal(snapshot))
