@@ -21,7 +21,7 @@ mod witness;
 pub use config::ServiceConfig;
 pub use encoding::DecodeError;
 pub use memory_log::MemoryLog;
-pub use placement::{MAX_GROUP_COUNT, choose_group_count};
+pub use placement::{MAX_GROUP_COUNT, PLANNED_NODE_COUNT, choose_group_count};
 #[cfg(feature = "raft")]
 pub use raft::{ControllerConfig, ControllerError, run_controller};
 pub use recovery::{Backup, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};

@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The cluster map of this many groups takes about 16 MiB on the wire.
 pub const MAX_GROUP_COUNT: u32 = 1 << 20;
 
+/// The node count for which a cluster on separate machines gets its groups, unless it starts larger.
+pub const PLANNED_NODE_COUNT: usize = 1000;
+
 const ROUND_COUNT: usize = 9;
 /// Each round gives a node up to four partners.
 const MAX_PARTNER_COUNT: usize = 4 * ROUND_COUNT;

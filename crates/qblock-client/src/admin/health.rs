@@ -16,6 +16,8 @@ use super::{NodeState, NodeSummary, Status};
 const MIN_FREE_BYTES: u64 = 2 * STRIPE_BYTES as u64;
 /// A shorter period of slowness is no fault.
 const MIN_SLOW_SECONDS: u64 = 5;
+/// With fewer groups, one of them exceeds the 3% that the write limit leaves free.
+const MIN_GROUPS_PER_NODE: f64 = 32.0;
 const MAX_LISTED_NAMES: usize = 5;
 
 /// In ascending order of severity.
@@ -235,7 +237,24 @@ fn list_activities(status: &Status) -> Vec<String> {
     let full_pools = status.pools.iter().filter(|pool| pool.is_full).map(|pool| &pool.name);
     let pools = format_names(full_pools)
         .map(|names| format!("pools that refuse new blocks at their quota: {names}"));
-    pools.into_iter().chain(changes).chain(node_activities).collect()
+    let groups = describe_group_limit(
+        status.group_count,
+        status.nodes.iter().filter(|node| node.state != NodeState::Removed).count(),
+    );
+    pools.into_iter().chain(groups).chain(changes).chain(node_activities).collect()
+}
+
+/// A node cannot use the space that is left beside its last whole group.
+fn describe_group_limit(group_count: u32, node_count: usize) -> Option<String> {
+    let groups_per_node = f64::from(group_count) * REPLICA_COUNT as f64 / node_count as f64;
+    (node_count > REPLICA_COUNT && group_count > 0 && groups_per_node < MIN_GROUPS_PER_NODE).then(|| {
+        let lost_percent = 100.0 * (1.0 - groups_per_node / (groups_per_node.floor() + 1.0));
+        format!(
+            "group_count={group_count} gives each node only {groups_per_node:.1} groups, which leaves up to \
+             {lost_percent:.0}% of the space unusable; to grow, raise the quotas or move volumes to a \
+             cluster with more groups"
+        )
+    })
 }
 
 /// Each remaining failure domain can hold one copy of a block, up to its nodes' repair limit.
@@ -269,5 +288,20 @@ fn format_names(names: impl IntoIterator<Item: Into<String>>) -> Option<String> 
         _ if listed.is_empty() => None,
         0 => Some(listed.join(", ")),
         other_count => Some(format!("{} and {other_count} more", listed.join(", "))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::describe_group_limit;
+
+    #[test]
+    fn names_group_count_only_once_nodes_have_few_groups() {
+        assert_eq!(describe_group_limit(65_536, 6000), None);
+        assert_eq!(describe_group_limit(512, 48), None);
+
+        let notice = describe_group_limit(512, 600).unwrap();
+
+        assert!(notice.contains("only 2.6 groups") && notice.contains("up to 15%"), "{notice}");
     }
 }

@@ -23,6 +23,9 @@ const NEW_PARTNER_WEIGHT: f64 = 1e-3;
 const ABOVE_MEAN_WEIGHT: f64 = 0.1;
 /// Batches are small, so that the groups of one node spread over many receivers.
 const MAX_BATCH_GROUP_COUNT: usize = 16;
+/// A batch may have this fraction of a set's groups, if that is more: a small cluster has thousands.
+const BATCHES_PER_SET: usize = 32;
+const MAX_LARGE_BATCH_GROUP_COUNT: usize = 256;
 const MAX_BATCH_BYTES: u64 = 256 << 20;
 const BATCHES_PER_CAPACITY: u64 = 64;
 
@@ -140,10 +143,12 @@ impl OfferRequest<'_> {
     fn select_batch(&self, receiver: &Receiver, smallest: (GroupId, u32)) -> Vec<(GroupId, u32)> {
         let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / BATCHES_PER_CAPACITY);
         let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
+        let max_group_count = (self.groups.len() / BATCHES_PER_SET)
+            .clamp(MAX_BATCH_GROUP_COUNT, MAX_LARGE_BATCH_GROUP_COUNT);
         let (mut batch, mut batch_slots) = (Vec::new(), 0);
         for &(group_id, slot_count) in self.groups {
             let total_slots = batch_slots + slot_count;
-            if batch.len() < MAX_BATCH_GROUP_COUNT
+            if batch.len() < max_group_count
                 && total_slots <= excess_slots
                 && (batch_slots == 0 || convert_slots_to_bytes(total_slots) <= max_bytes)
                 && self.is_admitted(receiver, total_slots)

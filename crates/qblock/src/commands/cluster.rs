@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::builder::RangedI64ValueParser;
 use clap::{Args, Subcommand, value_parser};
 use qblock_client::ClusterDirectory;
-use qblock_controller::MAX_GROUP_COUNT;
+use qblock_controller::{MAX_GROUP_COUNT, PLANNED_NODE_COUNT, choose_group_count};
 use qblock_nbd::{Address, NbdClient};
 use qblock_protocol::{ClusterState, PAGE_BYTES, REPLICA_COUNT, Role, VolumeId};
 use serde::Serialize;
@@ -94,7 +94,8 @@ pub struct InitArguments {
 
 #[derive(Args)]
 struct PlacementArguments {
-    /// Number of placement groups, which never changes [default: derived from --nodes]
+    /// Number of placement groups, which never changes [default: 64 for each node, and for at least
+    /// 1,000 nodes with `cluster init`]
     #[arg(long, value_name = "COUNT")]
     #[arg(value_parser = value_parser!(u32).range(1..=i64::from(MAX_GROUP_COUNT)))]
     groups: Option<u32>,
@@ -149,7 +150,9 @@ fn initialize_cluster(path: &Path, arguments: &InitArguments) -> Result<String> 
             "the cluster needs addresses to which other machines can connect, not {address}"
         );
     }
-    Provisioner::initialize(path, controllers, *nodes, placement.groups, authority.clone())?;
+    let planned_count = PLANNED_NODE_COUNT.max(*nodes as usize);
+    let group_count = placement.groups.unwrap_or(choose_group_count(planned_count));
+    Provisioner::initialize(path, controllers, *nodes, Some(group_count), authority.clone())?;
     Ok(format!(
         "Initialized a cluster in {path:?}. Keep that directory private: it can issue \
          certificates.\nNext, create a directory for each process and copy it to its machine:\n  \
