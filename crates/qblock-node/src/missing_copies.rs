@@ -177,10 +177,9 @@ impl MissingCopies {
         let replica = &self.replica;
         let (state, store, now) = (replica.cluster.state(), &replica.store, Instant::now());
         let own_member = replica.identity.get_member();
-        let is_absent = |member: &Member| {
-            get_member_health(&state, *member) != MemberHealth::Up
-                || replica.cluster.is_node_suspected(member.node_id)
-        };
+        let is_up = |member: &Member| get_member_health(&state, *member) == MemberHealth::Up;
+        let is_absent =
+            |member: &Member| !is_up(member) || replica.cluster.is_node_suspected(member.node_id);
         let (mut shares, mut is_rejoining) = (BTreeMap::<Member, Share>::new(), false);
         let groups = replica.groups.borrow();
         let limit_slots = u64::from(store.get_slot_limit(SpaceClass::NewBlock));
@@ -197,9 +196,15 @@ impl MissingCopies {
                     members.iter().any(|other| replica.identity.is_own_node(other.node_id));
                 continue;
             }
-            let absent = members.map(|member| Some(member) != own_member && is_absent(&member));
-            let reporter_count = absent.iter().filter(|&&is_absent| !is_absent).count() as u32;
-            for (member, _) in members.iter().zip(absent).filter(|&(_, is_absent)| is_absent) {
+            for member in
+                members.iter().filter(|&other| Some(*other) != own_member && is_absent(other))
+            {
+                // A partner that only this node suspects still reports its own half.
+                let reporter_count = (members.iter())
+                    .filter(|&other| {
+                        Some(*other) == own_member || (other != member && is_up(other))
+                    })
+                    .count() as u32;
                 let counts = group_ids.iter().map(|&group_id| store.get_group_counts(group_id));
                 let slot_count: u32 = counts.map(EntryCounts::count_needed_slots).sum();
                 let share = shares.entry(*member).or_default();

@@ -84,7 +84,9 @@ impl State {
         // A partner that is down keeps its grant, which leaves one partner to provide for.
         let free_count =
             (free_slots / 4 * 9).max(withheld_count.saturating_add(free_slots / 4 * 5));
-        (required.entry_count + self.config.reserve_share_slots).saturating_add(free_count)
+        // Reservations and unconfirmed rows can take the rest before the grants are lowered.
+        ((required.entry_count + self.config.reserve_share_slots).saturating_add(free_count))
+            .max(self.count_admitted_rows().saturating_add(1))
     }
 
     /// Returns a larger share of the quota, in rows, if the table needs one and slots are free.
@@ -110,7 +112,7 @@ impl State {
         if capacity <= base_count || self.space.granted_rows.is_none() {
             return None;
         }
-        let needed_count = self.count_needed_rows().max(self.count_admitted_rows());
+        let needed_count = self.count_needed_rows();
         let margin_count = needed_count / SHRINK_MARGIN_DIVISOR;
         if needed_count.saturating_add(4 * margin_count) <= base_count {
             return Some(base_count);
