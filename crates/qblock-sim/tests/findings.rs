@@ -25,14 +25,29 @@ fn drop_commit_marks(cluster: &Cluster) -> RuleId {
 async fn fill_and_kill_first_node(cluster: &Cluster) {
     cluster.create_volume("disk", false).await.unwrap();
     cluster.write("gateway-0", "disk", 0..16).await.unwrap();
-    let _ = cluster.write("gateway-0", "disk", 16..32).await;
+    cluster.write("gateway-0", "disk", 16..32).await.unwrap();
     assert!(cluster.get_node("node-0").unwrap().get_counters().out_of_space_count > 0);
     cluster.kill_process("node-0");
 }
 
-async fn write_new_blocks(cluster: &Cluster) {
-    join_all((2..22).map(|index| cluster.write("gateway-0", "disk", index * 16..index * 16 + 16)))
-        .await;
+/// Fewer than the rows that the full node has granted.
+const NEW_BLOCK_COUNT: u64 = 12;
+
+/// Returns the value of each write that was acknowledged.
+async fn write_new_blocks(cluster: &Cluster) -> Vec<Option<u64>> {
+    let pages = (2..2 + NEW_BLOCK_COUNT).map(|index| index * 16..index * 16 + 16);
+    let results = join_all(pages.map(|pages| cluster.write("gateway-0", "disk", pages))).await;
+    results.into_iter().map(Result::ok).collect()
+}
+
+/// Returns the keys that node-2 has stored since the full node stopped.
+fn count_missed_keys(cluster: &Cluster) -> u64 {
+    cluster.get_node("node-2").unwrap().list_entries(GROUP_ID).len() as u64 - 2
+}
+
+async fn read_new_blocks(cluster: &Cluster) -> Vec<Option<u64>> {
+    let values = cluster.read("gateway-1", "disk", 2 * 16..(2 + NEW_BLOCK_COUNT) * 16).await;
+    values.unwrap().into_iter().step_by(16).map(Some).collect()
 }
 
 #[test]
@@ -71,13 +86,14 @@ fn reads_all_blocks_that_full_member_missed_while_down() {
     Cluster::run(options, async |cluster| {
         fill_and_kill_first_node(&cluster).await;
         let rule_id = drop_commit_marks(&cluster);
-        let _ = timeout(Duration::from_millis(200), write_new_blocks(&cluster)).await;
+        let values = write_new_blocks(&cluster).await;
+        assert_eq!(count_missed_keys(&cluster), NEW_BLOCK_COUNT);
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-1");
         cluster.network().remove_rule(rule_id);
         cluster.start_process("node-0");
 
-        cluster.read("gateway-1", "disk", 0..22 * 16).await.unwrap();
+        assert_eq!(read_new_blocks(&cluster).await, values);
     });
 }
 
@@ -94,11 +110,17 @@ fn reads_all_blocks_after_writes_that_full_member_missed_have_failed() {
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_to("node-1") && message.is_request::<Accept>()
         });
-        write_new_blocks(&cluster).await;
+        assert!(write_new_blocks(&cluster).await.iter().all(Option::is_none));
+        assert_eq!(count_missed_keys(&cluster), NEW_BLOCK_COUNT);
         cluster.kill_process("node-1");
         cluster.start_process("node-0");
 
-        cluster.read("gateway-1", "disk", 0..22 * 16).await.unwrap();
+        let values = read_new_blocks(&cluster).await;
+
+        cluster.network().remove_faults();
+        cluster.start_process("node-1");
+        cluster.kill_process("node-2");
+        assert_eq!(read_new_blocks(&cluster).await, values);
     });
 }
 

@@ -93,12 +93,19 @@ fn reads_every_block_after_crash_while_full_member_misses_writes_of_several_volu
         volume
     });
     cluster.run("node set-quota node-0 16MiB");
+    // It learns its quota before it can repair a block, and then cannot relocate a group.
+    NODES[1..].iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     cluster.start_process("node-0");
+    wait_until(
+        || cluster.run_json("node list")[0]["capacity_bytes"].as_u64(),
+        |&capacity_bytes| capacity_bytes < Some(16 << 20),
+    );
+    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
+    NODES[1..].iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
     wait_until(
         || cluster.run_json("node list")[0].take(),
         |node| node["available_bytes"] == 0 && node["repair_backlog_count"].as_u64() > Some(100),
     );
-    (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
 
     kill_all_under_load(&cluster, &mut volumes);
 
