@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qblock_protocol::BlockKey;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 /// Each event has one task that waits for it, and each flag one that computes it.
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub(crate) struct Events {
     pub are_volumes_clean: Cell<bool>,
     /// Set while a member should be replaced, and no receiver or no controller is available.
     pub is_replacement_blocked: Cell<bool>,
+    /// The latest time at which this node had been slow for long enough to give groups away.
+    pub slow_time: Cell<Option<Instant>>,
     incomplete_keys: RefCell<Vec<BlockKey>>,
 }
 

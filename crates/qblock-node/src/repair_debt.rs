@@ -112,6 +112,10 @@ impl SkipPermits {
         granted_count
     }
 
+    pub fn get_slow_duration(&self) -> Option<Duration> {
+        self.limiter.borrow().get_slow_duration(Instant::now())
+    }
+
     pub fn extend_report(&self, report: &mut NodeReport) {
         let (limiter, now) = (self.limiter.borrow(), Instant::now());
         report.repair_debt_limit_count =

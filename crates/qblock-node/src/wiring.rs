@@ -163,7 +163,8 @@ impl Subsystems {
         tasks.spawn_local(request_repair_space(replica.clone(), self.planning.clone()));
         tasks.spawn_local(release::run_releases(replica.clone()));
         tasks.spawn_local(self.changes.clone().run_abort_timers());
-        tasks.spawn_local(self.planning.clone().run());
+        let skip_permits = self.skip_permits.clone();
+        tasks.spawn_local(self.planning.clone().run(move || skip_permits.get_slow_duration()));
         tasks.spawn_local(self.purger.clone().run());
         membership::spawn_tasks(replica, tasks);
     }

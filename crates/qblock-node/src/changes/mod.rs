@@ -16,6 +16,7 @@ mod source;
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_protocol::message::change::{
     ChangeId, ChangeReason, ExtendChanges, Offer, OfferGroups, OfferReply, OfferStatus,
@@ -38,6 +39,9 @@ use crate::release::schedule_release;
 use crate::replica::Replica;
 use crate::route::bind_handler;
 use crate::rows::Rows;
+
+/// Time after which a node that was too slow receives groups for balance again.
+const SLOW_HOLD_DURATION: Duration = Duration::from_hours(1);
 
 pub(crate) struct Changes {
     replica: Rc<Replica>,
@@ -94,6 +98,7 @@ impl Changes {
                 ChangeReason::Full => "full",
                 ChangeReason::Drain => "drain",
                 ChangeReason::HighWater => "high_water",
+                ChangeReason::Slow => "slow",
                 ChangeReason::FailureDomain => "failure_domain",
                 ChangeReason::Rebalance => "rebalance",
             };
@@ -207,7 +212,7 @@ impl Changes {
 
     /// Makes the copies that the node holds of the offered groups required, and reserves the rest.
     async fn reserve_space(&self, offer: &Offer) -> Result<Reservation, JoinError> {
-        let Replica { store, cluster, .. } = &*self.replica;
+        let Replica { store, cluster, events, .. } = &*self.replica;
         let mut slots = OfferedSlots::default();
         for &(group_id, slot_count) in &offer.groups {
             cluster.state().get_group(group_id).ok_or(JoinError::GroupChanged(group_id))?;
@@ -215,7 +220,12 @@ impl Changes {
             slots.add_group(slot_count, held_slots, store.is_group_surplus(group_id));
         }
         let class = get_space_class(offer.reason);
-        if !slots.is_admitted(offer, &store.get_usage(), store.count_available_slots(class)) {
+        // The groups that a slow node has given away would otherwise return at once.
+        let is_slow =
+            (events.slow_time.get()).is_some_and(|time| time.elapsed() < SLOW_HOLD_DURATION);
+        if (is_slow && offer.reason > ChangeReason::HighWater)
+            || !slots.is_admitted(offer, &store.get_usage(), store.count_available_slots(class))
+        {
             return Err(JoinError::NotAdmitted);
         }
         offer.iter_group_ids().for_each(|group_id| store.set_group_surplus(group_id, false));

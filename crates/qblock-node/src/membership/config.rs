@@ -14,6 +14,8 @@ pub struct MembershipConfig {
     pub max_concurrent_batches: usize,
     /// Time for which an imbalance must last before low-priority relocation starts.
     pub rebalance_delay: Duration,
+    /// Time for which a node must be slow before it gives groups away.
+    pub slow_node_delay: Duration,
     /// Interval between purges while the record table has free rows.
     pub purge_interval: Duration,
 }
@@ -26,6 +28,7 @@ impl Default for MembershipConfig {
             change_timeout: Duration::from_secs(1),
             max_concurrent_batches: 4,
             rebalance_delay: Duration::from_secs(10),
+            slow_node_delay: Duration::from_secs(60),
             purge_interval: Duration::from_secs(60 * 60),
         }
     }

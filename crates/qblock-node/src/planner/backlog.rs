@@ -78,6 +78,7 @@ fn describe_blocked_move(reason: ChangeReason, blocked_reason: BlockedReason) ->
         ChangeReason::Replacement => "replace a lost member",
         ChangeReason::EarlyReplacement => "replace a member that is down",
         ChangeReason::Full | ChangeReason::HighWater => "relocate groups to free space",
+        ChangeReason::Slow => "give groups away, although it is slow",
         ChangeReason::Drain => "finish its drain",
         ChangeReason::FailureDomain | ChangeReason::Rebalance => return None,
     };

@@ -65,7 +65,7 @@ pub(super) struct Goal {
 }
 
 impl Goal {
-    fn for_all_groups(reason: ChangeReason, max_fill: f64) -> Self {
+    pub fn for_all_groups(reason: ChangeReason, max_fill: f64) -> Self {
         Self { reason, max_fill, excess_slots: None, is_fallback: false }
     }
 }

@@ -127,12 +127,17 @@ impl Planning {
         }
     }
 
-    pub async fn run(self: Rc<Self>) {
+    pub async fn run(self: Rc<Self>, get_slow_duration: impl Fn() -> Option<Duration>) {
         let Replica { config, cluster, events, .. } = &*self.replica;
         let mut planner = Planner::new(config.membership.clone(), cluster.generate_random());
         let busy_delay = config.membership.heartbeat_interval / BUSY_DELAY_DIVISOR;
         let mut calls = JoinSet::new();
         loop {
+            let is_slow = get_slow_duration() >= Some(config.membership.slow_node_delay);
+            self.observations.borrow_mut().is_slow = is_slow;
+            if is_slow {
+                events.slow_time.set(Some(Instant::now()));
+            }
             let plan = self.create_plan(&mut planner).await;
             self.estimate.set(plan.estimate);
             self.backlog.replace(plan.backlog);

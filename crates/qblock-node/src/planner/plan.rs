@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::backlog::Backlog;
 use super::candidates::{CandidateCache, MapSurvey, get_fetch_interval};
 use super::demand::{
-    Demand, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
+    Demand, Goal, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
 };
 use super::estimate::ReclamationEstimate;
 use super::growth::FillHistory;
@@ -173,6 +173,9 @@ impl Planner {
         let is_imbalance_new = view.is_recent(self.imbalance_time, self.config.rebalance_delay);
         let mut relocation_goals = list_pressure_goals(space, self.pressure, settings);
         relocation_goals.extend(rebalance_goal.filter(|_| !is_imbalance_new));
+        // One batch at a time, until the remaining load no longer makes the node slow.
+        let slow_goal = Goal::for_all_groups(ChangeReason::Slow, settings.low_water);
+        relocation_goals.extend(view.observations.is_slow.then_some(slow_goal));
 
         let condition = NodeCondition {
             state: view.state,

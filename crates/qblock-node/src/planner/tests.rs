@@ -206,3 +206,14 @@ fn offers_nothing_to_receiver_for_one_interval_after_failed_offer() {
     fixture.now += Duration::from_secs(1);
     assert_eq!(fixture.create_plan().offers.len(), 1);
 }
+
+#[test]
+fn gives_one_batch_at_a_time_to_receiver_below_low_water_while_slow() {
+    let mut fixture = Fixture::new(5000, &[(2, 9490), (3, 9490), (4, 9000)], Liveness::Up);
+    fixture.observations.is_slow = true;
+
+    let plan = fixture.create_plan();
+
+    assert_eq!((plan.offers.len(), list_receiver_indexes(&plan)), (1, vec![4]));
+    assert_eq!(plan.offers[0].reason, ChangeReason::Slow);
+}

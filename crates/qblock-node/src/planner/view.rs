@@ -54,6 +54,8 @@ pub(super) struct Observations {
     /// Time at which this node last learned of a change of any group.
     pub change_time: Option<Instant>,
     pub refusal_time: Option<Instant>,
+    /// Whether clients have reported this node as slow for `slow_node_delay`.
+    pub is_slow: bool,
 }
 
 pub(super) struct NodeView<'a> {

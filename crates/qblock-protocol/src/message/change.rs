@@ -44,6 +44,8 @@ pub enum ChangeReason {
     Drain,
     /// The member's required copies exceed the high-water mark.
     HighWater,
+    /// The member has been much slower than its partners for a long time.
+    Slow,
     /// The member shares a failure domain with another member.
     FailureDomain,
     /// The member is much fuller, or the receiver much emptier, than the cluster's mean.

@@ -1,13 +1,14 @@
-//! Voluntary changes that would leave a slow member as one of two voters (R7).
+//! Changes that involve a slow member (R7).
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::support::{
-    create_volume_and_assign_roles, drain_node, get_group, wait_for_reason, wait_until_member,
-    write_block,
+    GROUP_ID, VOLUME, WRITER, create_volume_and_assign_roles, drain_node, get_group, sum_counters,
+    wait_for_reason, wait_until_member, write_block,
 };
 
 async fn throttle_process(cluster: &Cluster, name: &str) {
@@ -38,5 +39,42 @@ fn defers_drain_for_limited_time_while_remaining_member_is_slow() {
             () = scenario => {}
             () = throttle_process(&cluster, &roles.first) => {}
         }
+    });
+}
+
+#[test]
+fn moves_group_away_from_node_that_stays_slow() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.membership.slow_node_delay = Duration::from_secs(3),
+        ..ClusterOptions::default()
+    };
+    Cluster::run(options, async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        let write_continuously = async {
+            loop {
+                let blocks = (0..16).map(|index| index * 16..index * 16 + 16);
+                let writes = blocks.map(|pages| cluster.write(WRITER, VOLUME, pages));
+                join_all(writes).await.into_iter().for_each(|result| _ = result.unwrap());
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let delay_node = async {
+            loop {
+                cluster.pause_process(&roles.leaving);
+                sleep(Duration::from_millis(400)).await;
+                cluster.resume_process(&roles.leaving);
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+
+        tokio::select! {
+            biased;
+            () = wait_until_member(&cluster, &roles.joining) => {}
+            never = write_continuously => never,
+            never = delay_node => never,
+        }
+
+        assert!(!cluster.list_member_names(GROUP_ID).contains(&roles.leaving));
+        assert!(sum_counters(&cluster, "received_bytes_slow") > 0);
     });
 }
