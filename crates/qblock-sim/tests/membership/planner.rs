@@ -274,7 +274,7 @@ fn check_replacement_after_cluster_has_filled(lose_node: impl AsyncFnOnce(&Rc<Cl
 
         let mut block_indexes = (1 << 20..).step_by(BLOCK_STRIDE as usize);
         let mut refusal_count = 0;
-        while refusal_count < 32 {
+        while refusal_count < 64 {
             let pages = block_indexes.by_ref().take(16).map(get_first_page);
             let results = join_all(pages.map(|pages| cluster.write(WRITER, VOLUME, pages))).await;
             refusal_count += results.iter().filter(|result| result.is_err()).count();

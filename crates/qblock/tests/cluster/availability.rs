@@ -97,8 +97,8 @@ fn reads_every_block_after_crash_while_full_member_misses_writes_of_several_volu
     NODES[1..].iter().for_each(|name| cluster.send_signal(name, Signal::STOP));
     cluster.start_process("node-0");
     wait_until(
-        || cluster.run_json("node list")[0]["capacity_bytes"].as_u64(),
-        |&capacity_bytes| capacity_bytes < Some(16 << 20),
+        || cluster.run_json("node list")[0]["capacity_bytes"].take(),
+        |capacity_bytes| capacity_bytes.as_u64() < Some(16 << 20),
     );
     (0..3).for_each(|index| cluster.kill_process(&format!("controller-{index}")));
     NODES[1..].iter().for_each(|name| cluster.send_signal(name, Signal::CONT));
