@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::{Cluster, NodeConnection};
 
 /// Longest time for which a commit mark waits for a request to its node.
-const MAX_COMMIT_DELAY: Duration = Duration::from_millis(250);
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(500);
 /// Marks for this much payload wait for [`MAX_COMMIT_DELAY`], and those for more proportionally less.
-const MAX_DELAYED_BYTES: u32 = 16 << 10;
+const MAX_DELAYED_BYTES: u32 = 32 << 10;
 /// The size of a mark that waits no longer than the configured `commit_delay`.
 const URGENT_MARK_BYTES: usize = usize::MAX;
 

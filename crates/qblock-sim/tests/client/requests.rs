@@ -1,11 +1,14 @@
 //! Request limits, ordering and merging, and the form in which blocks are sent.
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::try_join_all;
 use qblock_client::{ErrorKind, MAX_REQUEST_BYTES, Segment};
-use qblock_protocol::message::block::{Accept, Read, Stage};
+use qblock_protocol::message::block::{Accept, Commit, Read, Stage};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{Content, PageMask};
+use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, RequestLog, STRIPE, VOLUME_BYTES, assert_content, create_clone, create_config,
@@ -119,5 +122,26 @@ fn sends_nonzero_pages_of_whole_block_for_first_write_after_snapshot_and_in_clon
             let expected = [Segment::Data(inherited.clone()), hole, Segment::Data(written)];
             assert_eq!(volume.read(0, 3 * PAGE as usize).await.unwrap(), expected);
         }
+    });
+}
+
+#[test]
+fn sends_commit_marks_of_small_write_with_next_request_or_after_half_a_second() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        sleep(Duration::from_secs(1)).await;
+        let commits = record_requests::<Commit>(cluster);
+        let count_commits_after = async |delay_ms| {
+            sleep(Duration::from_millis(delay_ms)).await;
+            commits.borrow().len()
+        };
+
+        write_data(&volume, 0, PAGE, 2).await;
+        assert_eq!(count_commits_after(400).await, 0);
+        write_data(&volume, PAGE, PAGE, 3).await;
+        assert_eq!(count_commits_after(400).await, 3);
+        assert_eq!(count_commits_after(150).await, 6);
+        write_data(&volume, 0, 4 * BLOCK, 4).await;
+        assert_eq!(count_commits_after(100).await, 9);
     });
 }
