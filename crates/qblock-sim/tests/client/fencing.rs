@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use qblock_client::admin::AdminError;
-use qblock_protocol::message::block::{Accept, Read};
+use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
+use qblock_protocol::{GroupId, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
@@ -150,12 +151,20 @@ fn locks_silent_gateway_but_not_its_successor_after_open_has_fenced_it() {
 
 #[test]
 fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
-    let options = ClusterOptions { node_slot_counts: vec![100; 3], ..ClusterOptions::default() };
+    let options = ClusterOptions {
+        node_slot_counts: vec![100; 3],
+        group_count: 1,
+        ..ClusterOptions::default()
+    };
     Cluster::run(options, async |cluster| {
         let network = cluster.network();
         cluster.create_volume("disk", false).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
-        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        // These writes obtain the credits with which the next one is accepted in one round trip.
+        for _ in 0..3 {
+            cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
         network.add_rule(RuleAction::Drop, |message| {
             message.is_from("gateway-0")
                 && message.is_request::<Accept>()
@@ -164,15 +173,17 @@ fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
         timeout(Duration::from_millis(100), cluster.write("gateway-0", "disk", 16..32))
             .await
             .unwrap_err();
-        let required_slots = cluster.get_node("node-2").unwrap().store().get_usage().required_slots;
-        assert_eq!(required_slots, 2);
+        let entries = cluster.get_node("node-2").unwrap().list_entries(GroupId::ZERO);
+        assert_eq!(entries[1].1.record.kind, RecordKind::Payload, "entries={entries:?}");
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-2");
         assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
 
         cluster.start_process("node-2");
         network.add_rule(RuleAction::Drop, |message: &Message| {
-            message.is_request::<Read>() && message.is_to("node-0")
+            // Every majority that reads or resolves the block now includes node-2.
+            (message.is_request::<Read>() || message.is_request::<Prepare>())
+                && message.is_to("node-0")
         });
         sleep(Duration::from_secs(10)).await;
 
