@@ -64,6 +64,10 @@ depend on a clock. So each read through a gateway that is not the holder first h
 alive, and concurrent reads share the call. The holder's reads and snapshot reads pay nothing, and a holder that has closed
 the volume releases it at the first such read.
 
+Measured with 4 KiB reads at depth 1 on three local nodes, on a busy machine, as medians of 300 in three alternating runs:
+180, 120 and 120 µs through the holder, and 514, 308 and 270 µs through another gateway. Without a holder that gateway took
+125 µs.
+
 ## A healthy writer fenced by a snapshot
 
 It was seen once, after the leader was isolated in one direction. Reading the code gave two causes. Each has a test that

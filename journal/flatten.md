@@ -19,6 +19,8 @@ A copy changes nothing that a reader sees. So it needs no progress record: a sec
 and skips them. A block is copied if the head or a snapshot has no record for it, and only the snapshots that lie on no
 other snapshot need to be read.
 
+Measured on three local nodes of a busy machine: the whole command took 1.19, 0.65 and 0.77 s for an idle clone of 128 MiB.
+
 ## What went wrong on the way
 
 | Draft | Counterexample | Now |

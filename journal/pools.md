@@ -9,7 +9,10 @@ seconds. The options were compared by reasoning.
 | --- | --- |
 | Each node enforces its share of the quota | A small pool is spread unevenly, so it is refused early, and by some members only |
 | Gateways lease bytes from the controllers | Exact, but writes then depend on the controllers, and every crash leaks a lease |
-| Heartbeats carry each pool's bytes; the leader publishes "full"; gateways refuse (chosen) | No message on the write path, and one commit per crossing. The pool overshoots by about 2 s of writing |
+| Heartbeats carry each pool's bytes; the leader publishes "full"; gateways refuse (chosen) | No message on the write path, and one commit per crossing. The pool overshoots by up to a heartbeat and a tick, 1.5 s of writing |
+
+Measured on three local nodes with a quota of 64 MiB: a sequential writer got `ENOSPC` 0.91, 0.77 and 0.83 s after it had
+reached the quota, at 141, 128 and 137 MiB.
 
 The leader scales the sum by the share of the groups that reported. A plain third of the sum would reopen a full pool
 whenever a node is down or the leader changes.
