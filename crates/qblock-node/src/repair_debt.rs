@@ -8,18 +8,19 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_disk::WatchedDisk;
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::message::lag::{RequestSkips, SKIP_PERMIT_LIFETIME};
+use qblock_protocol::message::lag::{LagReply, ReportLag, SKIP_PERMIT_LIFETIME};
 use qblock_protocol::timeouts::is_ascending;
 use tokio::time::Instant;
 
 use crate::replica::Replica;
 
-/// The debt stays below what the node repaired in this time. That is half of the time in which it
-/// must be able to repair the debt, so its speed may still halve.
+/// The node's repair speed is measured over this time. Its debt limit is twice what it repaired in
+/// it, and permits end at half of the limit, because the speed and the lag of its writers vary.
 const REPAIR_PERIOD: Duration = Duration::from_secs(15);
-/// The debt that a node may have before it has repaired anything.
-const MIN_DEBT_BLOCKS: u64 = 256;
+/// Assumed until the node has repaired more.
+const MIN_REPAIRED_BLOCKS: u64 = 256;
 /// Time within which a permitted skip appears in the repair backlog.
 const DISCOVERY_TIME: Duration = Duration::from_secs(3);
 /// The node stops counting as slow when no client has reported it for this long.
@@ -74,16 +75,18 @@ impl DebtLimiter {
         let undiscovered = self.samples.iter().filter(|sample| now < sample.time + DISCOVERY_TIME);
         let debt_count =
             repair.backlog_count + undiscovered.map(|sample| sample.granted_count).sum::<u64>();
-        let free_count = self.get_limit(repair, now).saturating_sub(debt_count);
+        let free_count = (self.get_limit(repair, now) / 2).saturating_sub(debt_count);
         let granted_count = free_count.min(block_count.into());
         self.samples.back_mut().expect("a sample was added").granted_count += granted_count;
         granted_count as u32
     }
 
-    /// Returns the debt, in blocks, up to which clients may skip copies.
+    /// Returns the number of blocks that the node can repair in 30 s.
     pub fn get_limit(&self, repair: RepairProgress, now: Instant) -> u64 {
         let first = self.samples.iter().find(|sample| now < sample.time + REPAIR_PERIOD);
-        first.map_or(0, |sample| repair.repaired_total - sample.repaired_total).max(MIN_DEBT_BLOCKS)
+        let repaired_count =
+            first.map_or(0, |sample| repair.repaired_total - sample.repaired_total);
+        2 * repaired_count.max(MIN_REPAIRED_BLOCKS)
     }
 
     /// Returns for how long clients have reported this node as much slower than its partners.
@@ -96,20 +99,25 @@ impl DebtLimiter {
 /// Connects the [`DebtLimiter`] to the node's repair.
 pub(crate) struct SkipPermits {
     replica: Rc<Replica>,
+    disk: WatchedDisk,
     limiter: RefCell<DebtLimiter>,
 }
 
 impl SkipPermits {
-    pub fn new(replica: Rc<Replica>) -> Rc<Self> {
-        Rc::new(Self { replica, limiter: RefCell::default() })
+    pub fn new(replica: Rc<Replica>, disk: WatchedDisk) -> Rc<Self> {
+        Rc::new(Self { replica, disk, limiter: RefCell::default() })
     }
 
-    pub async fn handle_request(&self, request: RequestSkips) -> u32 {
-        let repair = RepairProgress::from_replica(&self.replica);
-        let granted_count =
-            self.limiter.borrow_mut().handle_request(request.block_count, repair, Instant::now());
-        self.replica.counters.borrow_mut().permitted_skip_count += u64::from(granted_count);
-        granted_count
+    pub async fn handle_request(&self, request: ReportLag) -> LagReply {
+        let mut block_count = 0;
+        if request.is_slow {
+            let (repair, now) = (RepairProgress::from_replica(&self.replica), Instant::now());
+            block_count =
+                self.limiter.borrow_mut().handle_request(request.block_count, repair, now);
+            self.replica.counters.borrow_mut().permitted_skip_count += u64::from(block_count);
+        }
+        let [_, modifications] = self.disk.get_counts();
+        LagReply { block_count, disk_operation_count: modifications.completed_count }
     }
 
     pub fn get_slow_duration(&self) -> Option<Duration> {
@@ -154,7 +162,7 @@ mod tests {
 
         let limits = [get_limit(0, 5000), get_limit(10, 9000), get_limit(20, 9500)];
 
-        assert_eq!(limits, [256, 4000, 500]);
+        assert_eq!(limits, [512, 8000, 1000]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use qblock_disk::WatchedDisk;
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_rpc::{RelayNetwork, Router, WindowGrantor};
@@ -48,9 +49,9 @@ pub(crate) struct Subsystems {
 }
 
 impl Subsystems {
-    pub fn new(replica: Rc<Replica>, network: RelayNetwork) -> Self {
+    pub fn new(replica: Rc<Replica>, network: RelayNetwork, disk: WatchedDisk) -> Self {
         let grantor = Rc::<RefCell<WindowGrantor>>::default();
-        let skip_permits = SkipPermits::new(replica.clone());
+        let skip_permits = SkipPermits::new(replica.clone(), disk);
         let hints = HintSender::new(replica.clone());
         let repairer = PayloadRepairer::new(replica.clone(), grantor.clone());
         let pending_limits = Rc::new(PendingLimits::new(replica.clone()));

@@ -30,9 +30,11 @@ pub const SPACE_TIMEOUT: Duration = Duration::from_secs(20);
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Time for which a third copy should wait in a gateway. A longer wait slows the volume's writes.
-pub const TARGET_REPLICA_LAG: Duration = Duration::from_millis(250);
+pub const TARGET_REPLICA_LAG: Duration = Duration::from_millis(100);
 /// Time for which third copies are kept for a node that answers nothing.
 pub const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time for which they are kept if the node then answers again, but slowly.
+pub const MAX_REPLICA_LAG: Duration = Duration::from_millis(1500);
 
 /// Returns whether each of `durations` is shorter than the next, for `const` assertions.
 pub const fn is_ascending(durations: &[Duration]) -> bool {
@@ -45,7 +47,12 @@ pub const fn is_ascending(durations: &[Duration]) -> bool {
 }
 
 // A queued third copy arrives before the node has taken back the credits that it spent.
-const _: () = assert!(is_ascending(&[TARGET_REPLICA_LAG, SILENT_MEMBER_TIMEOUT, CREDIT_TIMEOUT]));
+const _: () = assert!(is_ascending(&[
+    TARGET_REPLICA_LAG,
+    SILENT_MEMBER_TIMEOUT,
+    MAX_REPLICA_LAG,
+    CREDIT_TIMEOUT
+]));
 // A write that waits for a silent member keeps what it has staged on the others.
 const _: () = assert!(is_ascending(&[CALL_TIMEOUT, STAGE_TIMEOUT]));
 // The space of a failed client is free again before a write that waits for it gives up.

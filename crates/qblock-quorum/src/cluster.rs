@@ -26,8 +26,10 @@ pub struct ClusterConfig {
     pub node_addresses: Vec<String>,
     /// Rack of this process. Reads prefer its members.
     pub rack: Option<String>,
-    /// Time after which an unanswered call fails and its connection is closed.
+    /// Time after which a call without progress fails.
     pub call_timeout: Duration,
+    /// Caps the cost in flight on each connection. Only tests lower it, to make short queues long.
+    pub max_window_bytes: usize,
     /// Time for which a read is retried while it has no quorum.
     pub quorum_timeout: Duration,
     /// Time for which a call to the controllers is retried while they have no leader.
@@ -47,6 +49,7 @@ impl Default for ClusterConfig {
             node_addresses: Vec::new(),
             rack: None,
             call_timeout: CALL_TIMEOUT,
+            max_window_bytes: usize::MAX,
             quorum_timeout: QUORUM_TIMEOUT,
             controller_timeout: Duration::from_secs(15),
             min_hedge_delay: Duration::from_millis(3),

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::CallError;
-use crate::replica_lag::SkipPermits;
+use crate::replica_lag::LagReporter;
 
 /// Calls beyond this count fail while the handshake is unfinished, as it is with a paused node.
 const MAX_CALLS_DURING_HANDSHAKE: usize = 1024;
@@ -27,7 +27,7 @@ struct Shared {
     handshake_result: OnceCell<Result<(), CallError>>,
     handshake_ended: Notify,
     pending_call_count: Cell<usize>,
-    skip_permits: RefCell<SkipPermits>,
+    lag_reporter: RefCell<LagReporter>,
 }
 
 /// Counts one pending call until it is dropped.
@@ -49,7 +49,7 @@ impl NodeConnection {
             handshake_result: OnceCell::new(),
             handshake_ended: Notify::new(),
             pending_call_count: Cell::new(0),
-            skip_permits: RefCell::default(),
+            lag_reporter: RefCell::default(),
         }))
     }
 
@@ -66,8 +66,8 @@ impl NodeConnection {
         self.0.pending_call_count.get()
     }
 
-    pub(crate) fn skip_permits(&self) -> &RefCell<SkipPermits> {
-        &self.0.skip_permits
+    pub(crate) fn lag_reporter(&self) -> &RefCell<LagReporter> {
+        &self.0.lag_reporter
     }
 
     /// The underlying connection, for notifications, closing and the queue size.

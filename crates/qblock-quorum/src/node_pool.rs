@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::session::{ReportWitnesses, Witness};
-use qblock_protocol::{Method, NodeId, Role, VolumeId};
+use qblock_protocol::{GroupEntry, Method, NodeId, Role, VolumeId};
 use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout};
@@ -70,6 +70,7 @@ impl Cluster {
         let node = state.get_node(node_id).ok_or(CallError::UnknownNode(node_id))?;
         pool.last_connection_id += 1;
         let connection = Connection::connect(&self.network, &node.address, Role::Node);
+        connection.limit_window(self.config.max_window_bytes);
         let connection = NodeConnection::new(node_id, pool.last_connection_id, connection);
         spawn_local(monitor_connection(Rc::downgrade(self), connection.clone(), node.name.clone()));
         Ok(peer.connection.insert(connection).clone())
@@ -106,6 +107,19 @@ impl Cluster {
     pub fn get_flow_status(&self, node_id: NodeId) -> Option<FlowStatus> {
         let pool = self.nodes.borrow();
         Some(pool.peers.get(&node_id)?.connection.as_ref()?.rpc().get_flow_status())
+    }
+
+    /// Returns the payload beyond which the volume should split a write to `group`. That is the
+    /// smallest of the members' values, unless one of them needs whole stripes.
+    pub fn get_part_bytes(&self, group: &GroupEntry, volume_id: VolumeId) -> usize {
+        let pool = self.nodes.borrow();
+        let sizes = group.iter_voters().filter_map(|voter| {
+            let connection = pool.peers.get(&voter.node_id)?.connection.as_ref()?;
+            connection.is_ready().then(|| connection.rpc().get_part_bytes(volume_id))
+        });
+        let (min, max) =
+            sizes.fold((usize::MAX, 0), |(min, max), size| (size.min(min), size.max(max)));
+        if max == usize::MAX { max } else { min }
     }
 
     pub(crate) fn record_queue_time(&self, volume_id: VolumeId, duration: Duration) {

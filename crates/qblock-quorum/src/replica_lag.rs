@@ -3,12 +3,14 @@
 //! A member that keeps up with its partners is never skipped, so a healthy cluster slows its
 //! clients. A slow member is skipped as far as it permits, which bounds its repair debt.
 
+use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::block::{Commit, CommitMark};
-use qblock_protocol::message::lag::{RequestSkips, SKIP_PERMIT_LIFETIME};
+use qblock_protocol::message::lag::{LagReply, ReportLag, SKIP_PERMIT_LIFETIME};
 use qblock_protocol::{GroupEntry, NodeId};
+use qblock_rpc::FlowStatus;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
@@ -16,52 +18,75 @@ use crate::{Cluster, NodeConnection};
 
 /// A node with a lower latency, and without a queue, does not lag.
 const MIN_LAG_LATENCY: Duration = Duration::from_millis(5);
-/// A node is slow if its latency exceeds this, although the windows aim at a small part of it.
+/// A node is slow if it says so, or if its latency exceeds this although the windows aim far lower.
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(50);
 /// The latency must also exceed this multiple of that of each other member.
 const SLOW_LATENCY_FACTOR: u32 = 4;
+/// A healthy node can be slow for less than this, when a burst arrives or its disk pauses.
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
 /// Shortest time between two requests for permits, and between two attempts of a waiting write.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// Shortest time between two reports to a node that has stopped answering.
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The blocks that one node permits this client to skip.
+/// A client's reports to one node, and the blocks that the node permits it to skip.
 #[derive(Default)]
-pub(crate) struct SkipPermits {
-    block_count: u32,
+pub(crate) struct LagReporter {
+    permit_count: u32,
     expiry_time: Option<Instant>,
-    /// Blocks that lagged since the last request.
+    /// Blocks that lagged since the last report.
     demand_count: u32,
-    /// `None` before the first request.
-    request_time: Option<Instant>,
-    is_request_running: bool,
+    /// `None` before the first report.
+    report_time: Option<Instant>,
+    is_report_running: bool,
+    disk_operation_count: u64,
+    /// The first and the latest time at which the node was found slow, without an exception between.
+    slow_period: Option<(Instant, Instant)>,
 }
 
-impl SkipPermits {
+impl LagReporter {
+    /// Returns whether the node has been slow for `MIN_SLOW_DURATION`.
+    fn confirm_slowness(&mut self, is_slow: bool, now: Instant) -> bool {
+        let period = self.slow_period.filter(|&(_, time)| now < time + MIN_SLOW_DURATION);
+        let start_time = period.map_or(now, |(start_time, _)| start_time);
+        self.slow_period = is_slow.then_some((start_time, now));
+        is_slow && now >= start_time + MIN_SLOW_DURATION
+    }
+
     fn take_permits(&mut self, block_count: u32, now: Instant) -> bool {
         if self.expiry_time.is_none_or(|time| now >= time) {
-            self.block_count = 0;
+            self.permit_count = 0;
         }
         self.demand_count = self.demand_count.saturating_add(block_count);
-        let remaining_count = self.block_count.checked_sub(block_count);
-        remaining_count.inspect(|&count| self.block_count = count).is_some()
+        let remaining_count = self.permit_count.checked_sub(block_count);
+        remaining_count.inspect(|&count| self.permit_count = count).is_some()
     }
 
-    /// Returns the request that is due. One without demand only reports that the node is slow.
-    fn poll_request(&mut self, now: Instant) -> Option<RequestSkips> {
-        let block_count = self.demand_count.saturating_sub(self.block_count);
-        let interval = if block_count > 0 { REQUEST_INTERVAL } else { SKIP_PERMIT_LIFETIME };
-        if self.is_request_running || self.request_time.is_some_and(|time| now < time + interval) {
+    /// Returns the report that is due.
+    fn poll_report(&mut self, is_slow: bool, is_silent: bool, now: Instant) -> Option<ReportLag> {
+        let block_count = self.demand_count.saturating_sub(self.permit_count);
+        let interval = match (is_silent, is_slow) {
+            (true, _) => PROBE_INTERVAL,
+            (false, true) if block_count > 0 => REQUEST_INTERVAL,
+            (false, true) => SKIP_PERMIT_LIFETIME,
+            (false, false) => return None,
+        };
+        if self.is_report_running || self.report_time.is_some_and(|time| now < time + interval) {
             return None;
         }
-        (self.request_time, self.is_request_running, self.demand_count) = (Some(now), true, 0);
-        Some(RequestSkips { block_count })
+        (self.report_time, self.is_report_running, self.demand_count) = (Some(now), true, 0);
+        Some(ReportLag { is_slow, block_count })
     }
 
-    fn handle_reply(&mut self, block_count: u32, now: Instant) {
-        self.is_request_running = false;
+    /// Returns whether the node's disk has made progress since the previous reply.
+    fn handle_reply(&mut self, reply: Option<LagReply>, now: Instant) -> bool {
+        self.is_report_running = false;
+        let Some(LagReply { block_count, disk_operation_count }) = reply else { return false };
         if block_count > 0 {
-            self.block_count = self.block_count.saturating_add(block_count);
+            self.permit_count = self.permit_count.saturating_add(block_count);
             self.expiry_time = Some(now + SKIP_PERMIT_LIFETIME);
         }
+        mem::replace(&mut self.disk_operation_count, disk_operation_count) < disk_operation_count
     }
 }
 
@@ -99,22 +124,25 @@ impl Cluster {
         let commit = Commit { marks, witnesses: Vec::new() };
         let mut release = connection.rpc().handle_quorum(volume_id, &block_indexes, &commit);
         loop {
-            if self.is_member_slow(connection, group) {
-                let (permits, now) = (connection.skip_permits(), Instant::now());
-                if release.is_some()
-                    && permits.borrow_mut().take_permits(block_indexes.len() as u32, now)
-                {
-                    connection.rpc().skip_third_copies(volume_id, &block_indexes);
-                    release = None;
-                }
-                self.request_permits(connection, now);
+            let (status, now) = (connection.rpc().get_flow_status(), Instant::now());
+            let is_slow = self.is_member_slow(connection.node_id(), status, group);
+            let is_slow = connection.lag_reporter().borrow_mut().confirm_slowness(is_slow, now);
+            let block_count = block_indexes.len() as u32;
+            if is_slow
+                && release.is_some()
+                && connection.lag_reporter().borrow_mut().take_permits(block_count, now)
+            {
+                connection.rpc().skip_third_copies(volume_id, &block_indexes);
+                release = None;
             }
+            let is_silent =
+                status.lag_cost > 0 && status.probe_time.is_some_and(|time| time <= now);
+            self.report_lag(connection, is_slow, is_silent);
             let Some(release) = &mut release else { return };
-            let start_time = Instant::now();
-            let retry_time = start_time + REQUEST_INTERVAL;
-            let stall_time = connection.rpc().get_flow_status().stall_time.unwrap_or(retry_time);
-            let result = timeout_at(stall_time.min(retry_time), release).await;
-            self.record_queue_time(volume_id, start_time.elapsed());
+            let times = [status.probe_time.filter(|&time| time > now), status.stall_time];
+            let wake_time = times.into_iter().flatten().fold(now + REQUEST_INTERVAL, Ord::min);
+            let result = timeout_at(wake_time, release).await;
+            self.record_queue_time(volume_id, now.elapsed());
             if result.is_ok() {
                 return;
             }
@@ -122,56 +150,71 @@ impl Cluster {
         }
     }
 
-    fn is_member_slow(&self, connection: &NodeConnection, group: &GroupEntry) -> bool {
-        let latency = connection.rpc().get_flow_status().latency;
-        let is_faster = |node_id: NodeId| {
-            node_id == connection.node_id()
-                || (self.get_flow_status(node_id))
-                    .is_some_and(|status| status.latency * SLOW_LATENCY_FACTOR < latency)
+    fn is_member_slow(&self, node_id: NodeId, status: FlowStatus, group: &GroupEntry) -> bool {
+        let is_faster = |other_id: NodeId| {
+            other_id == node_id
+                || (self.get_flow_status(other_id))
+                    .is_some_and(|other| other.latency * SLOW_LATENCY_FACTOR < status.latency)
         };
-        latency > MIN_SLOW_LATENCY && group.iter_voters().all(|voter| is_faster(voter.node_id))
+        (status.is_degraded || status.latency > MIN_SLOW_LATENCY)
+            && group.iter_voters().all(|voter| is_faster(voter.node_id))
     }
 
-    fn request_permits(&self, connection: &NodeConnection, now: Instant) {
-        let Some(request) = connection.skip_permits().borrow_mut().poll_request(now) else {
-            return;
-        };
+    fn report_lag(&self, connection: &NodeConnection, is_slow: bool, is_silent: bool) {
+        let reporter = &mut *connection.lag_reporter().borrow_mut();
+        let Some(report) = reporter.poll_report(is_slow, is_silent, Instant::now()) else { return };
         let (connection, call_timeout) = (connection.clone(), self.config.call_timeout);
         spawn_local(async move {
-            let block_count = connection.call(&request, call_timeout).await.unwrap_or(0);
-            connection.skip_permits().borrow_mut().handle_reply(block_count, Instant::now());
+            let reply = connection.call(&report, call_timeout).await.ok();
+            if connection.lag_reporter().borrow_mut().handle_reply(reply, Instant::now()) {
+                connection.rpc().record_disk_progress();
+            }
         });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{Instant, REQUEST_INTERVAL, SKIP_PERMIT_LIFETIME, SkipPermits};
+    use super::{Instant, LagReply, LagReporter, REQUEST_INTERVAL, SKIP_PERMIT_LIFETIME};
 
-    #[test]
-    fn skips_only_granted_blocks_before_their_expiry() {
-        let (mut permits, now) = (SkipPermits::default(), Instant::now());
-        assert!(!permits.take_permits(4, now));
-
-        permits.handle_reply(6, now);
-
-        assert_eq!([4, 4, 1].map(|count| permits.take_permits(count, now)), [true, false, true]);
-        assert!(!permits.take_permits(1, now + SKIP_PERMIT_LIFETIME));
+    fn create_reply(block_count: u32, disk_operation_count: u64) -> Option<LagReply> {
+        Some(LagReply { block_count, disk_operation_count })
     }
 
     #[test]
-    fn requests_unmet_demand_with_one_request_at_a_time() {
-        let (mut permits, now) = (SkipPermits::default(), Instant::now());
-        let poll_count = |permits: &mut SkipPermits, time| {
-            permits.poll_request(time).map(|request| request.block_count)
+    fn skips_only_granted_blocks_before_their_expiry() {
+        let (mut reporter, now) = (LagReporter::default(), Instant::now());
+        assert!(!reporter.take_permits(4, now));
+
+        reporter.handle_reply(create_reply(6, 0), now);
+
+        assert_eq!([4, 4, 1].map(|count| reporter.take_permits(count, now)), [true, false, true]);
+        assert!(!reporter.take_permits(1, now + SKIP_PERMIT_LIFETIME));
+    }
+
+    #[test]
+    fn requests_unmet_demand_with_one_report_at_a_time() {
+        let (mut reporter, now) = (LagReporter::default(), Instant::now());
+        let poll_count = |reporter: &mut LagReporter, time| {
+            reporter.poll_report(true, false, time).map(|report| report.block_count)
         };
-        assert_eq!(poll_count(&mut permits, now), Some(0));
-        permits.take_permits(5, now);
+        assert!(reporter.poll_report(false, false, now).is_none());
+        assert_eq!(poll_count(&mut reporter, now), Some(0));
+        reporter.take_permits(5, now);
 
-        assert_eq!(poll_count(&mut permits, now + REQUEST_INTERVAL), None);
-        permits.handle_reply(0, now);
+        assert_eq!(poll_count(&mut reporter, now + REQUEST_INTERVAL), None);
+        reporter.handle_reply(None, now);
 
-        assert_eq!(poll_count(&mut permits, now), None);
-        assert_eq!(poll_count(&mut permits, now + REQUEST_INTERVAL), Some(5));
+        assert_eq!(poll_count(&mut reporter, now), None);
+        assert_eq!(poll_count(&mut reporter, now + REQUEST_INTERVAL), Some(5));
+    }
+
+    #[test]
+    fn finds_disk_progress_only_while_operation_count_grows() {
+        let (mut reporter, now) = (LagReporter::default(), Instant::now());
+
+        let results = [7, 9, 9].map(|count| reporter.handle_reply(create_reply(0, count), now));
+
+        assert_eq!(results, [true, true, false]);
     }
 }

@@ -16,7 +16,7 @@ use qblock_protocol::{Method, Role, VolumeId};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::flow::{Feedback, FlowStatus, FlowTotals, LagTicket, Scheduler, SchedulerAction};
 use crate::frame::HEADER_BYTES;
@@ -39,6 +39,7 @@ struct Multiplexer {
 }
 
 struct State {
+    multiplexer: Weak<Multiplexer>,
     phase: Phase,
     last_call_id: u64,
     calls: FxHashMap<u64, CallState>,
@@ -67,7 +68,8 @@ impl Connection {
         let connecting = network.connect(address, role);
         let phase = Phase::Connecting { frames: Vec::new(), queued_bytes: 0 };
         let now = Instant::now();
-        let state = State {
+        let create_state = |multiplexer| State {
+            multiplexer,
             phase,
             last_call_id: 0,
             calls: FxHashMap::default(),
@@ -76,7 +78,7 @@ impl Connection {
             last_reply_time: now,
         };
         Self(Rc::new_cyclic(|multiplexer| Multiplexer {
-            state: RefCell::new(state),
+            state: RefCell::new(create_state(multiplexer.clone())),
             phase_changed: Notify::new(),
             receive_task: spawn_local(receive_replies(multiplexer.clone(), connecting))
                 .abort_handle(),
@@ -153,8 +155,18 @@ impl Connection {
         self.0.state.borrow().scheduler.get_status()
     }
 
+    /// Returns the payload beyond which the volume should split a write into several requests.
+    pub fn get_part_bytes(&self, volume_id: VolumeId) -> usize {
+        self.0.state.borrow().scheduler.get_part_bytes(volume_id)
+    }
+
     pub fn take_flow_totals(&self) -> FlowTotals {
         self.update_scheduler(|scheduler| mem::take(&mut scheduler.totals))
+    }
+
+    /// Caps the cost in flight. One request always fits.
+    pub fn limit_window(&self, max_window_bytes: usize) {
+        self.update_scheduler(|scheduler| scheduler.max_window_bytes = max_window_bytes.max(1));
     }
 
     /// Keeps all requests with a demand in their queues while `is_suspended` is set.
@@ -183,6 +195,11 @@ impl Connection {
         let (sender, receiver) = oneshot::channel();
         self.0.state.borrow_mut().waiting_writes.insert(ticket, sender);
         Some(receiver)
+    }
+
+    /// Records that the server works, although it may not have answered for a while.
+    pub fn record_disk_progress(&self) {
+        self.update_scheduler(|scheduler| scheduler.disk_progress_time = Instant::now());
     }
 
     /// Releases the volume's waiting writes if the server has stalled.
@@ -291,6 +308,15 @@ impl State {
                 }
                 SchedulerAction::Expire { call_id } => {
                     self.end_call(call_id, CallState::Failed(RpcError::TimedOut));
+                }
+                SchedulerAction::StartTimer(time) => {
+                    let multiplexer = self.multiplexer.clone();
+                    spawn_local(async move {
+                        sleep_until(time).await;
+                        Connection(multiplexer.upgrade()?)
+                            .update_scheduler(|scheduler| scheduler.handle_timer(Instant::now()));
+                        Some(())
+                    });
                 }
                 // Dropping the sender completes the receiver.
                 SchedulerAction::ReleaseWrite(ticket) => drop(self.waiting_writes.remove(&ticket)),

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::block::CommitMark;
+use qblock_protocol::message::demand::MIN_PART_BYTES;
 use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
 use qblock_quorum::Cluster;
 use smallvec::SmallVec;
@@ -16,9 +17,6 @@ use super::round::Round;
 use crate::VolumeError;
 use crate::admission::RequestCost;
 use crate::volume_state::VolumeState;
-
-/// An unaligned write of 256 KiB. Smaller parts would raise the cost of a byte.
-const MIN_PART_BLOCKS: usize = 5;
 
 impl VolumeState {
     /// Runs [`Self::submit_request`] once the request is admitted, also if this future is dropped.
@@ -47,18 +45,17 @@ impl VolumeState {
 /// Splits each stripe whose payload exceeds a member's window, because a message occupies the
 /// node's thread and disk as a whole, and the small requests behind it wait that long.
 pub(super) fn split_stripes(cluster: &Cluster, stripes: &mut SmallVec<[StripeWrite; 1]>) {
-    if stripes.iter().all(|blocks| blocks.len() <= MIN_PART_BLOCKS) {
+    if stripes.iter().all(|blocks| blocks.len() * BLOCK_BYTES <= MIN_PART_BYTES) {
         return;
     }
     let parts = stripes.iter().flat_map(|blocks| {
         let key = blocks[0].proposal.key;
         let context = cluster.create_vote_context(key.volume_id, key.block_index.to_stripe_index());
-        let voters = context.iter().flat_map(|context| context.group.iter_voters());
-        let windows = voters.filter_map(|voter| cluster.get_flow_status(voter.node_id));
-        let window_bytes = windows.map(|status| status.granted_bytes).min().unwrap_or(usize::MAX);
+        let window_bytes = context
+            .map_or(usize::MAX, |context| cluster.get_part_bytes(&context.group, key.volume_id));
         let payload_bytes: usize =
             blocks.iter().map(|block| block.proposal.content.count_page_bytes()).sum();
-        let part_count = payload_bytes.div_ceil(window_bytes.max(MIN_PART_BLOCKS * BLOCK_BYTES));
+        let part_count = payload_bytes.div_ceil(window_bytes);
         blocks.chunks(blocks.len().div_ceil(part_count.max(1))).map(StripeWrite::from)
     });
     *stripes = parts.collect();

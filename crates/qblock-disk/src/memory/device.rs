@@ -24,6 +24,9 @@ pub(super) struct Device {
     pub(super) files: BTreeMap<Rc<str>, FileImage>,
     pub(super) capacity_bytes: u64,
     pub(super) latency: RangeInclusive<Duration>,
+    pub(super) bytes_per_second: Option<u64>,
+    /// The time at which all submitted operations have transferred their bytes.
+    idle_time: Option<Instant>,
     pub(super) fails_next_sync: bool,
     /// The number of modifying operations that are still accepted before the power fails.
     pub(super) remaining_operation_count: u64,
@@ -62,6 +65,8 @@ impl Device {
             files: BTreeMap::new(),
             capacity_bytes: 1 << 44,
             latency: Duration::ZERO..=Duration::from_millis(2),
+            bytes_per_second: None,
+            idle_time: None,
             fails_next_sync: false,
             remaining_operation_count: u64::MAX,
             is_powered_off: false,
@@ -84,7 +89,8 @@ impl Device {
         // tokio timers have a resolution of 1 ms.
         let latency_range =
             self.latency.start().as_millis() as u64..=self.latency.end().as_millis() as u64;
-        let deadline = Instant::now() + Duration::from_millis(self.rng.random_range(latency_range));
+        let latency = Duration::from_millis(self.rng.random_range(latency_range));
+        let deadline = self.schedule_transfer(&operation) + latency;
         let sequence = self.files[&name].sequence;
         self.submitted_count += 1;
         self.requests.insert(
@@ -99,6 +105,19 @@ impl Device {
             }
         }
         deadline
+    }
+
+    /// Returns the time at which the bytes of `operation` have been transferred.
+    fn schedule_transfer(&mut self, operation: &Operation) -> Instant {
+        let now = Instant::now();
+        let (Some(bytes_per_second), Operation::Read { .. } | Operation::Write { .. }) =
+            (self.bytes_per_second, operation)
+        else {
+            return now;
+        };
+        let nanoseconds = operation.get_range().1 * 1_000_000_000 / bytes_per_second;
+        let start_time = self.idle_time.map_or(now, |time| time.max(now));
+        *self.idle_time.insert(start_time + Duration::from_nanos(nanoseconds))
     }
 
     pub(super) fn complete_due_requests(&mut self) {

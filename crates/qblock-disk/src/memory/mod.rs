@@ -60,6 +60,11 @@ impl MemoryDisk {
         self.get_device().latency = latency;
     }
 
+    /// Makes later reads and writes share this bandwidth, in order. `None` removes the limit.
+    pub fn set_bandwidth(&self, bytes_per_second: Option<u64>) {
+        self.get_device().bytes_per_second = bytes_per_second;
+    }
+
     /// Sets the size of the filesystem. Space that is already allocated stays usable.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.get_device().capacity_bytes = capacity_bytes;

@@ -12,6 +12,8 @@ pub const MESSAGE_COST_BYTES: usize = 16 << 10;
 const RECORD_COST_BYTES: usize = 1 << 10;
 /// Largest cost of a small request: a read or write of 64 KiB that spans two blocks.
 pub const MAX_SMALL_COST_BYTES: usize = MESSAGE_COST_BYTES + 2 * RECORD_COST_BYTES + BLOCK_BYTES;
+/// A write is not split below an unaligned 256 KiB, which would raise the cost of a byte.
+pub const MIN_PART_BYTES: usize = 5 * BLOCK_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DemandKind {

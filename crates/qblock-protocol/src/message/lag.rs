@@ -7,15 +7,26 @@ use serde::{Deserialize, Serialize};
 use crate::define_methods;
 
 define_methods! {
-    40: RequestSkips => u32, [Admin, Gateway];
+    40: ReportLag => LagReply, [Admin, Gateway];
 }
 
-/// Time for which a client may use the reply to [`RequestSkips`].
+/// Time for which a client may use the permission in a [`LagReply`].
 pub const SKIP_PERMIT_LIFETIME: Duration = Duration::from_secs(1);
 
-/// Tells a node that it answers much later than its partners. The reply is the number of blocks,
-/// at most `block_count`, that the sender may leave to the node's repair.
+/// Sent by a client whose third copies lag on the node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct RequestSkips {
+pub struct ReportLag {
+    /// Whether the node is much slower than its partners.
+    pub is_slow: bool,
+    /// Number of blocks that the sender asks to leave to the node's repair.
     pub block_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LagReply {
+    /// Number of blocks that the sender may skip.
+    pub block_count: u32,
+    /// The writes and syncs that the node's disk has completed. While this grows, a node that
+    /// answers no accept is slow and not silent.
+    pub disk_operation_count: u64,
 }

@@ -1,13 +1,14 @@
-//! The 8 bytes that follow the reply to a request with a `Demand`: two little-endian `u32`, the
-//! window in bytes and the service time in microseconds.
+//! The 9 bytes that follow the reply to a request with a `Demand`: the window in bytes and the
+//! service time in microseconds as little-endian `u32`, and `is_degraded` as 0 or 1.
 
 use std::time::Duration;
 
 use bytes::Buf;
+use serde::Serialize;
 
 use crate::Segments;
 
-const FEEDBACK_BYTES: usize = 8;
+const FEEDBACK_BYTES: usize = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Feedback {
@@ -15,12 +16,15 @@ pub(crate) struct Feedback {
     pub window_bytes: usize,
     /// Time from the start of the handler to the reply.
     pub service_time: Duration,
+    /// Whether the node is saturated at a small part of its earlier speed.
+    pub is_degraded: bool,
 }
 
 impl Feedback {
-    pub fn to_trailer(self) -> [[u8; 4]; 2] {
-        [self.window_bytes as u128, self.service_time.as_micros()]
-            .map(|value| u32::try_from(value).unwrap_or(u32::MAX).to_le_bytes())
+    pub fn to_trailer(self) -> impl Serialize {
+        let numbers = [self.window_bytes as u128, self.service_time.as_micros()]
+            .map(|value| u32::try_from(value).unwrap_or(u32::MAX).to_le_bytes());
+        (numbers, self.is_degraded)
     }
 
     /// Removes the trailer from `body`. Returns `None` if the last segment is too short for one.
@@ -30,7 +34,8 @@ impl Feedback {
         let mut fields = &segment[start_index..];
         let window_bytes = fields.get_u32_le() as usize;
         let service_time = Duration::from_micros(fields.get_u32_le().into());
+        let is_degraded = fields.get_u8() != 0;
         segment.truncate(start_index);
-        Some(Self { window_bytes, service_time })
+        Some(Self { window_bytes, service_time, is_degraded })
     }
 }

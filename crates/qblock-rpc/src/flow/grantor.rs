@@ -12,11 +12,17 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Feedback;
-use super::window::{AdaptiveWindow, MAX_WINDOW_BYTES};
+use super::speed::SpeedMonitor;
+use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, TARGET_DELAY};
 
 const INTERVAL: Duration = Duration::from_millis(20);
-/// A window below the cost of one request makes the volumes of a connection take turns.
+/// A window below the cost of one request makes its sender pause between requests.
 const MIN_WINDOW_BYTES: usize = PAGE_BYTES;
+/// A node with less work than this keeps its window. The delay then has another cause, such as
+/// background work or a pause, and fewer requests would only lower the throughput.
+const MIN_RUNNING_BYTES: usize = 1 << 20;
+/// The window grows by the geometric mean of itself and this.
+const STEP_SCALE_BYTES: usize = 1 << 10;
 /// A request may wait for the running disk operation, and then needs two of its own.
 const SERVICE_TIME_FACTOR: u32 = 3;
 /// A disk that is slower than this when idle gets no longer queue for it.
@@ -28,7 +34,7 @@ const HEAVY_COST_FACTOR: usize = 8;
 /// Queueing delay that the small requests of light volumes should rarely exceed.
 const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
 /// The window that light volumes leave to a heavy one. It keeps about half of its throughput.
-const MIN_SHARED_WINDOW_BYTES: usize = 256 << 10;
+const MIN_SHARED_WINDOW_BYTES: usize = 512 << 10;
 
 pub struct WindowGrantor {
     /// Keeps the mean delay of all requests at its target.
@@ -39,9 +45,12 @@ pub struct WindowGrantor {
     service_times: [ServiceTime; 2],
     volumes: FxHashMap<VolumeId, VolumeCost>,
     max_recent_cost: usize,
+    /// Cost of the requests that have no reply yet.
+    running_cost: usize,
     interval: Interval,
     interval_start_time: Option<Instant>,
     last_delay: Duration,
+    speed: SpeedMonitor,
 }
 
 /// The time that a small request takes on an idle node.
@@ -63,6 +72,7 @@ struct Interval {
     /// The sum of each request's delay in microseconds times its cost.
     weighted_delay: u128,
     total_cost: usize,
+    peak_running_cost: usize,
     light_count: u32,
     delayed_light_count: u32,
 }
@@ -85,9 +95,11 @@ impl Default for WindowGrantor {
             service_times: Default::default(),
             volumes: FxHashMap::default(),
             max_recent_cost: 0,
+            running_cost: 0,
             interval: Interval::default(),
             interval_start_time: None,
             last_delay: Duration::ZERO,
+            speed: SpeedMonitor::default(),
         }
     }
 }
@@ -117,10 +129,9 @@ impl WindowGrantor {
     ) -> Arrival {
         let cost = demand.compute_cost();
         let service_time = &mut self.service_times[demand.kind as usize];
-        let measures_base_time = service_time.running_count == 0
-            && demand.payload_bytes > 0
-            && cost <= MAX_SMALL_COST_BYTES;
+        let measures_base_time = service_time.running_count == 0 && demand.payload_bytes > 0;
         service_time.running_count += 1;
+        self.running_cost += cost;
         let volume_id = is_foreground.then_some(demand.volume_id);
         Arrival { kind: demand.kind, volume_id, cost, time: now, measures_base_time }
     }
@@ -129,9 +140,11 @@ impl WindowGrantor {
         let Arrival { kind, volume_id, cost, time, measures_base_time } = arrival;
         let service_time = now - time;
         let delay =
-            self.service_times[kind as usize].record_reply(service_time, measures_base_time);
+            self.service_times[kind as usize].record_reply(service_time, cost, measures_base_time);
         self.interval.weighted_delay += delay.as_micros() * cost as u128;
         self.interval.total_cost += cost;
+        self.interval.peak_running_cost = self.interval.peak_running_cost.max(self.running_cost);
+        self.running_cost -= cost;
         if let Some(volume_id) = volume_id {
             let volume = self.volumes.entry(volume_id).or_default();
             volume.interval_cost += cost;
@@ -146,13 +159,20 @@ impl WindowGrantor {
         if now >= *self.interval_start_time.get_or_insert(now) + INTERVAL {
             self.end_interval(now);
         }
-        Feedback { window_bytes: self.get_window_bytes(), service_time }
+        self.speed.record_reply(kind, cost, self.window.bytes() < INITIAL_WINDOW_BYTES, now);
+        let (window_bytes, is_degraded) = (self.get_window_bytes(), self.speed.is_degraded());
+        Feedback { window_bytes, service_time, is_degraded }
     }
 
     fn end_interval(&mut self, now: Instant) {
         self.interval_start_time = Some(now);
-        let Interval { weighted_delay, total_cost, light_count, delayed_light_count } =
-            mem::take(&mut self.interval);
+        let Interval {
+            weighted_delay,
+            total_cost,
+            peak_running_cost,
+            light_count,
+            delayed_light_count,
+        } = mem::take(&mut self.interval);
         let (mut max_interval_cost, mut max_recent_cost) = (0, 0);
         self.volumes.retain(|_, volume| {
             max_interval_cost = max_interval_cost.max(volume.interval_cost);
@@ -164,28 +184,38 @@ impl WindowGrantor {
         self.last_delay =
             Duration::from_micros((weighted_delay / total_cost.max(1) as u128) as u64);
 
-        // These steps balance when one interval in twenty delays the light volumes.
+        // These steps balance when one interval in twenty-five delays the light volumes.
         let shared_window_bytes = if delayed_light_count * 16 > light_count {
-            self.get_window_bytes() * 3 / 4
+            self.get_window_bytes() * 2 / 3
         } else {
             self.shared_window_bytes + self.shared_window_bytes / 64
         };
         self.shared_window_bytes =
             shared_window_bytes.clamp(MIN_SHARED_WINDOW_BYTES, MAX_WINDOW_BYTES);
         let used_bytes = max_interval_cost.min(self.shared_window_bytes);
-        self.window.adjust(self.last_delay, used_bytes, self.window.bytes() / 16);
+        // A step below the window's proportion makes the nodes on one disk converge.
+        let step_bytes = (self.window.bytes() * STEP_SCALE_BYTES).isqrt();
+        let max_delay =
+            if peak_running_cost < MIN_RUNNING_BYTES { TARGET_DELAY } else { Duration::MAX };
+        self.window.adjust(self.last_delay.min(max_delay), used_bytes, step_bytes);
     }
 }
 
 impl ServiceTime {
     /// Returns the part of `service_time` that the request spent in a queue.
-    fn record_reply(&mut self, service_time: Duration, measures_base_time: bool) -> Duration {
+    fn record_reply(
+        &mut self,
+        service_time: Duration,
+        cost: usize,
+        measures_base_time: bool,
+    ) -> Duration {
         self.running_count -= 1;
         if measures_base_time {
             // It rises slowly, because other users of the disk also delay an idle node.
             let sample = service_time.min(MAX_BASE_TIME);
             self.base_time = Some(match self.base_time {
                 Some(time) if sample < time => (time * 3 + sample) / 4,
+                Some(time) if cost > MAX_SMALL_COST_BYTES => time,
                 Some(time) => {
                     let weight = sample.div_duration_f64(sample + BASE_TIME_PERIOD).max(1.0 / 64.0);
                     time + (sample - time).mul_f64(weight)

@@ -9,6 +9,7 @@ mod feedback;
 mod grantor;
 mod path;
 mod scheduler;
+mod speed;
 mod volume_queue;
 mod window;
 

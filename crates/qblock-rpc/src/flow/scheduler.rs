@@ -8,24 +8,33 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use qblock_protocol::message::demand::Demand;
-use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
+use qblock_protocol::message::demand::{Demand, MAX_SMALL_COST_BYTES, MIN_PART_BYTES};
+use qblock_protocol::timeouts::{SILENT_MEMBER_TIMEOUT, TARGET_REPLICA_LAG};
 use qblock_protocol::{QUORUM_SIZE, REPLICA_COUNT, VolumeId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Feedback;
 use super::path::{PathSample, PathWindow};
-use super::volume_queue::{LagTicket, QueuedRequest, VolumeQueue};
+use super::volume_queue::{
+    LagTicket, MAX_LAG_SHARE_BYTES, MIN_LAG_SHARE_BYTES, QueuedRequest, VolumeQueue,
+};
 use super::window::INITIAL_WINDOW_BYTES;
 
 /// Cost that volumes with hardly anything in flight may send beyond the windows, all together.
 const UNSCHEDULED_BYTES: usize = 128 << 10;
+/// Cost of the third copies that all volumes together may queue without waiting.
+const MAX_SHARED_LAG_BYTES: usize = 8 << 20;
+/// Third copies get one turn in this many, so that they cannot starve.
+const COPY_TURN_PERIOD: u64 = 8;
 /// Cost of the third copies that are kept for a node that has stalled.
 const MAX_LAG_BYTES: usize = 64 << 20;
 /// A node has stalled once it is silent for this multiple of its latency, and for the minimum.
 const STALL_LATENCY_FACTOR: u32 = 4;
 const MIN_STALL_TIME: Duration = Duration::from_millis(25);
+/// A request delays the next by this time for each multiple of the window beyond two that it costs.
+const PACING_PERIOD: Duration = Duration::from_millis(10);
+const MAX_PACING_DELAY: Duration = Duration::from_millis(250);
 /// Time constant of the mean latency.
 const LATENCY_PERIOD: Duration = Duration::from_millis(500);
 /// A reply with this latency shows that the node is working through a long queue.
@@ -43,6 +52,8 @@ pub(crate) enum SchedulerAction<T> {
         call_id: u64,
     },
     ReleaseWrite(LagTicket),
+    /// Call [`Scheduler::handle_timer`] at this time.
+    StartTimer(Instant),
 }
 
 /// The state of one connection's flow control.
@@ -57,8 +68,12 @@ pub struct FlowStatus {
     pub lag_cost: usize,
     /// Time from transmission to reply, averaged over time and not over requests.
     pub latency: Duration,
+    /// Whether the node reports that it is saturated at a small part of its earlier speed.
+    pub is_degraded: bool,
     /// The start of the period in which the node has owed a reply and sent none.
     pub silence_start_time: Option<Instant>,
+    /// Time from which the caller should ask whether the node's disk works.
+    pub probe_time: Option<Instant>,
     /// Time from which the node counts as stalled unless it replies. `None` if it owes no reply.
     pub stall_time: Option<Instant>,
 }
@@ -85,12 +100,21 @@ pub(crate) struct Scheduler<T> {
     pub totals: FlowTotals,
     /// Has an entry for each volume with a request that is queued or in flight.
     volumes: FxHashMap<VolumeId, Volume<T>>,
-    /// The volumes that wait only for the connection's window, by their finish tag.
-    ready_volumes: BTreeSet<(u64, VolumeId)>,
+    /// The volumes that wait only for the connection's window.
+    ready_volumes: BTreeSet<ReadyKey>,
+    sent_count: u64,
+    /// Shared by the volumes. It falls while third copies wait longer than `TARGET_REPLICA_LAG`.
+    lag_limit: usize,
     virtual_time: u64,
     sent_requests: FxHashMap<u64, SentRequest>,
     granted_bytes: usize,
+    /// Caps the windows and the unscheduled cost.
+    pub max_window_bytes: usize,
     path: PathWindow,
+    is_degraded: bool,
+    /// Volumes with a backlog send nothing before this time.
+    pacing_time: Instant,
+    is_timer_running: bool,
     /// Set while nothing may be sent, to the start of that period.
     suspension_time: Option<Instant>,
     scheduled_cost: usize,
@@ -101,6 +125,8 @@ pub(crate) struct Scheduler<T> {
     progress: [Progress; 2],
     latency: Duration,
     last_reply_time: Instant,
+    /// The latest time at which the node's disk was known to work.
+    pub disk_progress_time: Instant,
     last_queued_reply_time: Option<Instant>,
     last_ticket_id: u64,
     actions: VecDeque<SchedulerAction<T>>,
@@ -110,7 +136,19 @@ struct Volume<T> {
     queue: VolumeQueue<T>,
     in_flight_cost: usize,
     /// Set while the volume is in `ready_volumes`.
-    finish_tag: Option<u64>,
+    ready_key: Option<ReadyKey>,
+    sent_count: u64,
+    /// Set until a request has waited in the queue.
+    is_new: bool,
+}
+
+/// The order in which volumes are served.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct ReadyKey {
+    /// Set if the volume has only third copies, and no write waits for them.
+    is_deferred: bool,
+    finish_tag: u64,
+    volume_id: VolumeId,
 }
 
 struct SentRequest {
@@ -130,7 +168,13 @@ struct Progress {
 
 impl<T> Default for Volume<T> {
     fn default() -> Self {
-        Self { queue: VolumeQueue::default(), in_flight_cost: 0, finish_tag: None }
+        Self {
+            queue: VolumeQueue::default(),
+            in_flight_cost: 0,
+            ready_key: None,
+            sent_count: 0,
+            is_new: true,
+        }
     }
 }
 
@@ -140,10 +184,16 @@ impl<T> Scheduler<T> {
             totals: FlowTotals::default(),
             volumes: FxHashMap::default(),
             ready_volumes: BTreeSet::new(),
+            sent_count: 0,
+            lag_limit: MAX_SHARED_LAG_BYTES,
             virtual_time: 0,
             sent_requests: FxHashMap::default(),
             granted_bytes: INITIAL_WINDOW_BYTES,
+            max_window_bytes: usize::MAX,
             path: PathWindow::new(now),
+            is_degraded: false,
+            pacing_time: now,
+            is_timer_running: false,
             suspension_time: None,
             scheduled_cost: 0,
             unscheduled_cost: 0,
@@ -152,6 +202,7 @@ impl<T> Scheduler<T> {
             progress: [Progress { in_flight_count: 0, time: now }; 2],
             latency: Duration::ZERO,
             last_reply_time: now,
+            disk_progress_time: now,
             last_queued_reply_time: None,
             last_ticket_id: 0,
             actions: VecDeque::new(),
@@ -167,8 +218,7 @@ impl<T> Scheduler<T> {
     }
 
     pub fn get_status(&self) -> FlowStatus {
-        let stall_duration =
-            (self.latency * STALL_LATENCY_FACTOR).clamp(MIN_STALL_TIME, SILENT_MEMBER_TIMEOUT);
+        let stall_duration = (self.latency * STALL_LATENCY_FACTOR).max(MIN_STALL_TIME);
         FlowStatus {
             granted_bytes: self.granted_bytes,
             path_window_bytes: self.path.bytes(),
@@ -176,8 +226,10 @@ impl<T> Scheduler<T> {
             queued_cost: self.queued_cost,
             lag_cost: self.lag_cost,
             latency: self.latency,
+            is_degraded: self.is_degraded,
             silence_start_time: self.get_silence_start(),
-            stall_time: self.get_silence_start().map(|time| time + stall_duration),
+            probe_time: self.get_stall_start().map(|time| time + stall_duration / 2),
+            stall_time: self.get_stall_start().map(|time| time + stall_duration),
         }
     }
 
@@ -197,8 +249,11 @@ impl<T> Scheduler<T> {
         let (volume_id, cost) = (demand.volume_id, demand.compute_cost());
         let has_connection_window = self.ready_volumes.is_empty() && self.has_window(1);
         let volume = self.volumes.entry(volume_id).or_default();
-        let is_scheduled = has_connection_window && volume.in_flight_cost < self.granted_bytes;
-        let is_light = volume.in_flight_cost.max(self.unscheduled_cost) + cost <= UNSCHEDULED_BYTES;
+        let is_scheduled = has_connection_window
+            && volume.in_flight_cost < self.granted_bytes
+            && (volume.is_new || now >= self.pacing_time);
+        let is_light = volume.in_flight_cost.max(self.unscheduled_cost) + cost
+            <= UNSCHEDULED_BYTES.min(self.max_window_bytes);
         if volume.queue.is_empty() && self.suspension_time.is_none() && (is_scheduled || is_light) {
             volume.in_flight_cost += cost;
             self.record_transmission(call_id, &demand, is_scheduled, now);
@@ -209,6 +264,19 @@ impl<T> Scheduler<T> {
         self.update_volume(volume_id);
         self.send_queued_requests(now);
         None
+    }
+
+    /// Returns the payload beyond which the volume should split a write into several requests.
+    ///
+    /// A volume without a queue on a slow node sends whole stripes, because each further round trip
+    /// would take as long as the first.
+    pub fn get_part_bytes(&self, volume_id: VolumeId) -> usize {
+        let has_queue = self.volumes.get(&volume_id).is_some_and(|volume| !volume.queue.is_empty());
+        match self.granted_bytes {
+            _ if !has_queue && self.latency >= MIN_STALL_TIME => usize::MAX,
+            ..INITIAL_WINDOW_BYTES => MIN_PART_BYTES,
+            granted_bytes => granted_bytes,
+        }
     }
 
     pub fn is_in_flight(&self, call_id: u64) -> bool {
@@ -227,8 +295,8 @@ impl<T> Scheduler<T> {
         if latency >= QUEUED_REPLY_LATENCY {
             self.last_queued_reply_time = Some(now);
         }
-        if let Some(Feedback { window_bytes, service_time }) = feedback {
-            self.granted_bytes = window_bytes.max(1);
+        if let Some(Feedback { window_bytes, service_time, is_degraded }) = feedback {
+            (self.granted_bytes, self.is_degraded) = (window_bytes.max(1), is_degraded);
             let sample = PathSample {
                 send_time: request.send_time,
                 service_time,
@@ -237,7 +305,15 @@ impl<T> Scheduler<T> {
             };
             self.path.record_reply(sample, now);
         }
+        if self.lag_cost > 0 {
+            self.remove_requests(request.volume_id, |queue| queue.remove_expired_copy(now));
+        }
         self.release_windows(&request);
+        self.send_queued_requests(now);
+    }
+
+    pub fn handle_timer(&mut self, now: Instant) {
+        self.is_timer_running = false;
         self.send_queued_requests(now);
     }
 
@@ -301,7 +377,12 @@ impl<T> Scheduler<T> {
         }
         self.last_ticket_id += 1;
         let ticket = LagTicket(self.last_ticket_id);
-        self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket).then_some(ticket)
+        let share_bytes =
+            (self.lag_limit / self.volumes.len()).clamp(MIN_LAG_SHARE_BYTES, MAX_LAG_SHARE_BYTES);
+        let must_wait =
+            self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket, share_bytes);
+        self.update_volume(volume_id);
+        must_wait.then_some(ticket)
     }
 
     /// If the node has stalled, releases the volume's waiting writes, skips the third copies beyond
@@ -312,7 +393,7 @@ impl<T> Scheduler<T> {
         }
         let expiry_time = now.checked_sub(SILENT_MEMBER_TIMEOUT);
         let mut excess_cost = self.lag_cost.saturating_sub(MAX_LAG_BYTES);
-        let expiry_time = expiry_time.filter(|&time| self.get_silence_start() <= Some(time));
+        let expiry_time = expiry_time.filter(|&time| self.get_stall_start() <= Some(time));
         self.remove_requests(volume_id, |queue| {
             queue.raise_lag_limit();
             let request =
@@ -348,25 +429,54 @@ impl<T> Scheduler<T> {
         self.update_volume(volume_id);
     }
 
+    fn get_stall_start(&self) -> Option<Instant> {
+        self.get_silence_start().map(|time| time.max(self.disk_progress_time))
+    }
+
     fn get_silence_start(&self) -> Option<Instant> {
         let awaited = self.progress.iter().filter(|progress| progress.in_flight_count > 0);
         self.suspension_time.or_else(|| awaited.map(|progress| progress.time).min())
     }
 
-    /// A grant below the cost of one request limits the connection, which always has room for one.
+    /// A grant below half the cost of a request limits the connection, which always has room for one.
     fn has_window(&self, new_volume_count: usize) -> bool {
         let granted_bytes =
-            self.granted_bytes.saturating_mul(self.volumes.len() + new_volume_count);
-        self.suspension_time.is_none() && self.scheduled_cost < self.path.bytes().min(granted_bytes)
+            self.granted_bytes.saturating_mul(2 * (self.volumes.len() + new_volume_count));
+        self.suspension_time.is_none()
+            && self.scheduled_cost < self.path.bytes().min(granted_bytes).min(self.max_window_bytes)
     }
 
     fn send_queued_requests(&mut self, now: Instant) {
         while !self.ready_volumes.is_empty() && self.has_window(0) {
-            let (finish_tag, volume_id) = self.ready_volumes.pop_first().expect("it is not empty");
-            self.virtual_time = finish_tag;
+            let prefers_copy = self.sent_count % COPY_TURN_PERIOD == COPY_TURN_PERIOD - 1;
+            let first_copy = ReadyKey { is_deferred: true, ..ReadyKey::default() };
+            let key = *(self.ready_volumes.range(first_copy..).next().filter(|_| prefers_copy))
+                .or(self.ready_volumes.first())
+                .expect("it is not empty");
+            let volume_id = key.volume_id;
             let volume = self.volumes.get_mut(&volume_id).expect("a ready volume has an entry");
-            volume.finish_tag = None;
-            let request = volume.queue.pop_request(now).expect("a ready volume has a request");
+            if now < self.pacing_time && (key.is_deferred || !volume.is_new) {
+                if !mem::replace(&mut self.is_timer_running, true) {
+                    self.actions.push_back(SchedulerAction::StartTimer(self.pacing_time));
+                }
+                return;
+            }
+            self.ready_volumes.remove(&key);
+            self.virtual_time = self.virtual_time.max(key.finish_tag);
+            self.sent_count += 1;
+            (volume.ready_key, volume.is_new) = (None, false);
+            // Within the volume the turn is its own, so that it cannot always miss the connection's.
+            volume.sent_count += 1;
+            let prefers_oldest = volume.sent_count.is_multiple_of(COPY_TURN_PERIOD);
+            let request = volume.queue.pop_request(prefers_oldest).expect("it has a request");
+            if let Some(quorum_time) = request.quorum_time {
+                let step = request.demand.compute_cost();
+                self.lag_limit = if now > quorum_time + TARGET_REPLICA_LAG {
+                    self.lag_limit.saturating_sub(step / 2)
+                } else {
+                    (self.lag_limit + step).min(MAX_SHARED_LAG_BYTES)
+                };
+            }
             volume.in_flight_cost += request.demand.compute_cost();
             self.record_removal(&request);
             self.record_transmission(request.call_id, &request.demand, true, now);
@@ -385,20 +495,22 @@ impl<T> Scheduler<T> {
         while let Some(ticket) = volume.queue.pop_released_write() {
             self.actions.push_back(SchedulerAction::ReleaseWrite(ticket));
         }
-        match (volume.queue.get_first_cost(), volume.finish_tag) {
-            (Some(cost), None) if volume.in_flight_cost < self.granted_bytes => {
-                let finish_tag = *volume.finish_tag.insert(self.virtual_time + cost as u64);
-                self.ready_volumes.insert((finish_tag, volume_id));
-            }
-            (Some(_), _) => {}
-            (None, _) => {
-                if let Some(finish_tag) = volume.finish_tag.take() {
-                    self.ready_volumes.remove(&(finish_tag, volume_id));
-                }
-                if volume.in_flight_cost == 0 {
-                    self.volumes.remove(&volume_id);
-                }
-            }
+        let previous_key = volume.ready_key;
+        let cost = volume.queue.get_first_cost();
+        let has_window = previous_key.is_some() || volume.in_flight_cost < self.granted_bytes;
+        volume.ready_key = cost.filter(|_| has_window).map(|cost| {
+            // A volume that was idle has not used its share, so even a large request goes early.
+            let cost = if volume.is_new { cost.min(MAX_SMALL_COST_BYTES) } else { cost };
+            let finish_tag =
+                previous_key.map_or(self.virtual_time + cost as u64, |key| key.finish_tag);
+            ReadyKey { is_deferred: !volume.queue.is_awaited(), finish_tag, volume_id }
+        });
+        if volume.ready_key != previous_key {
+            previous_key.inspect(|key| _ = self.ready_volumes.remove(key));
+            self.ready_volumes.extend(volume.ready_key);
+        }
+        if cost.is_none() && volume.in_flight_cost == 0 {
+            self.volumes.remove(&volume_id);
         }
     }
 
@@ -418,6 +530,12 @@ impl<T> Scheduler<T> {
         let (volume_id, cost, is_write) =
             (demand.volume_id, demand.compute_cost(), demand.is_write());
         *self.get_in_flight_cost(is_scheduled) += cost;
+        // One request from each of many connections would otherwise form a long queue on the node.
+        let granted_bytes = self.granted_bytes.saturating_mul(self.volumes.len());
+        if is_scheduled && granted_bytes < cost / 2 {
+            let delay = PACING_PERIOD.mul_f64(cost as f64 / granted_bytes as f64 - 2.0);
+            self.pacing_time = send_time + delay.min(MAX_PACING_DELAY);
+        }
         let progress = &mut self.progress[usize::from(is_write)];
         if progress.in_flight_count == 0 {
             progress.time = send_time;

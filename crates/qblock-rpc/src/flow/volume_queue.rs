@@ -7,13 +7,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use qblock_protocol::message::demand::Demand;
-use qblock_protocol::timeouts::TARGET_REPLICA_LAG;
+use qblock_protocol::timeouts::MAX_REPLICA_LAG;
 use tokio::time::Instant;
 
-/// Cost of the third copies that a volume may queue without waiting, while they are sent in time.
-const LAG_LIMIT_BYTES: usize = 2 << 20;
-/// One request in this many is the oldest one, so that third copies cannot starve.
-const OLDEST_REQUEST_PERIOD: u8 = 4;
+/// Bounds on the cost of the third copies that a volume may queue without waiting.
+pub(super) const MIN_LAG_SHARE_BYTES: usize = 128 << 10;
+pub(super) const MAX_LAG_SHARE_BYTES: usize = 2 << 20;
 
 pub(super) struct QueuedRequest<T> {
     pub call_id: u64,
@@ -34,11 +33,11 @@ pub(super) struct VolumeQueue<T> {
     requests: VecDeque<QueuedRequest<T>>,
     /// Number of `requests` that are not third copies.
     required_count: usize,
-    turn_index: u8,
     /// Cost of the third copies in `requests`, and of all that have left it.
     lag_cost: usize,
     removed_lag_cost: usize,
-    lag_limit: usize,
+    /// The lag that a stall of the node has left, and that delays no write.
+    stall_cost: usize,
     /// Each waiting write, with the value of `removed_lag_cost` that ends its wait.
     waiting_writes: VecDeque<(LagTicket, usize)>,
 }
@@ -48,10 +47,9 @@ impl<T> Default for VolumeQueue<T> {
         Self {
             requests: VecDeque::new(),
             required_count: 0,
-            turn_index: 0,
             lag_cost: 0,
             removed_lag_cost: 0,
-            lag_limit: LAG_LIMIT_BYTES,
+            stall_cost: 0,
             waiting_writes: VecDeque::new(),
         }
     }
@@ -78,21 +76,17 @@ impl<T> VolumeQueue<T> {
         self.required_count += 1;
     }
 
+    /// Returns whether a quorum or an acknowledgement waits for this queue.
+    pub fn is_awaited(&self) -> bool {
+        self.required_count > 0 || !self.waiting_writes.is_empty()
+    }
+
     /// Removes the request that is sent next.
-    pub fn pop_request(&mut self, now: Instant) -> Option<QueuedRequest<T>> {
-        self.turn_index = (self.turn_index + 1) % OLDEST_REQUEST_PERIOD;
-        let index = if self.turn_index == 0 { 0 } else { self.find_required_index() };
+    pub fn pop_request(&mut self, prefers_oldest: bool) -> Option<QueuedRequest<T>> {
+        let index = if prefers_oldest { 0 } else { self.find_required_index() };
         let request = self.remove_request(index)?;
-        if let Some(quorum_time) = request.quorum_time {
-            // Above its target the queue takes one byte for every two that it sends.
-            let step = request.demand.compute_cost() / 2;
-            let is_late = now > quorum_time + TARGET_REPLICA_LAG;
-            self.lag_limit = if is_late || self.lag_limit > LAG_LIMIT_BYTES {
-                self.lag_limit.saturating_sub(step)
-            } else {
-                (self.lag_limit + step).min(LAG_LIMIT_BYTES)
-            };
-        }
+        // After a stall the queue takes one byte for every two that it sends.
+        self.stall_cost = self.stall_cost.saturating_sub(request.demand.compute_cost() / 2);
         Some(request)
     }
 
@@ -128,6 +122,15 @@ impl<T> VolumeQueue<T> {
         (self.requests[index].quorum_time <= Some(time)).then(|| self.remove_request(index))?
     }
 
+    /// Removes a third copy that a stall has kept here for `MAX_REPLICA_LAG`.
+    pub fn remove_expired_copy(&mut self, now: Instant) -> Option<QueuedRequest<T>> {
+        let time =
+            now.checked_sub(MAX_REPLICA_LAG).filter(|_| self.stall_cost > MAX_LAG_SHARE_BYTES)?;
+        let request = self.remove_copy_before(time)?;
+        self.stall_cost = self.stall_cost.saturating_sub(request.demand.compute_cost());
+        Some(request)
+    }
+
     fn remove_request(&mut self, index: usize) -> Option<QueuedRequest<T>> {
         let request = self.requests.remove(index)?;
         if request.quorum_time.is_some() {
@@ -160,10 +163,10 @@ impl<T> VolumeQueue<T> {
         cost
     }
 
-    /// Makes `ticket` wait until the present excess of third copies has left the queue. Returns
-    /// `false` if there is none.
-    pub fn add_waiting_write(&mut self, ticket: LagTicket) -> bool {
-        let excess_cost = self.lag_cost.saturating_sub(self.lag_limit);
+    /// Makes `ticket` wait until the third copies beyond `share_bytes` have left the queue. Returns
+    /// `false` if there are none.
+    pub fn add_waiting_write(&mut self, ticket: LagTicket, share_bytes: usize) -> bool {
+        let excess_cost = self.lag_cost.saturating_sub(share_bytes.max(self.stall_cost));
         if excess_cost > 0 {
             self.waiting_writes.push_back((ticket, self.removed_lag_cost + excess_cost));
         }
@@ -172,7 +175,7 @@ impl<T> VolumeQueue<T> {
 
     /// Accepts the present lag, so that the volume does not stall when a paused node resumes.
     pub fn raise_lag_limit(&mut self) {
-        self.lag_limit = self.lag_limit.max(self.lag_cost);
+        self.stall_cost = self.stall_cost.max(self.lag_cost + MAX_LAG_SHARE_BYTES);
         self.waiting_writes.iter_mut().for_each(|(_, end_cost)| *end_cost = 0);
     }
 

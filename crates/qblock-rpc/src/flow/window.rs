@@ -7,6 +7,7 @@ pub(super) const INITIAL_WINDOW_BYTES: usize = 1 << 20;
 pub(super) const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Queueing delay that keeps a disk or a link busy. See `journal/flow-control.md`.
 pub(super) const TARGET_DELAY: Duration = Duration::from_millis(8);
+const MIN_FACTOR: f64 = 0.125;
 
 pub(super) struct AdaptiveWindow {
     bytes: usize,
@@ -29,7 +30,7 @@ impl AdaptiveWindow {
         let bytes = self.bytes;
         let new_bytes = if delay > TARGET_DELAY {
             // Half of the correction, because the next interval still contains the old queue.
-            let factor = (1.0 + TARGET_DELAY.div_duration_f64(delay)) / 2.0;
+            let factor = TARGET_DELAY.div_duration_f64(delay).sqrt().max(MIN_FACTOR);
             (bytes as f64 * factor) as usize
         } else if used_bytes < bytes && bytes >= INITIAL_WINDOW_BYTES {
             // No measurement supports an unused window, and a burst would fill it at once.

@@ -208,6 +208,7 @@ impl Cluster {
                 .map(|name| format_address(name))
                 .collect(),
             rack: Some(host.rack.clone()),
+            max_window_bytes: self.options.max_window_bytes,
             ..ClusterConfig::default()
         }
     }

@@ -36,7 +36,6 @@ use crate::runtime::run_on_virtual_clock;
 use crate::{Failure, SimulatedNetwork, wait_until};
 
 const ADMIN_NAME: &str = "admin-0";
-const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The result of a run without a violation.
@@ -167,7 +166,7 @@ impl Cluster {
 
     async fn check_periodically(&self) {
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(self.options.check_interval).await;
             self.copies.borrow_mut().check_cluster(self);
             check_rows(self);
             check_slots(self);

@@ -22,6 +22,10 @@ pub struct ClusterOptions {
     pub silence_timeout: Duration,
     /// Time for which a gateway retries a request.
     pub request_timeout: Duration,
+    /// Caps the cost in flight on each connection, so that few requests form a queue.
+    pub max_window_bytes: usize,
+    /// Time between two checks of all copies, which dominate a run with much data.
+    pub check_interval: Duration,
     pub client_config: ClientConfig,
     /// Adjusts a node's configuration at each start.
     pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
@@ -42,6 +46,8 @@ impl Default for ClusterOptions {
             controller_count: 3,
             silence_timeout: Duration::from_secs(3),
             request_timeout: Duration::from_secs(60),
+            max_window_bytes: usize::MAX,
+            check_interval: Duration::from_millis(100),
             client_config: ClientConfig::default(),
             configure_node: |_, _| {},
             are_witnesses_reachable: true,

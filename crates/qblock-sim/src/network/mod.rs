@@ -1,5 +1,6 @@
 //! A network that delays, reorders, duplicates, loses and holds messages.
 
+mod bandwidth;
 mod endpoint;
 mod message;
 
@@ -19,6 +20,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::bandwidth::{LinkDirection, Links};
 use self::endpoint::Binding;
 pub(crate) use self::endpoint::Endpoint;
 pub use self::message::Message;
@@ -84,6 +86,7 @@ struct Direction {
 pub struct SimulatedNetwork {
     rng: RefCell<SmallRng>,
     conditions: RefCell<NetworkConditions>,
+    links: RefCell<Links>,
     bindings: RefCell<BTreeMap<String, Binding>>,
     rules: RefCell<BTreeMap<RuleId, (RuleAction, Predicate)>>,
     observers: RefCell<Vec<Observer>>,
@@ -100,6 +103,7 @@ impl SimulatedNetwork {
         let network = Rc::new(Self {
             rng: RefCell::new(SmallRng::seed_from_u64(seed)),
             conditions: RefCell::default(),
+            links: RefCell::default(),
             bindings: RefCell::default(),
             rules: RefCell::default(),
             observers: RefCell::default(),
@@ -115,6 +119,11 @@ impl SimulatedNetwork {
 
     pub fn set_conditions(&self, conditions: NetworkConditions) {
         self.conditions.replace(conditions);
+    }
+
+    /// Limits what the process `name` sends, and what it receives. `None` removes the limit.
+    pub fn set_bandwidth(&self, name: &str, bytes_per_second: Option<u64>) {
+        self.links.borrow_mut().set_bandwidth(name, bytes_per_second);
     }
 
     /// Applies `action` to each later message for which `matches` is true. The oldest rule wins.
@@ -144,9 +153,10 @@ impl SimulatedNetwork {
         self.held_packets.take().into_iter().for_each(|packet| self.route_packet(packet));
     }
 
-    /// Removes all rules and random faults.
+    /// Removes all rules, bandwidth limits and random faults.
     pub fn remove_faults(&self) {
         self.set_conditions(NetworkConditions::default());
+        self.links.take();
         self.rules.take().into_keys().for_each(|rule_id| self.remove_rule(rule_id));
     }
 
@@ -225,9 +235,18 @@ impl SimulatedNetwork {
         }
     }
 
+    fn compute_arrival_time(&self, Message { sender, receiver, frame, .. }: &Message) -> Instant {
+        let length_bytes = frame.as_ref().map_or(0, |frame| frame.body.len());
+        let links = &mut *self.links.borrow_mut();
+        let time = links.transmit_bytes(sender, LinkDirection::Send, length_bytes, Instant::now());
+        let time = time + self.draw_latency();
+        links.transmit_bytes(receiver, LinkDirection::Receive, length_bytes, time)
+    }
+
     fn apply_conditions(&self, packet: Packet) {
-        let mut time =
-            (Instant::now() + self.draw_latency()).max(packet.direction.last_delivery_time.get());
+        let mut time = self
+            .compute_arrival_time(&packet.message)
+            .max(packet.direction.last_delivery_time.get());
         packet.direction.last_delivery_time.set(time);
         if packet.message.frame.is_some() {
             let (conditions, rng) = (self.conditions.borrow(), &mut *self.rng.borrow_mut());

@@ -74,6 +74,7 @@ impl Schedule {
                 false => pick_item(rng, &[200, 200, 2_000, 8_000]),
             }),
             client_config: generate_client_config(rng),
+            max_window_bytes: pick_item(rng, &[1, 100 << 10, usize::MAX, usize::MAX]),
             configure_node,
             are_witnesses_reachable: is_always_available,
             ..ClusterOptions::default()

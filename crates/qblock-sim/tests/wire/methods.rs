@@ -52,7 +52,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
-    lag: RequestSkips;
+    lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,

@@ -72,7 +72,7 @@ pub struct NodeReport {
     pub repair_backlog_count: u64,
     /// Time that they take at the node's recent rate; `None` if it has repaired nothing lately.
     pub repair_debt_seconds: Option<u64>,
-    /// The backlog up to which gateways may skip this node's third copies while it is slow.
+    /// What the node can repair in 30 s. Skipping its third copies keeps the backlog below that.
     pub repair_debt_limit_count: u64,
     /// Set while gateways find the node much slower than its partners, to the time since they did.
     pub slow_seconds: Option<u64>,

@@ -1,0 +1,7 @@
+//! Flow control on nodes with limited disks and links.
+
+mod comparison;
+mod hazards;
+mod limits;
+mod load;
+mod overload;
