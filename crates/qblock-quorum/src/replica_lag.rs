@@ -94,7 +94,8 @@ impl Cluster {
     /// Call it between the quorum of a write and its acknowledgement, for the member of `group`
     /// that has not replied. Returns when the volume's lag on that member is within its limit.
     ///
-    /// `marks` are those of the write's blocks in one stripe, in order. The member's call may then fail with `RpcError::Skipped`.
+    /// `marks` are those of the write's blocks in one stripe, in order. The member's call may then
+    /// fail with `RpcError::Skipped`.
     pub async fn limit_replica_lag(
         self: &Rc<Self>,
         connection: &NodeConnection,

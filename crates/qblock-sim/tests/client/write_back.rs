@@ -153,6 +153,29 @@ fn reads_blocks_of_several_failed_clients_that_full_member_missed() {
 }
 
 #[test]
+fn reads_blocks_whose_third_copies_were_skipped_on_full_member() {
+    run_with_full_member(async |cluster, _, _| {
+        create_volume(cluster, "writer", false).await;
+        let client = cluster.connect_client("rack-1", create_config("writer"));
+        let volume = client.open_volume("writer").await.unwrap();
+        let node_id = cluster.borrow_state().find_node("node-3").unwrap().node_id;
+        let connection = client.cluster().connect_node(node_id).unwrap();
+        sleep(Duration::from_millis(100)).await;
+        connection.rpc().set_suspended(true);
+        let blocks =
+            iter_offsets(cluster, &volume, "node-3").take(24).map(|offset| (&volume, offset));
+        let acknowledged_blocks = write_without_marks(cluster, "writer", blocks.collect()).await;
+
+        connection.rpc().skip_third_copies(volume.volume_id(), &(0..u32::MAX));
+        kill_node_and_controllers(cluster, FAILING_NODE);
+
+        assert_eq!(acknowledged_blocks.len(), 24);
+        assert!(client.get_counters().skipped_message_count >= 24);
+        assert_readable(cluster, acknowledged_blocks).await;
+    });
+}
+
+#[test]
 fn reads_blocks_missed_by_member_that_repair_fills_after_its_return() {
     let options = create_options(&[400, 400, 100]);
     run_scenario(options, create_config("writer"), async |cluster, _, volume| {
