@@ -7,11 +7,11 @@ use tokio::time::Instant;
 
 use super::window::AdaptiveWindow;
 
-const MIN_WINDOW_BYTES: usize = 128 << 10;
+const MIN_WINDOW_BYTES: usize = 256 << 10;
 /// Growth in one interval for each volume, which makes connections share a link by their volumes.
-const STEP_BYTES: usize = 16 << 10;
+const STEP_BYTES: usize = 32 << 10;
 /// An interval also lasts at least one round trip.
-const MIN_INTERVAL: Duration = Duration::from_millis(20);
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct PathWindow {
     window: AdaptiveWindow,
@@ -22,14 +22,14 @@ pub(super) struct PathWindow {
 
 struct Interval {
     start_time: Instant,
-    total_time: Duration,
-    reply_count: u32,
+    /// Jitter delays some replies, and only a standing queue delays all.
+    min_time: Duration,
     peak_cost: usize,
 }
 
 impl Interval {
     fn new(start_time: Instant) -> Self {
-        Self { start_time, total_time: Duration::ZERO, reply_count: 0, peak_cost: 0 }
+        Self { start_time, min_time: Duration::MAX, peak_cost: 0 }
     }
 }
 
@@ -55,11 +55,10 @@ impl PathWindow {
         let transit_time = (now - sample.send_time).saturating_sub(sample.service_time);
         self.base_time = self.base_time.min(transit_time);
         let interval = &mut self.interval;
-        interval.total_time += transit_time;
-        interval.reply_count += 1;
+        interval.min_time = interval.min_time.min(transit_time);
         interval.peak_cost = interval.peak_cost.max(sample.in_flight_cost);
         if sample.send_time >= interval.start_time && now >= interval.start_time + MIN_INTERVAL {
-            let delay = (interval.total_time / interval.reply_count).saturating_sub(self.base_time);
+            let delay = interval.min_time - self.base_time;
             self.window.adjust(delay, interval.peak_cost, STEP_BYTES * sample.volume_count);
             *interval = Interval::new(now);
         }

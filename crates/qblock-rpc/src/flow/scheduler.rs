@@ -25,6 +25,8 @@ use super::window::INITIAL_WINDOW_BYTES;
 const UNSCHEDULED_BYTES: usize = 128 << 10;
 /// Cost of the third copies that all volumes together may queue without waiting.
 const MAX_SHARED_LAG_BYTES: usize = 8 << 20;
+const OVERDUE_TIME: Duration = Duration::from_millis(500);
+const MAX_COMPARED_VOLUMES: usize = 64;
 /// Third copies get one turn in this many, so that they cannot starve.
 const COPY_TURN_PERIOD: u64 = 8;
 /// Cost of the third copies that are kept for a node that has stalled.
@@ -380,7 +382,7 @@ impl<T> Scheduler<T> {
         let share_bytes =
             (self.lag_limit / self.volumes.len()).clamp(MIN_LAG_SHARE_BYTES, MAX_LAG_SHARE_BYTES);
         let must_wait =
-            self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket, share_bytes);
+            self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket, share_bytes, now);
         self.update_volume(volume_id);
         must_wait.then_some(ticket)
     }
@@ -448,11 +450,7 @@ impl<T> Scheduler<T> {
 
     fn send_queued_requests(&mut self, now: Instant) {
         while !self.ready_volumes.is_empty() && self.has_window(0) {
-            let prefers_copy = self.sent_count % COPY_TURN_PERIOD == COPY_TURN_PERIOD - 1;
-            let first_copy = ReadyKey { is_deferred: true, ..ReadyKey::default() };
-            let key = *(self.ready_volumes.range(first_copy..).next().filter(|_| prefers_copy))
-                .or(self.ready_volumes.first())
-                .expect("it is not empty");
+            let key = self.select_volume(now);
             let volume_id = key.volume_id;
             let volume = self.volumes.get_mut(&volume_id).expect("a ready volume has an entry");
             if now < self.pacing_time && (key.is_deferred || !volume.is_new) {
@@ -487,6 +485,26 @@ impl<T> Scheduler<T> {
             self.actions.extend(request.follower.map(SchedulerAction::Send));
             self.update_volume(volume_id);
         }
+    }
+
+    /// Returns the ready volume that is served next.
+    fn select_volume(&self, now: Instant) -> ReadyKey {
+        let first = *self.ready_volumes.first().expect("a volume is ready");
+        let first_deferred = ReadyKey { is_deferred: true, ..ReadyKey::default() };
+        let key = match self.sent_count % COPY_TURN_PERIOD {
+            0 => None,
+            turn if turn == COPY_TURN_PERIOD - 1 => {
+                self.ready_volumes.range(first_deferred..).next()
+            }
+            _ if self.latency < MIN_STALL_TIME || self.volumes[&first.volume_id].is_new => None,
+            // On a slow node, equal shares would make a volume wait longer with each request that
+            // it adds. Volumes that have waited for long are therefore served in order.
+            _ => (self.ready_volumes.range(..first_deferred).take(MAX_COMPARED_VOLUMES))
+                .filter_map(|key| Some((self.volumes[&key.volume_id].queue.get_wait_start()?, key)))
+                .min()
+                .and_then(|(time, key)| (now > time + OVERDUE_TIME).then_some(key)),
+        };
+        key.copied().unwrap_or(first)
     }
 
     /// Releases the volume's writes, and restores the invariants of `volumes` and `ready_volumes`.

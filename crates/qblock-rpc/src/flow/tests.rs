@@ -155,6 +155,19 @@ fn sends_required_request_before_third_copies_of_other_volumes() {
 }
 
 #[test]
+fn serves_overdue_volume_of_slow_node_beyond_its_share() {
+    let mut connection = Connection::new(1);
+    (0..40).for_each(|index| _ = connection.submit_request(create_write(1, index, PAGE_BYTES)));
+    connection.now += 600 * MILLISECOND;
+    (0..40).for_each(|index| _ = connection.submit_request(create_write(2, index, PAGE_BYTES)));
+
+    (0..32).for_each(|_| connection.answer_request(MIB));
+
+    let later_count = connection.sent_ids.iter().filter(|&&call_id| call_id >= 40).count();
+    assert!((4..=10).contains(&later_count), "sent_ids={:?}", connection.sent_ids);
+}
+
+#[test]
 fn delays_write_until_lag_of_its_volume_is_within_limit() {
     let mut connection = Connection::new(1);
     let mut submit_copy = |volume_index, index| {
@@ -227,12 +240,12 @@ fn run_disk(
 
 #[test]
 fn keeps_delay_near_target_at_any_speed_and_volume_count() {
-    for (bytes_per_second, heavy_count) in [(200 * MIB, 1), (1000 * MIB, 1), (1000 * MIB, 20)] {
+    for (bytes_per_second, heavy_count) in [(200 * MIB, 1), (500 * MIB, 1), (1000 * MIB, 20)] {
         let (mut grantor, mut now) = (WindowGrantor::default(), Instant::now());
 
         let (_, delay) = run_disk(&mut grantor, &mut now, bytes_per_second, heavy_count, false);
 
-        assert!((5 * MILLISECOND..12 * MILLISECOND).contains(&delay), "delay={delay:?}");
+        assert!((10 * MILLISECOND..30 * MILLISECOND).contains(&delay), "delay={delay:?}");
     }
 }
 

@@ -38,8 +38,8 @@ pub(super) struct VolumeQueue<T> {
     removed_lag_cost: usize,
     /// The lag that a stall of the node has left, and that delays no write.
     stall_cost: usize,
-    /// Each waiting write, with the value of `removed_lag_cost` that ends its wait.
-    waiting_writes: VecDeque<(LagTicket, usize)>,
+    /// Each waiting write, with its start and the value of `removed_lag_cost` that ends its wait.
+    waiting_writes: VecDeque<(LagTicket, Instant, usize)>,
 }
 
 impl<T> Default for VolumeQueue<T> {
@@ -79,6 +79,13 @@ impl<T> VolumeQueue<T> {
     /// Returns whether a quorum or an acknowledgement waits for this queue.
     pub fn is_awaited(&self) -> bool {
         self.required_count > 0 || !self.waiting_writes.is_empty()
+    }
+
+    /// Returns the time since which a quorum or an acknowledgement has waited for this queue.
+    pub fn get_wait_start(&self) -> Option<Instant> {
+        let required = self.requests.iter().find(|request| request.quorum_time.is_none());
+        let write_time = self.waiting_writes.front().map(|&(_, time, _)| time);
+        required.map(|request| request.submit_time).into_iter().chain(write_time).min()
     }
 
     /// Removes the request that is sent next.
@@ -165,10 +172,15 @@ impl<T> VolumeQueue<T> {
 
     /// Makes `ticket` wait until the third copies beyond `share_bytes` have left the queue. Returns
     /// `false` if there are none.
-    pub fn add_waiting_write(&mut self, ticket: LagTicket, share_bytes: usize) -> bool {
+    pub fn add_waiting_write(
+        &mut self,
+        ticket: LagTicket,
+        share_bytes: usize,
+        now: Instant,
+    ) -> bool {
         let excess_cost = self.lag_cost.saturating_sub(share_bytes.max(self.stall_cost));
         if excess_cost > 0 {
-            self.waiting_writes.push_back((ticket, self.removed_lag_cost + excess_cost));
+            self.waiting_writes.push_back((ticket, now, self.removed_lag_cost + excess_cost));
         }
         excess_cost > 0
     }
@@ -176,11 +188,11 @@ impl<T> VolumeQueue<T> {
     /// Accepts the present lag, so that the volume does not stall when a paused node resumes.
     pub fn raise_lag_limit(&mut self) {
         self.stall_cost = self.stall_cost.max(self.lag_cost + MAX_LAG_SHARE_BYTES);
-        self.waiting_writes.iter_mut().for_each(|(_, end_cost)| *end_cost = 0);
+        self.waiting_writes.iter_mut().for_each(|(_, _, end_cost)| *end_cost = 0);
     }
 
     pub fn pop_released_write(&mut self) -> Option<LagTicket> {
-        let &(ticket, end_cost) = self.waiting_writes.front()?;
+        let &(ticket, _, end_cost) = self.waiting_writes.front()?;
         (end_cost <= self.removed_lag_cost).then(|| self.waiting_writes.pop_front())?;
         Some(ticket)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 pub(super) const INITIAL_WINDOW_BYTES: usize = 1 << 20;
 pub(super) const MAX_WINDOW_BYTES: usize = 16 << 20;
 /// Queueing delay that keeps a disk or a link busy. See `journal/flow-control.md`.
-pub(super) const TARGET_DELAY: Duration = Duration::from_millis(8);
+pub(super) const TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_FACTOR: f64 = 0.125;
 
 pub(super) struct AdaptiveWindow {
@@ -23,7 +23,7 @@ impl AdaptiveWindow {
         self.bytes
     }
 
-    /// Ends an interval with a mean queueing delay of `delay`, in which the window's users needed
+    /// Ends an interval with a queueing delay of `delay`, in which the window's users needed
     /// up to `used_bytes`. Near the target it grows by `step_bytes`, so that competing windows
     /// converge to the ratio of their steps.
     pub fn adjust(&mut self, delay: Duration, used_bytes: usize, step_bytes: usize) {
