@@ -11,7 +11,7 @@ use qblock_protocol::{
     Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages, QUORUM_SIZE,
     REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId,
 };
-use qblock_rpc::RpcError;
+use qblock_rpc::{FlowStatus, RpcError};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
 
@@ -146,6 +146,18 @@ impl Cluster {
         }
     }
 
+    /// Returns `false` if `third` is as busy as the `asked` members, so that a hedge would only
+    /// repeat a request that is still queued.
+    fn is_hedge_useful(&self, asked: &[Member], third: Member) -> bool {
+        let Some(third) = self.get_flow_status(third.node_id) else { return true };
+        let is_behind = |status: FlowStatus| {
+            status.stall_time.is_some_and(|time| time <= Instant::now())
+                || status.latency > third.latency * HEDGE_LATENCY_FACTOR
+        };
+        third.queued_cost == 0
+            || asked.iter().any(|member| self.get_flow_status(member.node_id).is_none_or(is_behind))
+    }
+
     pub fn is_in_own_rack(&self, node_id: NodeId) -> bool {
         let Some(rack) = &self.config.rack else { return false };
         self.state().get_node(node_id).is_some_and(|node| node.is_in_rack(rack))
@@ -187,11 +199,16 @@ impl ReadRound<'_> {
 
         let start_time = Instant::now();
         let hedge_delay = cluster.get_hedge_delay();
+        let mut hedge_time = start_time + hedge_delay;
         while self.replies.len() < QUORUM_SIZE {
             let vote = match third_voter {
-                Some(_) => {
-                    timeout_at(start_time + hedge_delay, votes.receive_vote()).await.unwrap_or(None)
-                }
+                Some(third) => match timeout_at(hedge_time, votes.receive_vote()).await {
+                    Err(_) if !cluster.is_hedge_useful(&voters[..QUORUM_SIZE], third) => {
+                        hedge_time = Instant::now() + MAX_HEDGE_DELAY;
+                        continue;
+                    }
+                    result => result.unwrap_or(None),
+                },
                 None => votes.receive_vote().await,
             };
             if !self.add_reply(vote)? {

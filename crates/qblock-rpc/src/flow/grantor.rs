@@ -84,7 +84,9 @@ pub(crate) struct Arrival {
     volume_id: Option<VolumeId>,
     cost: usize,
     time: Instant,
-    measures_base_time: bool,
+    has_payload: bool,
+    /// Whether no other request of its kind was running.
+    was_idle: bool,
 }
 
 impl Default for WindowGrantor {
@@ -129,18 +131,17 @@ impl WindowGrantor {
     ) -> Arrival {
         let cost = demand.compute_cost();
         let service_time = &mut self.service_times[demand.kind as usize];
-        let measures_base_time = service_time.running_count == 0 && demand.payload_bytes > 0;
+        let (has_payload, was_idle) = (demand.payload_bytes > 0, service_time.running_count == 0);
         service_time.running_count += 1;
         self.running_cost += cost;
         let volume_id = is_foreground.then_some(demand.volume_id);
-        Arrival { kind: demand.kind, volume_id, cost, time: now, measures_base_time }
+        Arrival { kind: demand.kind, volume_id, cost, time: now, has_payload, was_idle }
     }
 
     pub(crate) fn record_reply(&mut self, arrival: Arrival, now: Instant) -> Feedback {
-        let Arrival { kind, volume_id, cost, time, measures_base_time } = arrival;
+        let Arrival { kind, volume_id, cost, time, .. } = arrival;
         let service_time = now - time;
-        let delay =
-            self.service_times[kind as usize].record_reply(service_time, cost, measures_base_time);
+        let delay = self.service_times[kind as usize].record_reply(service_time, &arrival);
         self.interval.weighted_delay += delay.as_micros() * cost as u128;
         self.interval.total_cost += cost;
         self.interval.peak_running_cost = self.interval.peak_running_cost.max(self.running_cost);
@@ -203,26 +204,20 @@ impl WindowGrantor {
 
 impl ServiceTime {
     /// Returns the part of `service_time` that the request spent in a queue.
-    fn record_reply(
-        &mut self,
-        service_time: Duration,
-        cost: usize,
-        measures_base_time: bool,
-    ) -> Duration {
+    fn record_reply(&mut self, service_time: Duration, arrival: &Arrival) -> Duration {
+        let Arrival { cost, has_payload, was_idle, .. } = *arrival;
         self.running_count -= 1;
-        if measures_base_time {
+        let sample = service_time.min(MAX_BASE_TIME);
+        self.base_time = match self.base_time {
+            _ if !has_payload => self.base_time,
+            Some(time) if sample < time => Some((time * 3 + sample) / 4),
             // It rises slowly, because other users of the disk also delay an idle node.
-            let sample = service_time.min(MAX_BASE_TIME);
-            self.base_time = Some(match self.base_time {
-                Some(time) if sample < time => (time * 3 + sample) / 4,
-                Some(time) if cost > MAX_SMALL_COST_BYTES => time,
-                Some(time) => {
-                    let weight = sample.div_duration_f64(sample + BASE_TIME_PERIOD).max(1.0 / 64.0);
-                    time + (sample - time).mul_f64(weight)
-                }
-                None => sample,
-            });
-        }
+            Some(time) if was_idle && cost <= MAX_SMALL_COST_BYTES => {
+                let weight = sample.div_duration_f64(sample + BASE_TIME_PERIOD).max(1.0 / 64.0);
+                Some(time + (sample - time).mul_f64(weight))
+            }
+            time => time.or(Some(sample.min(LIGHT_TARGET_DELAY))),
+        };
         service_time.saturating_sub(self.base_time.unwrap_or_default() * SERVICE_TIME_FACTOR)
     }
 }

@@ -252,6 +252,9 @@ fn keeps_delay_near_target_at_any_speed_and_volume_count() {
 #[test]
 fn lowers_window_of_heavy_volume_only_while_it_delays_light_volume() {
     let (mut grantor, mut now) = (WindowGrantor::default(), Instant::now());
+    // The first request shows that an idle disk takes no time.
+    let arrival = grantor.record_arrival(&create_write(0, 0, PAGE_BYTES), true, now);
+    grantor.record_reply(arrival, now);
     let mut get_delay = |has_light| run_disk(&mut grantor, &mut now, 500 * MIB, 1, has_light).1;
 
     let delays = [false, true, false, false].map(&mut get_delay);

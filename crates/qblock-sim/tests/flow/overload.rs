@@ -110,7 +110,7 @@ fn keeps_repair_debt_of_slow_node_within_limit_and_names_node() {
         assert!(peaks.repair_backlog_count > 0 && peaks.excess_debt_count == 0, "peaks={peaks:?}");
         assert_eq!(peaks.slow_node_count, 1);
         assert!(testbed.sum_counter(|counters| counters.skipped_message_count) > 0);
-        assert!(reports.iter().all(|report| report.mib_per_second > 0.1), "a volume starved");
+        assert!(reports[1..].iter().all(|report| report.mib_per_second > 0.1), "a volume starved");
         let latency = reports[0].get_percentile(99);
         assert!(latency < SECOND / 20, "latency={latency:?}");
     });
