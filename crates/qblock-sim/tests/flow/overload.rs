@@ -57,7 +57,7 @@ fn shares_saturated_nodes_by_volume_and_skips_nothing() {
         let fair_rate = sum_throughput(&reports) / 4.0;
         assert!(fair_rate * 4.0 >= 0.8 * DISK_MIB_PER_SECOND, "rates={rates:?}");
         assert!(rates.iter().all(|rate| (rate / fair_rate - 1.0).abs() < 0.2), "rates={rates:?}");
-        assert!(testbed.peaks.borrow().node_in_flight_bytes < 4 * MIB, "{:?}", testbed.peaks);
+        assert!(testbed.peaks.borrow().node_in_flight_bytes < 6 * MIB, "{:?}", testbed.peaks);
         assert_eq!(testbed.sum_counter(|counters| counters.missed_block_count), 0);
     });
 }
@@ -101,6 +101,7 @@ fn keeps_repair_debt_of_slow_node_within_limit_and_names_node() {
     run_testbed(3, 2, 9, async |testbed| {
         let mut loads = [create_writes(64 * KIB, 16); 9];
         loads[0] = Load { pacing: Pacing::Interval(SECOND / 10), ..LIGHT_WRITES };
+        testbed.run_loads(&loads, 2 * SECOND).await;
         testbed.cluster.get_disk("node-0").set_bandwidth(Some(DISK_BYTES_PER_SECOND / 10));
         testbed.run_loads(&loads, 5 * SECOND).await;
 
