@@ -14,7 +14,7 @@ const MIB: usize = 1 << 20;
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 fn create_write(volume_index: u32, block_index: u32, payload_bytes: usize) -> Demand {
-    let (kind, volume_id) = (DemandKind::Write, VolumeId::new(volume_index.into()));
+    let (kind, volume_id) = (DemandKind::Write, VolumeId::new(volume_index));
     Demand { kind, volume_id, block_indexes: block_index..block_index + 1, payload_bytes }
 }
 
