@@ -12,7 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::control::ReportResolved;
 use qblock_protocol::message::repair::GroupHeader;
-use qblock_protocol::{AttachEpoch, Ballot, BlockKey, BlockState, NodeId, VolumeId};
+use qblock_protocol::{AttachEpoch, Ballot, BlockKey, BlockState, NodeId, QUORUM_SIZE, VolumeId};
 use qblock_quorum::{QuorumError, Resolution};
 use qblock_store::Scope;
 use tokio::time::{Instant, sleep, timeout};
@@ -160,9 +160,16 @@ async fn resolve_entries(
         }
     }
     let answers = join_all(partner_keys.into_iter().map(async |(partner_id, keys)| {
-        synchronize_keys(replica, partner_id, &keys).await.is_ok().then_some(keys)
+        Some((synchronize_keys(replica, partner_id, &keys).await.ok()?, keys))
     }));
-    let keys_with_majority: BTreeSet<_> = answers.await.into_iter().flatten().flatten().collect();
+    let (mut keys_with_majority, mut holder_counts) =
+        (BTreeSet::new(), BTreeMap::<_, usize>::new());
+    for (pending_ballots, keys) in answers.await.into_iter().flatten() {
+        keys_with_majority.extend(keys);
+        pending_ballots
+            .into_iter()
+            .for_each(|pending| *holder_counts.entry(pending).or_default() += 1);
+    }
 
     stream::iter(entries)
         .map(async |(&key, &ballot)| {
@@ -170,6 +177,8 @@ async fn resolve_entries(
             // A higher ballot means that a writer or reader is at work, which is left to finish.
             let is_resolved = get_highest_ballot(&state) == ballot
                 && keys_with_majority.contains(&key)
+                // If only the two partners have accepted it, they recover the mark from each other.
+ && !(state.ballot < ballot && holder_counts.get(&(key, ballot)) >= Some(&QUORUM_SIZE))
                 && resolve_entry(replica, key, &state).await;
             (!is_resolved).then_some(key)
         })

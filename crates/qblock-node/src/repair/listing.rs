@@ -5,7 +5,7 @@ use std::mem;
 use qblock_protocol::message::repair::{
     Entry, EntryPage, GroupHeader, ListEntries, ReadEntries, Selection,
 };
-use qblock_protocol::{BlockKey, NodeId, RecordKind, Revision};
+use qblock_protocol::{Ballot, BlockKey, NodeId, RecordKind, Revision};
 use qblock_quorum::CallError;
 use qblock_store::WriteError;
 use tokio::task::yield_now;
@@ -89,12 +89,14 @@ pub(crate) async fn apply_partner_listing(
     Ok(())
 }
 
-/// Takes the commit marks and newer committed records that the partner has for `keys`.
+/// Takes the commit marks and newer committed records that the partner has for `keys`. Returns the
+/// ballots of its pending records.
 pub(crate) async fn synchronize_keys(
     replica: &Replica,
     partner_id: NodeId,
     keys: &[BlockKey],
-) -> Result<(), CallError> {
+) -> Result<Vec<(BlockKey, Ballot)>, CallError> {
+    let mut pending_ballots = Vec::new();
     for keys in keys.chunks(LISTING_PAGE_SIZE) {
         let keys = (keys.iter())
             .filter_map(|&key| {
@@ -116,10 +118,13 @@ pub(crate) async fn synchronize_keys(
                     && !may_be_purged(replica, entry, reply_count)
                 {
                     replica.entries.repair_entry(entry);
+                    pending_ballots.extend(
+                        (!entry.state.is_committed).then_some((entry.key, entry.state.ballot)),
+                    );
                 }
             }
             yield_now().await;
         }
     }
-    Ok(())
+    Ok(pending_ballots)
 }
