@@ -19,6 +19,7 @@ const INCREASE_FACTOR: f64 = 1.4;
 const DECREASE_FACTOR: f64 = 0.5;
 /// Unused time that transfers may make up. It covers the granularity of timers.
 const MAX_BURST: Duration = Duration::from_millis(4);
+const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// Without a client's request for this long, there is nothing to yield to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Factors by which transfers may raise their own latency, and a replacement that of clients.
@@ -65,6 +66,12 @@ impl Pacer {
         if start_time > now {
             sleep_until(start_time).await;
         }
+    }
+
+    /// Returns whether `block_count` blocks take longer than `MAX_BACKLOG` at the present rate.
+    pub fn is_backlogged(&self, kind: TransferKind, block_count: u64) -> bool {
+        let bytes_per_second = self.rates.borrow().lanes[kind as usize].bytes_per_second;
+        block_count as f64 * BLOCK_BYTES as f64 > bytes_per_second * MAX_BACKLOG.as_secs_f64()
     }
 
     /// Runs `fetch`, which reads one block from another node, and records its latency.

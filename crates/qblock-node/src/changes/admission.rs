@@ -60,6 +60,7 @@ mod tests {
             groups: Vec::new(),
             max_fill: 0.5,
             is_deferrable: false,
+            prefers_idle_receiver: false,
         };
         let usage = SpaceUsage { capacity_slots: 100, required_slots: 40, ..SpaceUsage::default() };
         let mut slots = OfferedSlots::default();

@@ -35,6 +35,7 @@ use self::decision::{get_undecided_group, propose_abort};
 use self::join::{Join, JoinError};
 pub(crate) use self::outcome::record_outcomes;
 use crate::missing_copies::MissingCopies;
+use crate::pacer::TransferKind;
 use crate::release::schedule_release;
 use crate::replica::Replica;
 use crate::route::bind_handler;
@@ -171,6 +172,7 @@ impl Changes {
                 && self.missing_copies.is_assignment_pending())
             || cluster.state().get_node(member.node_id)?.mode != NodeMode::Active
             || self.joins.borrow().len() >= config.membership.max_concurrent_batches
+            || (offer.prefers_idle_receiver && self.is_replacement_queued())
             || offer.iter_group_ids().any(|group_id| groups.borrow().is_joining(group_id))
         {
             return None;
@@ -181,6 +183,15 @@ impl Changes {
         self.joins.borrow_mut().push(Rc::clone(&join));
         spawn_local(Rc::clone(self).run_join(Rc::clone(&join)));
         Some(join)
+    }
+
+    /// Returns whether the present joins would delay another replacement, which shares their rate.
+    fn is_replacement_queued(&self) -> bool {
+        let block_count = (self.joins.borrow().iter())
+            .filter(|join| join.offer.reason == ChangeReason::Replacement)
+            .map(|join| u64::from(join.offer.count_slots()))
+            .sum();
+        self.replica.pacer.is_backlogged(TransferKind::Replacement, block_count)
     }
 
     async fn run_join(self: Rc<Self>, handle: Rc<JoinHandle>) {

@@ -12,6 +12,8 @@ use tokio::time::Instant;
 use super::receivers::Receiver;
 use super::view::NodeView;
 
+/// Bounds the search for an idle receiver, which is in vain after the loss of a rack.
+const MAX_IDLE_REFUSAL_COUNT: u32 = 3;
 /// A group whose moves keep failing is retried after at most this many heartbeat intervals.
 const MAX_RETRY_INTERVAL_COUNT: u32 = 16;
 /// From this retry delay on, a group moves even if one of its members is slow. The delays up to it
@@ -27,6 +29,8 @@ pub(super) struct Offers {
     heartbeat_interval: Duration,
     in_progress: Vec<Offer>,
     failures: BTreeMap<GroupId, Failure>,
+    /// Offers that found no idle receiver, and after which none has accepted a busy one.
+    idle_refusal_count: u32,
 }
 
 struct Failure {
@@ -38,7 +42,12 @@ struct Failure {
 
 impl Offers {
     pub fn new(heartbeat_interval: Duration) -> Self {
-        Self { heartbeat_interval, in_progress: Vec::new(), failures: BTreeMap::new() }
+        Self {
+            heartbeat_interval,
+            in_progress: Vec::new(),
+            failures: BTreeMap::new(),
+            idle_refusal_count: 0,
+        }
     }
 
     pub fn in_progress(&self) -> &[Offer] {
@@ -67,6 +76,10 @@ impl Offers {
 
     /// Returns the offer to send.
     pub fn add_offer(&mut self, mut offer: Offer) -> Offer {
+        if offer.prefers_idle_receiver && self.idle_refusal_count >= MAX_IDLE_REFUSAL_COUNT {
+            self.idle_refusal_count -= MAX_IDLE_REFUSAL_COUNT;
+            offer.prefers_idle_receiver = false;
+        }
         let is_offered =
             offer.iter_group_ids().any(|id| self.iter_group_ids().any(|other| other == id));
         assert!(!is_offered, "R6: offer={offer:?} overlaps in_progress={:?}", self.in_progress);
@@ -85,6 +98,10 @@ impl Offers {
         receiver: Option<&mut Receiver>,
     ) {
         self.in_progress.retain(|other| other != offer);
+        if offer.prefers_idle_receiver {
+            let is_refused = matches!(result, Some((OfferStatus::Busy, _)));
+            self.idle_refusal_count = if is_refused { self.idle_refusal_count + 1 } else { 0 };
+        }
         let interval = self.heartbeat_interval;
         if let Some(receiver) = receiver {
             if let Some((_, space)) = result {

@@ -26,6 +26,10 @@ use crate::MembershipConfig;
 
 /// Heartbeat intervals without progress after which replacements no longer postpone relocation.
 const STALL_INTERVAL_COUNT: u32 = 60;
+/// A node that coordinates one in this many copies of a lost node makes `max_concurrent_batches` offers.
+const TYPICAL_COORDINATOR_COUNT: usize = 32;
+/// One with a larger share makes up to this multiple, if the cluster has the receivers.
+const MAX_OFFER_FACTOR: usize = 4;
 
 /// The best prospect of each reason for which this node could start no further offer.
 pub(super) type BlockedReasons = BTreeMap<ChangeReason, BlockedReason>;
@@ -54,6 +58,8 @@ pub(super) struct Planner {
     pub(super) pressure: Pressure,
     pub(super) fill_history: FillHistory,
     imbalance_time: Option<Instant>,
+    /// The limit on concurrent offers for the present replacements.
+    replacement_offer_count: usize,
     random: SmallRng,
 }
 
@@ -66,6 +72,7 @@ impl Planner {
             pressure: Pressure::None,
             fill_history: FillHistory::default(),
             imbalance_time: None,
+            replacement_offer_count: 0,
             random: SmallRng::seed_from_u64(seed),
         }
     }
@@ -101,6 +108,7 @@ impl Planner {
         } else if self.offers.in_progress().is_empty() && self.pressure == Pressure::None {
             self.candidates.expire(view.now, fetch_interval);
         }
+        self.update_replacement_offer_count(view, &demands);
         let (mut offers, mut blocked_reasons) = (Vec::new(), BlockedReasons::new());
         while let Some(offer) = self.create_next_offer(view, &demands, &mut blocked_reasons) {
             offers.push(self.offers.add_offer(offer));
@@ -204,8 +212,7 @@ impl Planner {
         demands: &[Demand],
         blocked_reasons: &mut BlockedReasons,
     ) -> Option<Offer> {
-        let is_last_offer =
-            self.offers.in_progress().len() + 1 >= self.config.max_concurrent_batches;
+        let is_last_offer = self.offers.in_progress().len() + 1 >= self.replacement_offer_count;
         let mut is_last_copy_waiting = false;
         for &demand in demands {
             // An offer can take minutes, so the last one is kept for last copies that wait briefly.
@@ -220,7 +227,10 @@ impl Planner {
                 continue;
             }
             match self.create_offer(view, demand) {
-                Ok(Some(offer)) => return Some(offer),
+                Ok(Some(mut offer)) => {
+                    offer.prefers_idle_receiver &= !has_last_copy;
+                    return Some(offer);
+                }
                 Ok(None) => {}
                 Err(reason) => {
                     let best = blocked_reasons.entry(demand.goal.reason).or_insert(reason);
@@ -232,6 +242,23 @@ impl Planner {
         None
     }
 
+    /// Gives this node offers in proportion to the copies whose replacement it coordinates, so that
+    /// all coordinators end together. The count does not fall before they are replaced.
+    fn update_replacement_offer_count(&mut self, view: &NodeView<'_>, demands: &[Demand]) {
+        let slot_count: u64 =
+            (demands.iter().filter(|demand| demand.goal.reason == ChangeReason::Replacement))
+                .flat_map(|demand| &view.groups.replica_sets()[&demand.members])
+                .map(|&group_id| u64::from(view.count_needed_slots(group_id)))
+                .sum();
+        let min_count = self.config.max_concurrent_batches;
+        let count = (slot_count * (min_count * TYPICAL_COORDINATOR_COUNT) as u64)
+            .div_ceil(view.space.needed_slots.max(1).into()) as usize;
+        let max_count =
+            (min_count * MAX_OFFER_FACTOR).min(view.state.iter_nodes().count() * min_count / 8);
+        let previous_count = if slot_count > 0 { self.replacement_offer_count } else { 0 };
+        self.replacement_offer_count = count.max(previous_count).min(max_count).max(min_count);
+    }
+
     fn get_max_offer_count(&self, view: &NodeView<'_>, reason: ChangeReason) -> usize {
         // Redundancy outranks balance, and receivers that cross high water during a repair would
         // otherwise pass its copies on to receivers that are about to cross it too.
@@ -240,6 +267,7 @@ impl Planner {
         match reason {
             _ if reason >= ChangeReason::HighWater && is_replacing => 0,
             _ if reason > ChangeReason::HighWater => 1,
+            ChangeReason::Replacement => self.replacement_offer_count,
             _ => self.config.max_concurrent_batches,
         }
     }

@@ -28,6 +28,8 @@ const BATCHES_PER_SET: usize = 32;
 const MAX_LARGE_BATCH_GROUP_COUNT: usize = 256;
 const MAX_BATCH_BYTES: u64 = 256 << 20;
 const BATCHES_PER_CAPACITY: u64 = 64;
+/// A replacement ends with its slowest batch.
+const REPLACEMENT_BATCHES_PER_CAPACITY: u64 = 256;
 
 pub(super) struct Receiver {
     pub member: Member,
@@ -141,7 +143,13 @@ impl OfferRequest<'_> {
 
     /// Returns the groups that fit the receiver and the goal, or else only `smallest`.
     fn select_batch(&self, receiver: &Receiver, smallest: (GroupId, u32)) -> Vec<(GroupId, u32)> {
-        let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / BATCHES_PER_CAPACITY);
+        let batch_count = match self.demand.goal.reason {
+            ChangeReason::Replacement if !self.is_rejoin(receiver) => {
+                REPLACEMENT_BATCHES_PER_CAPACITY
+            }
+            _ => BATCHES_PER_CAPACITY,
+        };
+        let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / batch_count);
         let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
         let max_group_count = (self.groups.len() / BATCHES_PER_SET)
             .clamp(MAX_BATCH_GROUP_COUNT, MAX_LARGE_BATCH_GROUP_COUNT);
@@ -260,8 +268,16 @@ impl Receivers {
         }
         let groups = request.select_batch(receiver, smallest);
         let change = ReplicaSetChange { leaving, joining: receiver.member };
-        let mut offer =
-            Offer { change, reason: goal.reason, groups, max_fill: 0.0, is_deferrable: false };
+        let prefers_idle_receiver =
+            goal.reason == ChangeReason::Replacement && !request.is_rejoin(receiver);
+        let mut offer = Offer {
+            change,
+            reason: goal.reason,
+            groups,
+            max_fill: 0.0,
+            is_deferrable: false,
+            prefers_idle_receiver,
+        };
         offer.max_fill = request.get_max_fill(receiver, offer.count_slots());
         if let Some(Receiver { space, .. }) = self.find_receiver(change.joining) {
             let offered_bytes = convert_slots_to_bytes(offer.count_slots());

@@ -74,6 +74,8 @@ pub struct Offer {
     pub max_fill: f64,
     /// Whether the offer fails if one remaining member is much slower than the other.
     pub is_deferrable: bool,
+    /// Whether a receiver that is still copying another replacement answers `Busy`.
+    pub prefers_idle_receiver: bool,
 }
 
 impl Offer {

@@ -24,6 +24,7 @@ async fn offer_group(
         .map(|name| cluster.borrow_state().find_node(name).unwrap().to_member());
     let offer = Offer {
         is_deferrable: false,
+        prefers_idle_receiver: false,
         change: ReplicaSetChange { leaving, joining },
         reason: ChangeReason::HighWater,
         groups: vec![(GROUP_ID, slot_count)],

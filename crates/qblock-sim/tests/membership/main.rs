@@ -13,4 +13,5 @@ mod purge;
 mod rejoin;
 mod row_grants;
 mod slow_member;
+mod spread;
 mod support;
