@@ -37,7 +37,7 @@ struct Delivery {
 /// Each key can be charged to both other members, so two thirds let them create as many as this
 /// node can. It grants up to eight ninths if they need those to fill its free slots.
 fn count_grantable_rows(usage: &SpaceUsage, withheld_count: u32) -> u32 {
-    let used_count = (usage.row_count + usage.retained_slots).saturating_add(withheld_count);
+    let used_count = usage.row_count.saturating_add(withheld_count);
     let free_count = usage.allocated_row_count.saturating_sub(used_count);
     let free_slots = usage.capacity_slots.saturating_sub(usage.required_slots);
     // Granted rows beyond the base length would keep the table from shrinking.

@@ -15,7 +15,7 @@ pub(crate) struct RowLedger {
     pub(super) issued: BTreeMap<NodeId, RowGrant>,
     /// By grantor.
     pub(super) held: BTreeMap<NodeId, HeldGrant>,
-    /// Upper bounds of the missing keys that no issued grant and no retained slot covers.
+    /// Upper bounds of the missing keys that no issued grant covers.
     pub(super) unconfirmed: UnconfirmedCounts,
 }
 

@@ -232,8 +232,7 @@ impl Rows {
     /// Returns the free rows that depend on no absent partner.
     fn count_recoverable_rows(&self) -> u32 {
         let usage = self.replica.store.get_usage();
-        (usage.count_free_rows().saturating_sub(usage.retained_slots))
-            .saturating_sub(self.count_withheld_rows())
+        (usage.count_free_rows()).saturating_sub(self.count_withheld_rows())
     }
 
     fn count_withheld_rows(&self) -> u32 {

@@ -49,8 +49,8 @@ impl Acceptor {
 
     pub async fn run(self: Rc<Self>) {
         let list_partners = || count_shared_groups(&self).into_keys().collect();
-        let release_rows = |row_count| self.rows.add_unconfirmed_rows(None, row_count);
-        tokio::join!(biased; self.admission.run_expiry(), self.pending_limits.run(list_partners, release_rows));
+        let add_rows = |row_count| self.rows.add_unconfirmed_rows(None, row_count);
+        tokio::join!(biased; self.admission.run_expiry(), self.pending_limits.run(list_partners, add_rows));
     }
 
     pub fn handle_state_update(&self, update: &StateUpdate) {

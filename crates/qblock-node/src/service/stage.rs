@@ -163,7 +163,9 @@ impl StageContext<'_> {
         if is_withheld && !is_in_flight {
             node.pending_limits.recall_borrowed_slots();
         }
-        let mut error = refuse_for_space(node, is_withheld);
+        // A repair or replacement can end with fewer slots than are kept for it.
+        let kept_slots = store.count_withheld_slots() + store.get_usage().missing_copy_slots;
+        let mut error = refuse_for_space(node, needed_slots <= settled_slots + kept_slots);
         if let BlockError::OutOfSpace { shortage, is_repair_expected, .. } = &mut error {
             if is_in_flight && matches!(shortage, Shortage::Slots { .. }) {
                 *shortage = Shortage::InFlight { needed_slots, settled_slots };

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::space::run_on_full_cluster;
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, create_config, create_options, create_volume,
-    generate_data, get_share_slots, open_as, record_requests, run_on_three_nodes, run_scenario,
+    get_share_slots, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
     write_data,
 };
 
@@ -108,22 +108,17 @@ fn completes_overwrites_that_wait_longer_than_space_timeout_for_earlier_ones() {
     run_on_full_cluster(async |cluster, client, volume, end| {
         let share_bytes = u64::from(get_share_slots()) * BLOCK;
         for name in cluster.list_node_names() {
-            let latency = Duration::from_millis(900);
+            let latency = Duration::from_millis(550);
             cluster.get_disk(&name).set_latency(latency..=latency);
         }
-        let start_time = tokio::time::Instant::now();
 
         let offsets = (0..end - share_bytes + 1).step_by(share_bytes as usize);
-        let results = join_all(offsets.map(async |offset| {
-            for seed in 0..3 {
-                volume.write(offset, generate_data(seed, share_bytes)).await?;
-            }
-            Ok::<_, qblock_client::VolumeError>(())
-        }))
-        .await;
+        let writes = offsets
+            .flat_map(|offset| [0, 1, 2].map(|seed| write_data(volume, offset, share_bytes, seed)));
+        let max_duration = join_all(writes.map(measure_duration)).await.into_iter().max().unwrap();
 
-        assert!(results.iter().all(Result::is_ok), "results={results:?}");
-        assert!(start_time.elapsed() > SPACE_TIMEOUT && client.get_counters().space_wait_count > 0);
+        assert!(max_duration > SPACE_TIMEOUT, "max_duration={max_duration:?}");
+        assert!(client.get_counters().space_wait_count > 0);
     });
 }
 
