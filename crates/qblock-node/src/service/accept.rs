@@ -267,9 +267,10 @@ impl Acceptance<'_> {
         let node = &*self.session.node;
         let Proposal { key, ballot, record, .. } = *proposal;
         let state = check_ballot(node, volume, key, ballot)?;
-        // A write-back adds no unreplicated version: its content comes from another member.
+        // A write-back adds no unreplicated version: its content, if any, comes from another member.
         if matches!(self.admission, Admission::WriteBack(_) | Admission::Repair)
             && (matches!(proposal.content, Content::Block(_))
+                || record.kind == RecordKind::Tombstone
                 || (state.record == record && (state.is_committed || state.is_replicated)))
         {
             kind = AcceptKind::Replicated;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, Proposal};
+use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, Proposal, Shortage};
 use qblock_protocol::message::pending_limit::{PendingLimit, SetPendingLimit};
 use qblock_protocol::message::session::LogPosition;
-use qblock_protocol::{GroupId, Revision, Role};
+use qblock_protocol::{Content, GroupId, RecordKind, Revision, Role};
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
 
@@ -196,5 +196,27 @@ fn reports_no_fewer_versions_than_it_holds_after_power_loss() {
 
         assert_eq!(held_count, vote_count - 1);
         assert_eq!(cluster.recover_node(0).await.store().count_unreplicated_versions(), held_count);
+    });
+}
+
+#[test]
+fn accepts_write_back_under_ballot_of_writer_although_chain_of_pending_versions_is_full() {
+    run_test(SLOT_COUNT, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        [1, 2].into_iter().for_each(|index| cluster.stop_node(index));
+        let mut proposals = (2..).map(|sequence| cluster.create_proposal(0, sequence));
+        let refusal = loop {
+            let proposal = proposals.next().unwrap();
+            if let Err(error) = cluster.send_accept(0, Admission::Unreserved, &proposal).await {
+                break error;
+            }
+        };
+        assert!(matches!(refusal, BlockError::OutOfSpace { shortage: Shortage::Buffers, .. }));
+        let [block, mut tombstone] = [(); 2].map(|()| proposals.next().unwrap());
+        (tombstone.record.kind, tombstone.content) = (RecordKind::Tombstone, Content::Omitted);
+
+        for proposal in [block, tombstone] {
+            assert_eq!(cluster.send_accept(0, Admission::Repair, &proposal).await, Ok(()));
+        }
     });
 }

@@ -9,7 +9,10 @@ impl State {
     pub fn count_settled_slots(&self, class: SpaceClass) -> u32 {
         let totals = self.index.totals();
         // The pending versions include those of surplus groups.
-        let settled_slots = totals.required.slot_count.saturating_sub(totals.pending_slots + totals.discarded_slots);
+        let settled_slots = totals
+            .required
+            .slot_count
+            .saturating_sub(totals.pending_slots + totals.discarded_slots);
         if class != SpaceClass::Overwrite {
             return self.get_slot_limit(class).saturating_sub(
                 settled_slots + self.count_withheld_slots(class) + self.count_repair_slots(class),

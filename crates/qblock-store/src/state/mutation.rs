@@ -61,7 +61,11 @@ impl State {
         let replaces_base = (is_vote && edit.new.pending.is_empty() && !is_base_retained)
             || (ballot == edit.new.base.ballot && previous.is_none());
         if !replaces_base {
-            self.check_pending_limits(&edit.new, ballot, record.version)?;
+            // A write-back can have the writer's ballot. No writer proposes an absent record.
+            let is_resolution = ballot.round > 0
+                || kind == AcceptKind::Replicated
+                || record.kind == RecordKind::Absent;
+            self.check_pending_limits(&edit.new, is_resolution, record.version)?;
         }
 
         let block_required = WriteError::BlockRequired { key, version: record.version };
@@ -285,12 +289,12 @@ impl State {
     fn check_pending_limits(
         &self,
         entry: &Entry,
-        ballot: Ballot,
+        is_resolution: bool,
         version: Version,
     ) -> Result<(), WriteError> {
         let is_admitted = if entry.find_pending(version).is_some() {
             true
-        } else if ballot.round > 0 {
+        } else if is_resolution {
             self.is_within_pending_share(0, PENDING_RESOLUTION_SHARE)
         } else {
             entry.pending.len() < self.config.max_pending_versions
