@@ -61,3 +61,5 @@ The main figure was 238 MB/s at bbd83c3 and 145 at a34f55c, on different guests.
 The ranges overlap, but a34f55c is worse in every median: by 10% to 15% at the fixed rate, and by 38% in the search. **A cost of the
 early marks is therefore possible, and was not isolated.** They stay, because they end the loop that turns a short lag into a long one.
 The run with a p99 of 1.5 s may be that loop; its counters were not read.
+
+[A later comparison](request-path.md#questions-settled) of one binary with and without the early marks found no cost.

@@ -24,7 +24,8 @@ use socket2::SockRef;
 const GATEWAY_COUNT: usize = 8;
 const NODE_COUNT: usize = 6;
 /// Payload sizes in KiB with their percentages. The first has no payload.
-const SIZES: [(usize, u32); 7] = [(0, 0), (4, 45), (8, 15), (16, 15), (64, 20), (256, 4), (1024, 1)];
+const SIZES: [(usize, u32); 7] =
+    [(0, 0), (4, 45), (8, 15), (16, 15), (64, 20), (256, 4), (1024, 1)];
 const HEADER_BYTES: usize = 128;
 const DURATION: Duration = Duration::from_secs(3);
 
@@ -124,10 +125,12 @@ fn run_client(mut socket: TcpStream, requests_per_second: f64) {
     loop {
         send_time += Duration::from_secs_f64(-random_range(1e-9..1_f64).ln() / requests_per_second);
         thread::sleep(send_time - Instant::now());
-        let &size_index = size_indexes.choose_weighted(&mut rng(), |&index| SIZES[index].1).unwrap();
+        let &size_index =
+            size_indexes.choose_weighted(&mut rng(), |&index| SIZES[index].1).unwrap();
         let is_write = random_bool(0.75);
         WRITE_COUNT.fetch_add(u64::from(is_write && send_time < end_time), Relaxed);
-        let message = if is_write { get_message(size_index, 0) } else { get_message(0, size_index) };
+        let message =
+            if is_write { get_message(size_index, 0) } else { get_message(0, size_index) };
         socket.write_all(message).unwrap();
     }
 }
@@ -136,7 +139,8 @@ fn main() {
     let requests_per_second: f64 = env::args().nth(1).unwrap().parse().unwrap();
     let mut node_sockets: Vec<_> = (0..NODE_COUNT).map(|_| Vec::new()).collect();
     for _ in 0..GATEWAY_COUNT {
-        let (mut sockets, servers): (Vec<_>, Vec<_>) = (0..NODE_COUNT).map(|_| connect_sockets()).unzip();
+        let (mut sockets, servers): (Vec<_>, Vec<_>) =
+            (0..NODE_COUNT).map(|_| connect_sockets()).unzip();
         node_sockets.iter_mut().zip(servers).for_each(|(sockets, server)| sockets.push(server));
         let (client, server) = connect_sockets();
         sockets.push(server);
@@ -152,7 +156,8 @@ fn main() {
     }
     thread::sleep(DURATION + Duration::from_millis(200));
     let write_count = WRITE_COUNT.load(Relaxed) as f64;
-    let cpu_times = CPU_NANOSECONDS.each_ref().map(|sum| sum.load(Relaxed) as f64 / 1e3 / write_count);
+    let cpu_times =
+        CPU_NANOSECONDS.each_ref().map(|sum| sum.load(Relaxed) as f64 / 1e3 / write_count);
     let iterations = ITERATION_COUNTS.each_ref().map(|sum| sum.load(Relaxed) as f64 / write_count);
     println!("per write in [gateways, nodes]: {cpu_times:.0?} us, {iterations:.1?} iterations");
 }

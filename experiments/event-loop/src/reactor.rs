@@ -70,7 +70,8 @@ pub struct RingReactor {
 
 impl RingReactor {
     pub fn new(sockets: Vec<TcpStream>) -> Self {
-        let ring = IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(4096).unwrap();
+        let ring =
+            IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(4096).unwrap();
         let descriptors: Vec<_> = sockets.iter().map(AsRawFd::as_raw_fd).collect();
         ring.submitter().register_files(&descriptors).unwrap();
         // SAFETY: the page is never freed, and holds `BUFFER_COUNT` entries.
@@ -100,7 +101,9 @@ impl RingReactor {
     }
 
     fn start_receive(&mut self, index: usize) {
-        self.push_entry(opcode::RecvMulti::new(Fixed(index as u32), 0).build().user_data(index as u64));
+        self.push_entry(
+            opcode::RecvMulti::new(Fixed(index as u32), 0).build().user_data(index as u64),
+        );
     }
 
     fn push_entry(&mut self, entry: squeue::Entry) {
