@@ -231,8 +231,7 @@ impl Rows {
 
     /// Returns the free rows that depend on no absent partner.
     fn count_recoverable_rows(&self) -> u32 {
-        let usage = self.replica.store.get_usage();
-        (usage.count_free_rows()).saturating_sub(self.count_withheld_rows())
+        self.replica.store.get_usage().count_free_rows().saturating_sub(self.count_withheld_rows())
     }
 
     fn count_withheld_rows(&self) -> u32 {

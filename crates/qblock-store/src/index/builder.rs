@@ -6,6 +6,7 @@
 
 use std::mem;
 
+use qblock_disk::release_unused_memory;
 use qblock_protocol::{GroupId, StripeIndex, VolumeId};
 use rustc_hash::FxHashMap;
 
@@ -34,6 +35,10 @@ impl LoadedRow {
             | self.row.get_stripe_offset() as u128
     }
 
+    fn get_volume_id(&self) -> VolumeId {
+        self.layer_key.0.0
+    }
+
     fn to_packed_entry(&self) -> PackedEntry {
         PackedEntry { row: self.row, generation: 0 }
     }
@@ -42,6 +47,10 @@ impl LoadedRow {
 /// Capacities of a [`RowBuffer`]'s chunks. The last one repeats, and is large enough for the
 /// allocator to return each chunk to the system by itself.
 const CHUNK_CAPACITIES: [usize; 4] = [40, 320, 2560, 20_480];
+
+const CACHED_BUFFER_COUNT: usize = 16;
+/// Rows after whose conversion the freed chunks are returned to the system.
+const ROWS_PER_RELEASE: usize = 1 << 19;
 
 /// Grows without reallocation, which would leave the earlier allocations resident.
 #[derive(Default)]
@@ -70,7 +79,8 @@ impl RowBuffer {
 pub(crate) struct IndexBuilder {
     index: Index,
     group_rows: FxHashMap<GroupId, RowBuffer>,
-    cached_rows: FxHashMap<VolumeId, RowBuffer>,
+    /// By volume, modulo their count. One for each volume would leave thousands of chunks half empty.
+    cached_rows: [RowBuffer; CACHED_BUFFER_COUNT],
 }
 
 impl IndexBuilder {
@@ -81,7 +91,7 @@ impl IndexBuilder {
     pub fn add_row(&mut self, row_index: RowIndex, header: RowHeader) {
         let RowHeader { key, is_cached, state, slot_index } = header;
         let rows = if is_cached {
-            self.cached_rows.entry(key.volume_id).or_default()
+            &mut self.cached_rows[key.volume_id.get() as usize % CACHED_BUFFER_COUNT]
         } else {
             self.group_rows.entry(key.compute_group_id(self.index.group_count)).or_default()
         };
@@ -95,19 +105,32 @@ impl IndexBuilder {
     pub fn build_index(self) -> (Index, Vec<Entry>) {
         let Self { mut index, group_rows, cached_rows } = self;
         let (mut rows, mut duplicates) = (Vec::new(), Vec::new());
-        for (volume_id, buffer) in cached_rows {
-            buffer.move_rows(&mut rows);
-            let map = index.build_stripe_map(&mut rows, &mut duplicates);
-            for layer_key in map.iter_layer_keys(..) {
-                index.demotion_queue.insert(0, QueueItem::CachedStripe(layer_key));
+        let mut freed_count = 0;
+        let mut take_rows = |buffer: RowBuffer, rows: &mut Vec<LoadedRow>| {
+            buffer.move_rows(rows);
+            freed_count += rows.len();
+            if freed_count >= ROWS_PER_RELEASE {
+                freed_count = 0;
+                release_unused_memory();
             }
-            index.totals.cached_slots += map.iter_entries(..).count() as u32;
-            index.cached_copies.insert(volume_id, map);
+        };
+        for buffer in cached_rows {
+            take_rows(buffer, &mut rows);
+            index.sort_rows(&mut rows, &mut duplicates);
+            for rows in rows.chunk_by(|left, right| left.get_volume_id() == right.get_volume_id()) {
+                let map = build_stripe_map(rows);
+                for layer_key in map.iter_layer_keys(..) {
+                    index.demotion_queue.insert(0, QueueItem::CachedStripe(layer_key));
+                }
+                index.totals.cached_slots += rows.len() as u32;
+                index.cached_copies.insert(rows[0].get_volume_id(), map);
+            }
         }
         let mut stripes = FxHashMap::<VolumeId, Vec<StripeIndex>>::default();
         for (group_id, buffer) in group_rows {
-            buffer.move_rows(&mut rows);
-            let map = index.build_stripe_map(&mut rows, &mut duplicates);
+            take_rows(buffer, &mut rows);
+            index.sort_rows(&mut rows, &mut duplicates);
+            let map = build_stripe_map(&rows);
             index.count_group(group_id, &map);
             for (volume_id, stripe_index) in map.iter_stripes(Default::default()) {
                 stripes.entry(volume_id).or_default().push(stripe_index);
@@ -121,12 +144,17 @@ impl IndexBuilder {
     }
 }
 
+/// `rows` must be sorted.
+fn build_stripe_map(rows: &[LoadedRow]) -> StripeMap {
+    StripeMap::from_stripes(
+        (rows.chunk_by(|left, right| left.layer_key == right.layer_key))
+            .map(|run| (run[0].layer_key, run.iter().map(LoadedRow::to_packed_entry).collect())),
+    )
+}
+
 impl Index {
-    fn build_stripe_map(
-        &mut self,
-        rows: &mut Vec<LoadedRow>,
-        duplicates: &mut Vec<Entry>,
-    ) -> StripeMap {
+    /// Moves the rows that repeat a key to `duplicates`.
+    fn sort_rows(&mut self, rows: &mut Vec<LoadedRow>, duplicates: &mut Vec<Entry>) {
         rows.sort_unstable_by_key(LoadedRow::get_sort_key);
         rows.dedup_by(|later, earlier| {
             let is_duplicate = later.get_sort_key() == earlier.get_sort_key();
@@ -136,11 +164,6 @@ impl Index {
             }
             is_duplicate
         });
-        StripeMap::from_stripes(
-            (rows.chunk_by(|left, right| left.layer_key == right.layer_key)).map(|run| {
-                (run[0].layer_key, run.iter().map(LoadedRow::to_packed_entry).collect())
-            }),
-        )
     }
 
     /// Adds a group's entries to the totals, with one update per layer of a stripe.
