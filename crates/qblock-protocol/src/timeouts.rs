@@ -30,7 +30,7 @@ pub const SPACE_TIMEOUT: Duration = Duration::from_secs(20);
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Time for which a third copy should wait in a gateway. A longer wait slows the volume's writes.
-pub const TARGET_REPLICA_LAG: Duration = Duration::from_millis(100);
+pub const TARGET_REPLICA_LAG: Duration = Duration::from_millis(250);
 /// Time for which third copies are kept for a node that answers nothing.
 pub const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time for which they are kept if the node then answers again, but slowly.

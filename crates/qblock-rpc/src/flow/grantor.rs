@@ -185,8 +185,10 @@ impl WindowGrantor {
         self.last_delay =
             Duration::from_micros((weighted_delay / total_cost.max(1) as u128) as u64);
 
+        // Among many heavy volumes, a lower window would cost throughput and not end the delay.
+        let has_dominant_volume = max_interval_cost * 4 >= total_cost;
         // These steps balance when one interval in twenty-five delays the light volumes.
-        let shared_window_bytes = if delayed_light_count * 16 > light_count {
+        let shared_window_bytes = if has_dominant_volume && delayed_light_count * 16 > light_count {
             self.get_window_bytes() * 2 / 3
         } else {
             self.shared_window_bytes + self.shared_window_bytes / 64

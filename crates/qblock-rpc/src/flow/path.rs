@@ -13,7 +13,14 @@ const STEP_BYTES: usize = 32 << 10;
 /// An interval also lasts at least one round trip.
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Transit time that a granted window already covers.
+const LOCAL_TRANSIT_SECONDS: f64 = 0.002;
+const MAX_GRANT_FACTOR: f64 = 4.0;
+
 pub(super) struct PathWindow {
+    /// Moving averages of the time that a request spends outside the node, and inside it.
+    transit_seconds: f64,
+    service_seconds: f64,
     window: AdaptiveWindow,
     /// The shortest transit time, which contains no queueing.
     base_time: Duration,
@@ -44,15 +51,30 @@ pub(super) struct PathSample {
 impl PathWindow {
     pub fn new(now: Instant) -> Self {
         let window = AdaptiveWindow::new(MIN_WINDOW_BYTES);
-        Self { window, base_time: Duration::MAX, interval: Interval::new(now) }
+        Self {
+            transit_seconds: 0.0,
+            service_seconds: 0.0,
+            window,
+            base_time: Duration::MAX,
+            interval: Interval::new(now),
+        }
     }
 
     pub fn bytes(&self) -> usize {
         self.window.bytes()
     }
 
+    /// Adds to a granted window the requests that are in transit, and so occupy no node.
+    pub fn extend_grant(&self, granted_bytes: usize) -> usize {
+        let transit_seconds = (self.transit_seconds - LOCAL_TRANSIT_SECONDS).max(0.0);
+        let factor = 1.0 + transit_seconds / self.service_seconds.max(LOCAL_TRANSIT_SECONDS);
+        (granted_bytes as f64 * factor.min(MAX_GRANT_FACTOR)) as usize
+    }
+
     pub fn record_reply(&mut self, sample: PathSample, now: Instant) {
         let transit_time = (now - sample.send_time).saturating_sub(sample.service_time);
+        self.transit_seconds += (transit_time.as_secs_f64() - self.transit_seconds) / 16.0;
+        self.service_seconds += (sample.service_time.as_secs_f64() - self.service_seconds) / 16.0;
         self.base_time = self.base_time.min(transit_time);
         let interval = &mut self.interval;
         interval.min_time = interval.min_time.min(transit_time);

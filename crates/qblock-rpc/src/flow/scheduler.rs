@@ -25,6 +25,7 @@ use super::window::INITIAL_WINDOW_BYTES;
 const UNSCHEDULED_BYTES: usize = 128 << 10;
 /// Cost of the third copies that all volumes together may queue without waiting.
 const MAX_SHARED_LAG_BYTES: usize = 8 << 20;
+/// On a slow node, a volume that has waited this long may use the whole window of the connection.
 const OVERDUE_TIME: Duration = Duration::from_millis(500);
 const MAX_COMPARED_VOLUMES: usize = 64;
 /// Third copies get one turn in this many, so that they cannot starve.
@@ -61,7 +62,7 @@ pub(crate) enum SchedulerAction<T> {
 /// The state of one connection's flow control.
 #[derive(Clone, Copy, Debug)]
 pub struct FlowStatus {
-    /// The node's latest grant for each volume.
+    /// The node's latest grant for each volume, plus the part in transit.
     pub granted_bytes: usize,
     pub path_window_bytes: usize,
     pub in_flight_cost: usize,
@@ -298,7 +299,8 @@ impl<T> Scheduler<T> {
             self.last_queued_reply_time = Some(now);
         }
         if let Some(Feedback { window_bytes, service_time, is_degraded }) = feedback {
-            (self.granted_bytes, self.is_degraded) = (window_bytes.max(1), is_degraded);
+            (self.granted_bytes, self.is_degraded) =
+                (self.path.extend_grant(window_bytes.max(1)), is_degraded);
             let sample = PathSample {
                 send_time: request.send_time,
                 service_time,
@@ -515,7 +517,11 @@ impl<T> Scheduler<T> {
         }
         let previous_key = volume.ready_key;
         let cost = volume.queue.get_first_cost();
-        let has_window = previous_key.is_some() || volume.in_flight_cost < self.granted_bytes;
+        let is_overdue = |time| self.last_reply_time > time + OVERDUE_TIME;
+        let has_window = previous_key.is_some()
+            || volume.in_flight_cost < self.granted_bytes
+            || (self.latency >= MIN_STALL_TIME
+                && volume.queue.get_wait_start().is_some_and(is_overdue));
         volume.ready_key = cost.filter(|_| has_window).map(|cost| {
             // A volume that was idle has not used its share, so even a large request goes early.
             let cost = if volume.is_new { cost.min(MAX_SMALL_COST_BYTES) } else { cost };
