@@ -98,7 +98,7 @@ impl SpaceUsage {
         self.required_slots + self.surplus_slots + self.cached_slots
     }
 
-    /// Returns the allocated rows that hold no key, promised or not.
+    /// Returns the allocated rows that hold no key, granted or not.
     pub fn count_free_rows(&self) -> u32 {
         self.allocated_row_count - self.row_count
     }

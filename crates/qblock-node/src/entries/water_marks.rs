@@ -9,11 +9,11 @@ pub(crate) fn count_excess_copies(usage: &SpaceUsage, water_mark: f64) -> usize 
     let count_excess =
         |count: u32, capacity: u32| count.saturating_sub((f64::from(capacity) * water_mark) as u32);
     let excess_slots = count_excess(usage.count_copies(), usage.capacity_slots);
-    // Promised rows count only once they leave no other, because grants take most free rows.
-    let promised_excess_count = (usage.row_count + 1)
+    // Granted rows count only once they leave no other, because grants take most free rows.
+    let granted_excess_count = (usage.row_count + 1)
         .saturating_add(usage.granted_row_count)
         .saturating_sub(usage.max_row_count);
-    let excess_rows = count_excess(usage.row_count, usage.max_row_count).max(promised_excess_count);
+    let excess_rows = count_excess(usage.row_count, usage.max_row_count).max(granted_excess_count);
     excess_slots.max(excess_rows) as usize
 }
 

@@ -1,4 +1,4 @@
-//! Messages with which a node promises rows of its record table to its partners (R16).
+//! Messages with which a node grants rows of its record table to its partners (R16).
 
 use serde::{Deserialize, Serialize};
 

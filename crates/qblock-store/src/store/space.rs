@@ -68,12 +68,12 @@ impl Store {
         self.engine.update_state(|state| state.space.granted_rows = Some(row_count));
     }
 
-    /// Has the table make up for `row_count` promised rows that depend on an absent partner.
+    /// Has the table make up for `row_count` granted rows that depend on an absent partner.
     pub fn set_withheld_rows(&self, row_count: u32) {
         self.engine.update_state(|state| state.space.withheld_rows = row_count);
     }
 
-    /// Returns the allocated rows that are free, and neither promised nor reserved.
+    /// Returns the allocated rows that are free, and neither granted nor reserved.
     pub fn count_spare_rows(&self) -> u32 {
         self.engine.state().count_spare_rows()
     }

@@ -44,6 +44,7 @@ fn serves_volume_from_processes_started_by_hand() {
     volume.assert_content(0, &data);
     let node = &admin.run_json("node list")[2];
     assert_eq!([&node["name"], &node["host"], &node["rack"]], ["disk-2", "host-2", "r2"]);
+    assert_eq!(admin.run_json("status")["group_count"], 65_536);
 }
 
 #[test]
