@@ -23,9 +23,6 @@ const NEW_PARTNER_WEIGHT: f64 = 1e-3;
 const ABOVE_MEAN_WEIGHT: f64 = 0.1;
 /// Batches are small, so that the groups of one node spread over many receivers.
 const MAX_BATCH_GROUP_COUNT: usize = 16;
-/// A batch may have this fraction of a set's groups, if that is more: a small cluster has thousands.
-const BATCHES_PER_SET: usize = 32;
-const MAX_LARGE_BATCH_GROUP_COUNT: usize = 256;
 const MAX_BATCH_BYTES: u64 = 256 << 20;
 const BATCHES_PER_CAPACITY: u64 = 64;
 /// A replacement ends with its slowest batch.
@@ -151,12 +148,10 @@ impl OfferRequest<'_> {
         };
         let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / batch_count);
         let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
-        let max_group_count = (self.groups.len() / BATCHES_PER_SET)
-            .clamp(MAX_BATCH_GROUP_COUNT, MAX_LARGE_BATCH_GROUP_COUNT);
         let (mut batch, mut batch_slots) = (Vec::new(), 0);
         for &(group_id, slot_count) in self.groups {
             let total_slots = batch_slots + slot_count;
-            if batch.len() < max_group_count
+            if batch.len() < MAX_BATCH_GROUP_COUNT
                 && total_slots <= excess_slots
                 && (batch_slots == 0 || convert_slots_to_bytes(total_slots) <= max_bytes)
                 && self.is_admitted(receiver, total_slots)
