@@ -352,3 +352,42 @@ impl Log {
         self.block_sequences.shrink_to(256);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::ClusterId;
+
+    use super::{Instant, Log, LogBoundary, LogEntry, LogSequence, Overlay, Superblock};
+    use crate::format::{DISK_FORMAT_VERSION, Layout, RowIndex};
+
+    #[test]
+    fn seals_frame_that_a_return_of_slots_moves_only_after_new_extents_are_durable() {
+        let layout = Layout { snapshot_area_bytes: 0, log_bytes: 256 << 10 };
+        let (area, slot) =
+            (layout.get_log_area(), layout.compute_data_bytes(1)..layout.compute_data_bytes(2));
+        let superblock = Superblock {
+            format_version: DISK_FORMAT_VERSION,
+            update_count: 1,
+            cluster_id: ClusterId::ZERO,
+            group_count: 1,
+            salt: 1,
+            layout,
+            slot_count: 2,
+            row_count: 0,
+            log_tail: LogBoundary::default(),
+            durable_sequence: LogSequence::default(),
+            is_damaged: false,
+            log_extents: [slot, area.clone()].into_iter().collect(),
+            version_1_end: 0,
+        };
+        let mut log = Log::new(&superblock, [superblock.log_tail].into(), Overlay::default());
+        log.append(LogEntry::ClearRow { row_index: RowIndex(0) });
+        log.request_sync(log.get_last_sequence());
+
+        let extents = log.remove_free_space(u64::MAX, area.end).unwrap();
+
+        assert!(log.seal_frame(Instant::now()).is_none());
+        log.set_extents(extents);
+        assert_eq!(log.seal_frame(Instant::now()).unwrap().extents[0].0, area.start);
+    }
+}
