@@ -81,5 +81,9 @@ or makes unreadable a sector of one of that disk's last four writes. A node that
 now fails the schedule, unless its disk was replaced by an older one. Of 6,000 fresh schedules none failed, and 32 ended
 at a real rollback: 29 with no running witness, and 3 with only a gateway as witness, in schedules that may also cut off or kill that gateway.
 
+In 240,000 schedules that check then failed 11 times, and was itself wrong. Each had an injected rollback, which the check
+recognized by a mark that the simulator clears once the cluster has healed, here while the node was still starting. It now has
+its own mark, which excuses only the first start after the replacement and is therefore stricter.
+
 Two of the first nine mutants survived their first tests. One test damaged the pages after the superblock instead of
 those after the last frame, and in the other a disk latency of zero completed the first copy before the second began.

@@ -15,6 +15,8 @@ use super::Cluster;
 pub(super) struct DiskDamage {
     /// The latest incarnation whose disk was wiped or rolled back.
     pub(super) lost_member: Option<Member>,
+    /// Whether the disk was replaced since the node last completed a start.
+    pub(super) is_replaced: bool,
     /// A flipped bit can stay unnoticed until any later restart.
     pub(super) has_bit_flips: bool,
     /// The node's incarnation and durable log position when it last stopped.
@@ -98,6 +100,7 @@ impl Cluster {
         host.disk.set_capacity(u64::MAX);
         host.damage.update(|damage| DiskDamage {
             lost_member: lost_member.max(damage.lost_member),
+            is_replaced: true,
             ..damage
         });
     }

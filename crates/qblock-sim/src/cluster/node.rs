@@ -117,7 +117,7 @@ impl Cluster {
         network: Rc<dyn Network>,
     ) {
         let config = self.create_node_config(&host);
-        if self.is_damaged(&host.name) {
+        if self.is_damaged(&host.name) || host.damage.get().is_replaced {
             self.detect_rollback(&host, config.store.clone()).await;
         }
         let running_node;
@@ -160,7 +160,7 @@ impl Cluster {
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
         if let Some(position @ (member, sequence)) = damage.last_position
-            && damage.lost_member.is_some()
+            && damage.is_replaced
             && recovery.outcome == RecoveryOutcome::Intact
             && recovery.sequence < sequence
         {
@@ -257,10 +257,12 @@ impl Cluster {
     }
 }
 
-/// Checks that only a rolled-back disk lets an incarnation continue with less than it made durable.
+/// Checks that an incarnation continues with less than it made durable only in the first start after
+/// its disk was replaced.
 fn check_recovered_sequence(host: &Host, node: &Node) {
     let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
-    if let (None, Some((member, sequence))) = (damage.lost_member, damage.last_position) {
+    host.damage.set(DiskDamage { is_replaced: false, ..damage });
+    if let (false, Some((member, sequence))) = (damage.is_replaced, damage.last_position) {
         assert!(
             node.get_member() != Some(member) || recovered >= sequence.get(),
             "R17: {} recovered sequence={recovered} of durable {sequence:?} without noticing",
