@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
 use crate::changes::record_outcomes;
+use crate::identity::IdentityEvent;
 use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
@@ -80,7 +81,7 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
                 .append_metadata(MetadataChange::SetRegistration(Registration::Granted(member)));
             replica.log.wait_until_metadata_durable().await;
             tracing::info!(node_id = %member.node_id, incarnation = %member.incarnation, "registered");
-            replica.identity.member.set(Some(member));
+            replica.identity.handle_event(IdentityEvent::Granted(member));
             sender.map_observer.apply_whole_state();
         }
         Ok(Err(ControlError::IncarnationMismatch { current })) => {

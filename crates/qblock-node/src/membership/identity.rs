@@ -5,7 +5,7 @@ use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness}
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::metadata::{MetadataChange, Registration};
-use crate::identity::RollbackCheck;
+use crate::identity::IdentityEvent;
 use crate::replica::Replica;
 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
@@ -22,7 +22,7 @@ pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Resul
     let registration = replica.journal.metadata().registration;
     match (registration, recovery.outcome) {
         (Some(Registration::Granted(member)), RecoveryOutcome::Intact) => {
-            identity.member.set(Some(member));
+            identity.handle_event(IdentityEvent::Granted(member));
         }
         (Some(Registration::Requested { .. }), RecoveryOutcome::Intact) => {}
         (Some(Registration::Granted(member)), _) => request_incarnation(replica, Some(member)),
@@ -42,9 +42,7 @@ pub(crate) fn request_incarnation(replica: &Replica, replaces: Option<Member>) {
     let request_id = replica.cluster.generate_random();
     let registration = Registration::Requested { request_id, replaces };
     replica.journal.append_metadata(MetadataChange::SetRegistration(registration));
-    identity.member.set(None);
-    identity.rollback_check.set(RollbackCheck::NotRequired);
-    identity.member_lost.notify_waiters();
+    identity.handle_event(IdentityEvent::Lost);
 }
 
 /// Retires the incarnation if `witness` shows that the disk was rolled back.

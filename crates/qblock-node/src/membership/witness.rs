@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::identity::{check_witness, check_witness_durably};
 use super::metadata::MetadataChange;
 use super::retry_on_timeout;
-use crate::identity::RollbackCheck;
+use crate::identity::IdentityEvent;
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::partners::{count_abstaining_groups, list_partners};
 use crate::replica::Replica;
@@ -26,13 +26,11 @@ const IDLE_RETRY_INTERVAL_COUNT: u32 = 16;
 /// Compares this node's log with the witnesses of all reachable controllers and partners, and then
 /// with those of the other partners as they become reachable.
 pub(crate) async fn run_rollback_check(replica: &Replica, member: Member) -> Infallible {
-    if replica.identity.rollback_check.get() == RollbackCheck::NotRequired {
+    if !replica.identity.needs_rollback_check() {
         return pending().await;
     }
     join(compare_with_controllers(replica, member), compare_with_partners(replica)).await;
-    if replica.identity.get_member() == Some(member) {
-        replica.identity.rollback_check.set(RollbackCheck::Completed);
-    }
+    replica.identity.handle_event(IdentityEvent::CheckEnded(member));
     loop {
         let partners_changed = replica.events.partners_changed.notified();
         if list_uncompared_partners(replica).is_empty() {
@@ -94,7 +92,7 @@ fn create_comparison(replica: &Replica, receiver_id: NodeId) -> Option<CompareWi
 
 async fn apply_comparison(replica: &Replica, comparison: CompareWitnesses) {
     check_witness_durably(replica, comparison.witness).await;
-    replica.identity.compared_members.borrow_mut().insert(comparison.sender);
+    replica.identity.handle_event(IdentityEvent::Compared(comparison.sender));
 }
 
 pub(crate) fn load_witnesses(replica: &Replica) {

@@ -27,9 +27,10 @@ use crate::MembershipConfig;
 /// Heartbeat intervals without progress after which replacements no longer postpone relocation.
 const STALL_INTERVAL_COUNT: u32 = 60;
 /// A node that coordinates one in this many copies of a lost node makes `max_concurrent_batches` offers.
-const TYPICAL_COORDINATOR_COUNT: usize = 32;
+const TYPICAL_COORDINATOR_COUNT: f64 = 32.0;
 /// One with a larger share makes up to this multiple, if the cluster has the receivers.
-const MAX_OFFER_FACTOR: usize = 4;
+const MAX_OFFER_FACTOR: f64 = 4.0;
+const NODES_PER_OFFER_FACTOR: f64 = 8.0;
 
 /// The best prospect of each reason for which this node could start no further offer.
 pub(super) type BlockedReasons = BTreeMap<ChangeReason, BlockedReason>;
@@ -250,13 +251,11 @@ impl Planner {
                 .flat_map(|demand| &view.groups.replica_sets()[&demand.members])
                 .map(|&group_id| u64::from(view.count_needed_slots(group_id)))
                 .sum();
-        let min_count = self.config.max_concurrent_batches;
-        let count = (slot_count * (min_count * TYPICAL_COORDINATOR_COUNT) as u64)
-            .div_ceil(view.space.needed_slots.max(1).into()) as usize;
-        let max_count =
-            (min_count * MAX_OFFER_FACTOR).min(view.state.iter_nodes().count() * min_count / 8);
+        let share = slot_count as f64 / f64::from(view.space.needed_slots.max(1));
+        let node_count = view.state.iter_nodes().count();
+        let count = count_replacement_offers(share, self.config.max_concurrent_batches, node_count);
         let previous_count = if slot_count > 0 { self.replacement_offer_count } else { 0 };
-        self.replacement_offer_count = count.max(previous_count).min(max_count).max(min_count);
+        self.replacement_offer_count = count.max(previous_count);
     }
 
     fn get_max_offer_count(&self, view: &NodeView<'_>, reason: ChangeReason) -> usize {
@@ -330,6 +329,13 @@ impl Planner {
         groups.sort_by_key(|(_, counts)| Reverse((counts.incomplete_count, counts.slot_count)));
         Ok(groups.into_iter().map(|(id, counts)| (id, counts.count_needed_slots())).collect())
     }
+}
+
+/// `share` is the fraction of this node's copies whose replacement it coordinates.
+pub(super) fn count_replacement_offers(share: f64, min_count: usize, node_count: usize) -> usize {
+    let factor =
+        (share * TYPICAL_COORDINATOR_COUNT).min(node_count as f64 / NODES_PER_OFFER_FACTOR);
+    (min_count as f64 * factor.clamp(1.0, MAX_OFFER_FACTOR)).ceil() as usize
 }
 
 /// Ranks the sets that have lost a member: by blocks of which this node has no intact copy either,

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::ReclamationEstimate;
 use super::candidates::MapSurvey;
-use super::plan::{Plan, Planner, PlannerAction};
+use super::plan::{Plan, Planner, PlannerAction, count_replacement_offers};
 use super::view::{NodeQueries, NodeView, Observations, StoreSpace};
 use crate::MembershipConfig;
 use crate::local_groups::{LocalGroups, ReplicaSet};
@@ -216,4 +216,13 @@ fn gives_one_batch_at_a_time_to_receiver_below_low_water_while_slow() {
 
     assert_eq!((plan.offers.len(), list_receiver_indexes(&plan)), (1, vec![4]));
     assert_eq!(plan.offers[0].reason, ChangeReason::Slow);
+}
+
+#[test]
+fn makes_replacement_offers_in_proportion_to_share_if_cluster_has_receivers() {
+    let cases = [(0.01, 600), (0.0625, 600), (0.5, 600), (0.5, 6)];
+
+    let counts = cases.map(|(share, node_count)| count_replacement_offers(share, 4, node_count));
+
+    assert_eq!(counts, [4, 8, 16, 4]);
 }

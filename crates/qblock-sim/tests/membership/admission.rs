@@ -106,3 +106,36 @@ fn admits_group_whose_outdated_surplus_copies_exceed_fill_of_offer() {
         assert_eq!(offer_group(&cluster, &roles, 2, 0.05).await, OfferStatus::Completed);
     });
 }
+
+#[test]
+fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
+    Cluster::run(ClusterOptions { group_count: 8, ..Default::default() }, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<ListEntries>);
+        let joining = cluster.borrow_state().find_node("node-0").unwrap().to_member();
+        let groups = Vec::from_iter(
+            (cluster.borrow_state().iter_groups())
+                .filter(|(_, group)| !group.involves_node(joining.node_id))
+                .map(|(group_id, group)| (group_id, group.members[0])),
+        );
+        let mut statuses = Vec::new();
+
+        for (index, prefers_idle_receiver) in [(0, true), (1, true), (1, false)] {
+            let (group_id, leaving) = groups[index];
+            let offer = Offer {
+                change: ReplicaSetChange { leaving, joining },
+                reason: ChangeReason::Replacement,
+                groups: vec![(group_id, 10)],
+                max_fill: 1.0,
+                is_deferrable: false,
+                prefers_idle_receiver,
+            };
+            let request = OfferGroups { update: Default::default(), offer };
+            let sender = cluster.get_node("node-1").unwrap().cluster().clone();
+            statuses.push(sender.call_node(joining.node_id, &request).await.unwrap().status);
+        }
+
+        assert_eq!(statuses, [OfferStatus::InProgress, OfferStatus::Busy, OfferStatus::InProgress]);
+    });
+}

@@ -62,7 +62,6 @@ fn replaces_node_within_twice_the_time_of_even_distribution() {
         }
         let (duration, even_duration) =
             (times[1] - times[0], BLOCK_DURATION * lost_count / (NODE_COUNT - 1));
-        println!("duration={duration:?} even_duration={even_duration:?}");
         assert!(
             duration < even_duration * 2,
             "duration={duration:?} even_duration={even_duration:?}"
