@@ -41,28 +41,31 @@ pub(super) async fn handle_prepare(
     session: Rc<Session>,
     request: Prepare,
 ) -> VoteResult<Result<BlockState, BlockError>> {
-    let node = &*session.node;
+    let acceptor = &*session.acceptor;
     let Prepare { header, key, ballot, stored_epoch } = request;
-    validate_blocks(header, node.config.store.group_count, [key.block_index].into_iter())?;
-    node.voter.check_header(header)?;
-    let is_new = || is_new_key(&node.store, header, key, stored_epoch);
-    let claim = is_new().then(|| claim_rows(node, header.group_id, true));
-    node.log.wait_for_space(1, 0).await;
-    let volume = node.voter.check_header(header)?;
+    validate_blocks(header, acceptor.config.store.group_count, [key.block_index].into_iter())?;
+    acceptor.voter.check_header(header)?;
+    let is_new = || is_new_key(&acceptor.store, header, key, stored_epoch);
+    let claim = is_new().then(|| claim_rows(acceptor, header.group_id, true));
+    acceptor.log.wait_for_space(1, 0).await;
+    let volume = acceptor.voter.check_header(header)?;
     validate_ballot(&volume, key, ballot)?;
-    node.counters.borrow_mut().prepare_count += 1;
-    let result = check_ballot(node, &volume, key, ballot).and_then(|state| {
+    acceptor.counters.borrow_mut().prepare_count += 1;
+    let result = check_ballot(acceptor, &volume, key, ballot).and_then(|state| {
         let mut spent_claim = None;
         if is_new() {
-            check_spare_row(node)?;
+            check_spare_row(acceptor)?;
             // Without a claim, the key was purged while the request waited.
             spent_claim = Some(claim.ok_or(BUSY)??);
         }
-        node.store.prepare(key, ballot, state).map_err(|error| convert_write_error(node, error))?;
+        acceptor
+            .store
+            .prepare(key, ballot, state)
+            .map_err(|error| convert_write_error(acceptor, error))?;
         spent_claim.into_iter().for_each(|claim| claim.spend_rows(key));
-        Ok(node.entries.get_block_state(key))
+        Ok(acceptor.entries.get_block_state(key))
     });
-    Ok(node.voter.cast_vote(node.store.get_block_sequence(key), result).await)
+    Ok(acceptor.voter.cast_vote(acceptor.store.get_block_sequence(key), result).await)
 }
 
 /// One [`Accept`] between its arrival and its reply.
@@ -78,24 +81,24 @@ struct Acceptance<'a> {
 /// step. A request that is refused as a whole has therefore changed no record. With credits and
 /// log space, it is suspended only for its whole blocks and for the sync.
 pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
-    let node = &*session.node;
+    let acceptor = &*session.acceptor;
     let Accept { header, admission, mode, credits, mut proposals } = request;
     let arrival_time = Instant::now();
     let acceptance = Acceptance { session: &session, header, admission, mode, arrival_time };
     let (_, mut credit_slots) =
         session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
-    let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(node, proposal)).sum();
+    let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(acceptor, proposal)).sum();
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
-    node.log.queue_for_space(mutation_count, data_bytes).await;
-    if node.store.wait_for_suspended_keys(proposals.iter().map(|proposal| proposal.key)).await {
-        node.log.wait_for_space(mutation_count, data_bytes).await;
+    acceptor.log.queue_for_space(mutation_count, data_bytes).await;
+    if acceptor.store.wait_for_suspended_keys(proposals.iter().map(|proposal| proposal.key)).await {
+        acceptor.log.wait_for_space(mutation_count, data_bytes).await;
     }
-    node.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
+    acceptor.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
     // These marks can free the slots that the proposals need.
     for proposal in &proposals {
         proposal
             .committed_ballot
-            .map(|ballot| node.entries.apply_commit_mark(proposal.key, ballot));
+            .map(|ballot| acceptor.entries.apply_commit_mark(proposal.key, ballot));
     }
 
     let mut spaces = SmallVec::<[_; 2]>::with_capacity(proposals.len());
@@ -104,16 +107,16 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     for proposal in &mut proposals {
         // A patch has a credit only if the sender has spent one for every block.
         let has_credit = credit_slots.slot_count() > 0
-            && (takes_credit(&node.store, proposal) || is_fully_covered);
+            && (takes_credit(&acceptor.store, proposal) || is_fully_covered);
         let slot = credit_slots.split_off(has_credit.into());
         spaces.push(acceptance.admit_proposal(proposal, slot, patch_bytes).await);
-        patch_bytes += count_patch_bytes(node, proposal);
+        patch_bytes += count_patch_bytes(acceptor, proposal);
     }
     drop(credit_slots);
-    let written_blocks = write_blocks_ahead(node, &proposals, &spaces).await;
-    node.log.wait_for_space(proposals.len(), patch_bytes).await;
+    let written_blocks = write_blocks_ahead(acceptor, &proposals, &spaces).await;
+    acceptor.log.wait_for_space(proposals.len(), patch_bytes).await;
 
-    let volume = node.voter.check_header(header)?;
+    let volume = acceptor.voter.check_header(header)?;
     let kind = acceptance.select_kind(&proposals);
     let is_whole_block = |proposal: &&Proposal| matches!(proposal.content, Content::Block(_));
     let block_count = proposals.iter().filter(is_whole_block).count();
@@ -127,25 +130,25 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         }));
     }
     drop((proposals, written_blocks));
-    count_refusals(node, &results);
+    count_refusals(acceptor, &results);
     if results.iter().any(Result::is_ok) {
-        node.activity.record_write(header.volume_id, written_bytes);
+        acceptor.activity.record_write(header.volume_id, written_bytes);
     }
     // A patch changes neither the used slots nor the used rows.
     if block_count > 0 || patch_bytes == 0 {
-        node.check_high_water();
-        node.pending_limits.record_slot_demand(block_count as u32);
+        acceptor.check_high_water();
+        acceptor.pending_limits.record_slot_demand(block_count as u32);
     }
 
     let is_persisted_only = matches!(kind, AcceptKind::PersistOnly { .. });
-    node.counters.borrow_mut().persisted_only_count += u64::from(is_persisted_only);
+    acceptor.counters.borrow_mut().persisted_only_count += u64::from(is_persisted_only);
     let reply = WriteReply {
         credits: session.refill_credits(block_count > 0, arrival_time),
         results,
         is_persisted_only,
     };
-    let vote = node.voter.cast_vote(sequence, reply).await;
-    node.pacer.record_foreground_latency(arrival_time.elapsed());
+    let vote = acceptor.voter.cast_vote(sequence, reply).await;
+    acceptor.pacer.record_foreground_latency(arrival_time.elapsed());
     Ok(vote)
 }
 
@@ -165,23 +168,23 @@ async fn write_blocks_ahead(
 }
 
 pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
-    let node = &session.node;
+    let acceptor = &session.acceptor;
     for witness in request.witnesses {
-        if node.cluster.state().get_node(witness.member.node_id).is_some() {
-            node.cluster.record_witness(witness);
+        if acceptor.cluster.state().get_node(witness.member.node_id).is_some() {
+            acceptor.cluster.record_witness(witness);
         }
     }
     for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
-        node.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
-        if node.store.wait_for_suspended_keys(marks.iter().map(|mark| mark.key)).await {
-            node.log.wait_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        acceptor.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        if acceptor.store.wait_for_suspended_keys(marks.iter().map(|mark| mark.key)).await {
+            acceptor.log.wait_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
         }
         for mark in marks {
-            node.admission.settle_rows(mark);
-            if node.entries.apply_commit_mark(mark.key, mark.ballot)
+            acceptor.admission.settle_rows(mark);
+            if acceptor.entries.apply_commit_mark(mark.key, mark.ballot)
                 && let Some(partner_id) = mark.missed_by
             {
-                node.hints.queue_hint(partner_id, mark.key);
+                acceptor.hints.queue_hint(partner_id, mark.key);
             }
         }
     }
@@ -196,61 +199,63 @@ impl Acceptance<'_> {
         credit_slot: Reservation,
         earlier_bytes: usize,
     ) -> Result<BlockSpace, BlockError> {
-        let node = &*self.session.node;
+        let acceptor = &*self.session.acceptor;
         let Proposal { key, record, stored_epoch, .. } = *proposal;
         let staged = self.session.space.borrow_mut().take_staged(key, record.version);
         if proposal.content.get_pages().is_some_and(|pages| pages.verify(key).is_err()) {
             return Err(BlockError::BlockRequired);
         }
         let mut space = staged.unwrap_or_default();
-        let is_expanded = is_patch_too_large(node, proposal, earlier_bytes);
+        let is_expanded = is_patch_too_large(acceptor, proposal, earlier_bytes);
         if !space.has_slot() {
             space.slot = credit_slot;
         }
         let is_admitted = space.has_slot() || self.admission != Admission::Unreserved;
         if !space.has_slot()
             && (is_expanded || matches!(proposal.content, Content::Block(_)))
-            && lacks_payload(&node.store, proposal)
+            && lacks_payload(&acceptor.store, proposal)
         {
             // Boxed to keep the future of the common case small.
             space.slot = Box::pin(self.reserve_slot(proposal)).await?;
         }
         if is_expanded && space.has_slot() {
-            Box::pin(expand_patch(node, proposal)).await;
+            Box::pin(expand_patch(acceptor, proposal)).await;
         }
         // A staged claim is renewed, because the group's members can have changed since.
         let had_claim = space.claim.take().is_some();
-        if is_new_key(&node.store, self.header, key, stored_epoch) {
-            space.claim = Some(claim_rows(node, self.header.group_id, is_admitted || had_claim)?);
+        if is_new_key(&acceptor.store, self.header, key, stored_epoch) {
+            space.claim =
+                Some(claim_rows(acceptor, self.header.group_id, is_admitted || had_claim)?);
         }
         Ok(space)
     }
 
     async fn reserve_slot(&self, proposal: &Proposal) -> Result<Reservation, BlockError> {
-        let node = &*self.session.node;
-        let class = select_class(&node.store, proposal, self.admission);
-        let mut result = reserve_slot(&node.store, class).await;
+        let acceptor = &*self.session.acceptor;
+        let class = select_class(&acceptor.store, proposal, self.admission);
+        let mut result = reserve_slot(&acceptor.store, class).await;
         if let Admission::WriteBack(suspension) = self.admission
             && result.is_err()
-            && node.pending_limits.is_suspension_current(suspension)
+            && acceptor.pending_limits.is_suspension_current(suspension)
         {
-            result = reserve_slot(&node.store, SpaceClass::WriteBack).await;
+            result = reserve_slot(&acceptor.store, SpaceClass::WriteBack).await;
         }
-        result.map_err(|error| convert_write_error(node, error))
+        result.map_err(|error| convert_write_error(acceptor, error))
     }
 
     /// A write beyond a partner's pending limit is only persisted (R15).
     fn select_kind(&self, proposals: &[Proposal]) -> AcceptKind {
-        let (node, VoteHeader { volume_id, group_id, .. }) = (&self.session.node, self.header);
+        let (acceptor, VoteHeader { volume_id, group_id, .. }) =
+            (&self.session.acceptor, self.header);
         let has_payload = |proposal: &&Proposal| proposal.record.kind == RecordKind::Payload;
         let version_count = proposals.iter().filter(has_payload).count() as u32;
         match self.mode {
             AcceptMode::Replicated => AcceptKind::Replicated,
             AcceptMode::Limited
                 if version_count > 0
-                    && !node.pending_limits.permits_versions(group_id, version_count) =>
+                    && !acceptor.pending_limits.permits_versions(group_id, version_count) =>
             {
-                AcceptKind::PersistOnly { floor: node.journal.get_floor(volume_id, group_id) }
+                AcceptKind::PersistOnly { floor: acceptor.journal.get_floor(volume_id, group_id) }
             }
             AcceptMode::Limited | AcceptMode::Unconditional => AcceptKind::Ordinary,
         }
@@ -264,9 +269,9 @@ impl Acceptance<'_> {
         mut kind: AcceptKind,
         space: Result<BlockSpace, BlockError>,
     ) -> Result<LogSequence, BlockError> {
-        let node = &*self.session.node;
+        let acceptor = &*self.session.acceptor;
         let Proposal { key, ballot, record, .. } = *proposal;
-        let state = check_ballot(node, volume, key, ballot)?;
+        let state = check_ballot(acceptor, volume, key, ballot)?;
         // A write-back adds no unreplicated version: its content, if any, comes from another member.
         if matches!(self.admission, Admission::WriteBack(_) | Admission::Repair)
             && (matches!(proposal.content, Content::Block(_))
@@ -279,10 +284,10 @@ impl Acceptance<'_> {
             Err(_)
                 if self.admission == Admission::Repair && self.mode == AcceptMode::Replicated =>
             {
-                let sequence = (node.store.accept_without_payload(key, ballot, record))
-                    .map_err(|error| convert_write_error(node, error))?;
-                node.counters.borrow_mut().accepted_without_payload_count += 1;
-                node.events.report_incomplete_key(key);
+                let sequence = (acceptor.store.accept_without_payload(key, ballot, record))
+                    .map_err(|error| convert_write_error(acceptor, error))?;
+                acceptor.counters.borrow_mut().accepted_without_payload_count += 1;
+                acceptor.events.report_incomplete_key(key);
                 Ok(sequence)
             }
             result => result,
@@ -295,21 +300,21 @@ impl Acceptance<'_> {
         kind: AcceptKind,
         mut space: BlockSpace,
     ) -> Result<LogSequence, BlockError> {
-        let node = &*self.session.node;
+        let acceptor = &*self.session.acceptor;
         let Proposal { key, ballot, record, ref content, stored_epoch, .. } = *proposal;
-        if !is_new_key(&node.store, self.header, key, stored_epoch) {
+        if !is_new_key(&acceptor.store, self.header, key, stored_epoch) {
             space.claim = None;
         } else if space.claim.is_none() {
             // The key was purged while the request waited.
             return Err(BUSY);
         } else if !space.has_slot() {
-            check_spare_row(node)?;
+            check_spare_row(acceptor)?;
         }
-        let result = node.store.accept_as(kind, key, ballot, record, content, &mut space.slot);
+        let result = acceptor.store.accept_as(kind, key, ballot, record, content, &mut space.slot);
         match &result {
             Ok(_) => {
                 if let Some(claim) = space.claim {
-                    node.admission.hold_rows(key, ballot, claim, self.arrival_time);
+                    acceptor.admission.hold_rows(key, ballot, claim, self.arrival_time);
                 }
             }
             // The write stays admitted (R2), so its space is kept for the repeated proposal.
@@ -318,6 +323,6 @@ impl Acceptance<'_> {
             }
             Err(_) => {}
         }
-        result.map_err(|error| convert_write_error(node, error))
+        result.map_err(|error| convert_write_error(acceptor, error))
     }
 }

@@ -32,7 +32,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, state::handle_fetch_state))
         .route(bind_handler(replica, state::handle_fetch_entries))
         .route(async |session: Rc<Session>, request| {
-            state::handle_push_state(&session.node, session.connection.peer(), request).await
+            state::handle_push_state(&session.acceptor, session.connection.peer(), request).await
         })
         .route(bind_handler(replica, read::handle_read))
         .route(bind_handler(replica, read::handle_list_stripes))
@@ -44,7 +44,8 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(stage::handle_update_credits)
         .route(stage::handle_poll_credit_recall)
         .route(async |session: Rc<Session>, request| {
-            copies::handle_read_copy(&session.node, session.connection.peer().role, request).await
+            copies::handle_read_copy(&session.acceptor, session.connection.peer().role, request)
+                .await
         })
         .route(bind_handler(replica, copies::handle_cache_copy))
         .route(bind_handler(&CopyServer::new(replica.clone()), copies::handle_read_through))

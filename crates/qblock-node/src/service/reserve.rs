@@ -74,20 +74,22 @@ pub(super) async fn reserve_slot(
 /// Claims the other members' rows for a new key. Only a write that `is_admitted` may take the rows
 /// on which credits rely.
 pub(super) fn claim_rows(
-    node: &Acceptor,
+    acceptor: &Acceptor,
     group_id: GroupId,
     is_admitted: bool,
 ) -> Result<RowClaim, RowRefusal> {
-    let group = node.cluster.state().get_group(group_id).copied();
-    let partners = group.iter().flat_map(|group| list_group_partners(node, group));
-    let grants = partners.map(|partner| (node.rows.count_unclaimed_rows(partner), partner.node_id));
+    let group = acceptor.cluster.state().get_group(group_id).copied();
+    let partners = group.iter().flat_map(|group| list_group_partners(acceptor, group));
+    let grants =
+        partners.map(|partner| (acceptor.rows.count_unclaimed_rows(partner), partner.node_id));
     if let Some((unclaimed_rows, node_id)) = grants.min() {
-        let is_needed = !is_admitted && node.admission.are_rows_needed_by_credits(unclaimed_rows);
-        if is_needed || node.admission.count_held_rows() >= unclaimed_rows {
-            node.admission.spend_held_rows(Duration::ZERO);
+        let is_needed =
+            !is_admitted && acceptor.admission.are_rows_needed_by_credits(unclaimed_rows);
+        if is_needed || acceptor.admission.count_held_rows() >= unclaimed_rows {
+            acceptor.admission.spend_held_rows(Duration::ZERO);
         }
         if is_needed {
-            node.admission.reclaim_space(Instant::now());
+            acceptor.admission.reclaim_space(Instant::now());
             return Err(RowRefusal {
                 is_grant_expected: true,
                 node_id,
@@ -95,21 +97,25 @@ pub(super) fn claim_rows(
             });
         }
     }
-    node.rows.claim_rows(group_id)
+    acceptor.rows.claim_rows(group_id)
 }
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.
-pub(super) fn check_spare_row(node: &Acceptor) -> Result<(), BlockError> {
-    if node.store.count_spare_rows() > 0 { Ok(()) } else { Err(refuse_for_space(node, false)) }
+pub(super) fn check_spare_row(acceptor: &Acceptor) -> Result<(), BlockError> {
+    if acceptor.store.count_spare_rows() > 0 {
+        Ok(())
+    } else {
+        Err(refuse_for_space(acceptor, false))
+    }
 }
 
-pub(super) fn convert_write_error(node: &Acceptor, error: WriteError) -> BlockError {
+pub(super) fn convert_write_error(acceptor: &Acceptor, error: WriteError) -> BlockError {
     match error {
         WriteError::OutOfSpace { is_reclamation_expected, .. } => {
-            refuse_for_space(node, is_reclamation_expected)
+            refuse_for_space(acceptor, is_reclamation_expected)
         }
         WriteError::BallotConflict { ballot, .. } => BallotRejected { promise: ballot }.into(),
-        WriteError::TableFull { .. } => refuse_for_space(node, false),
+        WriteError::TableFull { .. } => refuse_for_space(acceptor, false),
         WriteError::BlockRequired { .. } | WriteError::NotReserved { .. } => {
             BlockError::BlockRequired
         }
@@ -118,12 +124,15 @@ pub(super) fn convert_write_error(node: &Acceptor, error: WriteError) -> BlockEr
 }
 
 /// Starts everything that can free space, and returns the refusal.
-pub(super) fn refuse_for_space(node: &Acceptor, is_local_reclamation_expected: bool) -> BlockError {
-    node.admission.reclaim_space(Instant::now());
-    let forecast = node.planning.request_reclamation(is_local_reclamation_expected);
-    let usage = node.store.get_usage();
+pub(super) fn refuse_for_space(
+    acceptor: &Acceptor,
+    is_local_reclamation_expected: bool,
+) -> BlockError {
+    acceptor.admission.reclaim_space(Instant::now());
+    let forecast = acceptor.planning.request_reclamation(is_local_reclamation_expected);
+    let usage = acceptor.store.get_usage();
     let lacks_rows =
-        node.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
+        acceptor.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
     let shortage = if lacks_rows {
         Shortage::Rows {
             used_rows: usage.row_count,
@@ -141,9 +150,9 @@ pub(super) fn refuse_for_space(node: &Acceptor, is_local_reclamation_expected: b
     }
 }
 
-pub(super) fn count_refusals(node: &Acceptor, results: &[Result<(), BlockError>]) {
+pub(super) fn count_refusals(acceptor: &Acceptor, results: &[Result<(), BlockError>]) {
     for error in results.iter().filter_map(|result| result.err()) {
-        let mut counters = node.counters.borrow_mut();
+        let mut counters = acceptor.counters.borrow_mut();
         match error {
             BlockError::Rejected(_) | BlockError::Unreachable => {
                 counters.rejected_ballot_count += 1
@@ -151,7 +160,7 @@ pub(super) fn count_refusals(node: &Acceptor, results: &[Result<(), BlockError>]
             BlockError::OutOfSpace { is_reclamation_expected, .. } => {
                 counters.out_of_space_count += 1;
                 if !is_reclamation_expected {
-                    node.space.record_refusal();
+                    acceptor.space.record_refusal();
                 }
             }
             BlockError::BlockRequired => counters.block_required_count += 1,

@@ -17,20 +17,20 @@ use crate::rows::RowClaim;
 
 /// State of one accepted connection.
 pub(crate) struct Session {
-    pub(super) node: Rc<Acceptor>,
+    pub(super) acceptor: Rc<Acceptor>,
     pub(super) connection: ServerConnection,
     pub(super) space: Rc<RefCell<SessionSpace>>,
 }
 
 impl Session {
-    pub fn new(node: &Rc<Acceptor>, connection: ServerConnection) -> Self {
+    pub fn new(acceptor: &Rc<Acceptor>, connection: ServerConnection) -> Self {
         let space = Rc::new(RefCell::new(SessionSpace {
             connection: connection.clone(),
             credits: Credits::new(Instant::now()),
             staged: FxHashMap::default(),
         }));
-        node.admission.register_session(&space);
-        Self { node: node.clone(), connection, space }
+        acceptor.admission.register_session(&space);
+        Self { acceptor: acceptor.clone(), connection, space }
     }
 }
 

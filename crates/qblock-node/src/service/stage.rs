@@ -27,7 +27,7 @@ use crate::entries::MUTATIONS_PER_COMMIT;
 
 /// The parts of a [`Stage`] that apply to each of its blocks.
 struct StageContext<'a> {
-    node: &'a Acceptor,
+    acceptor: &'a Acceptor,
     header: VoteHeader,
     volume: Arc<VolumeEntry>,
     demand: SlotDemand,
@@ -35,54 +35,54 @@ struct StageContext<'a> {
 }
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
-    let node = &*session.node;
+    let acceptor = &*session.acceptor;
     let Stage { header, credits, demand, age, proposals } = request;
     let (volume, mut credit_slots) =
         session.open_write(header, &proposals, credits, Instant::now())?;
     // The carried marks, and an earlier discard that waits for log space, can free slots.
-    node.log.queue_for_space(proposals.len() * MUTATIONS_PER_COMMIT, 0).await;
+    acceptor.log.queue_for_space(proposals.len() * MUTATIONS_PER_COMMIT, 0).await;
     for proposal in &proposals {
         proposal
             .committed_ballot
-            .map(|ballot| node.entries.apply_commit_mark(proposal.key, ballot));
+            .map(|ballot| acceptor.entries.apply_commit_mark(proposal.key, ballot));
     }
-    let earlier = node.admission.space_queue.borrow().sum_earlier_demand(age, Instant::now());
-    let context = StageContext { node, header, volume, demand, earlier };
+    let earlier = acceptor.admission.space_queue.borrow().sum_earlier_demand(age, Instant::now());
+    let context = StageContext { acceptor, header, volume, demand, earlier };
     let (mut results, mut slots) = (BlockResults::new(), SlotDemand::default());
     for proposal in &proposals {
         let (key, version) = (proposal.key, proposal.record.version);
         let mut space = session.space.borrow_mut().take_staged(key, version).unwrap_or_default();
-        let class = select_class(&node.store, proposal, Admission::Unreserved);
-        let needs_slot = needs_slot(node, proposal);
-        if !space.has_slot() && (needs_slot || takes_credit(&node.store, proposal)) {
+        let class = select_class(&acceptor.store, proposal, Admission::Unreserved);
+        let needs_slot = needs_slot(acceptor, proposal);
+        if !space.has_slot() && (needs_slot || takes_credit(&acceptor.store, proposal)) {
             space.slot = credit_slots.split_off(1);
         }
         slots.add_slots(class == SpaceClass::Overwrite, needs_slot.into());
         let result = context.stage_block(proposal, needs_slot.then_some(class), &mut space).await;
         // The accept can have overtaken this request.
-        if result.is_ok() && !node.admission.is_reservation_obsolete(key, version) {
+        if result.is_ok() && !acceptor.admission.is_reservation_obsolete(key, version) {
             session.space.borrow_mut().stage_block(proposal, space, Instant::now());
-            node.counters.borrow_mut().staged_block_count += 1;
+            acceptor.counters.borrow_mut().staged_block_count += 1;
         }
         results.push(result);
     }
-    record_wait(node, &proposals[0], age, slots, &results);
-    count_refusals(node, &results);
+    record_wait(acceptor, &proposals[0], age, slots, &results);
+    count_refusals(acceptor, &results);
     drop(credit_slots);
     let credits = session.refill_credits(true, Instant::now());
     let reply = WriteReply { credits, results, is_persisted_only: false };
-    Ok(node.voter.cast_vote(LogSequence::default(), reply).await)
+    Ok(acceptor.voter.cast_vote(LogSequence::default(), reply).await)
 }
 
-fn needs_slot(node: &Acceptor, proposal: &Proposal) -> bool {
+fn needs_slot(acceptor: &Acceptor, proposal: &Proposal) -> bool {
     let has_base = matches!(proposal.content, Content::Patch { base_version, .. }
-        if node.store.has_payload(proposal.key, base_version));
-    !has_base && lacks_payload(&node.store, proposal)
+        if acceptor.store.has_payload(proposal.key, base_version));
+    !has_base && lacks_payload(&acceptor.store, proposal)
 }
 
 /// Gives a write that has waited for `age` precedence over later ones, unless it cannot succeed.
 fn record_wait(
-    node: &Acceptor,
+    acceptor: &Acceptor,
     first: &Proposal,
     age: Duration,
     slots: SlotDemand,
@@ -98,14 +98,14 @@ fn record_wait(
             is_hopeless |= !is_reclamation_expected;
         }
     }
-    let mut queue = node.admission.space_queue.borrow_mut();
+    let mut queue = acceptor.admission.space_queue.borrow_mut();
     if age.is_zero() || is_hopeless {
         queue.remove_write(first.key);
     } else {
         queue.insert_write(first.key, age, EarlierDemand { slots, is_blocked }, Instant::now());
     }
     if is_refused && slots.new_count > 0 && age >= FAILING_WRITE_AGE {
-        node.space.record_refusal();
+        acceptor.space.record_refusal();
     }
 }
 
@@ -117,20 +117,20 @@ impl StageContext<'_> {
         class: Option<SpaceClass>,
         space: &mut BlockSpace,
     ) -> Result<(), BlockError> {
-        let Self { node, header, .. } = *self;
-        check_ballot(node, &self.volume, proposal.key, proposal.ballot)?;
+        let Self { acceptor, header, .. } = *self;
+        check_ballot(acceptor, &self.volume, proposal.key, proposal.ballot)?;
         let has_credit = space.has_slot();
         if let Some(class) = class.filter(|_| !has_credit) {
             space.slot = self.reserve_slot(class).await?;
         }
-        if is_new_key(&node.store, header, proposal.key, proposal.stored_epoch) {
+        if is_new_key(&acceptor.store, header, proposal.key, proposal.stored_epoch) {
             if !space.has_slot() {
                 // This also waits until the table has grown.
-                node.log.wait_for_space(1, 0).await;
-                check_spare_row(node)?;
+                acceptor.log.wait_for_space(1, 0).await;
+                check_spare_row(acceptor)?;
             }
             if space.claim.is_none() {
-                space.claim = Some(claim_rows(node, header.group_id, false)?);
+                space.claim = Some(claim_rows(acceptor, header.group_id, false)?);
             }
         }
         Ok(())
@@ -138,7 +138,7 @@ impl StageContext<'_> {
 
     /// Leaves the last slots to the writes that have waited longer.
     async fn reserve_slot(&self, class: SpaceClass) -> Result<Reservation, BlockError> {
-        let (node, store) = (self.node, &self.node.store);
+        let (acceptor, store) = (self.acceptor, &self.acceptor.store);
         let awaited_slots = match class {
             SpaceClass::Overwrite => self.earlier.slots.overwrite_count,
             SpaceClass::NewBlock => self.earlier.slots.new_count,
@@ -149,7 +149,7 @@ impl StageContext<'_> {
         if !is_deferred {
             match reserve_slot(store, class).await {
                 Err(WriteError::OutOfSpace { .. }) => {}
-                result => return result.map_err(|error| convert_write_error(node, error)),
+                result => return result.map_err(|error| convert_write_error(acceptor, error)),
             }
         }
         let SlotDemand { new_count, overwrite_count } = self.demand;
@@ -161,11 +161,11 @@ impl StageContext<'_> {
         let is_in_flight = needed_slots <= settled_slots;
         let is_withheld = needed_slots <= settled_slots + store.count_withheld_slots();
         if is_withheld && !is_in_flight {
-            node.pending_limits.recall_borrowed_slots();
+            acceptor.pending_limits.recall_borrowed_slots();
         }
         // A repair or replacement can end with fewer slots than are kept for it.
         let kept_slots = store.count_withheld_slots() + store.get_usage().missing_copy_slots;
-        let mut error = refuse_for_space(node, needed_slots <= settled_slots + kept_slots);
+        let mut error = refuse_for_space(acceptor, needed_slots <= settled_slots + kept_slots);
         if let BlockError::OutOfSpace { shortage, is_repair_expected, .. } = &mut error {
             if is_in_flight && matches!(shortage, Shortage::Slots { .. }) {
                 *shortage = Shortage::InFlight { needed_slots, settled_slots };
@@ -181,7 +181,7 @@ pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
     let mut space = session.space.borrow_mut();
     let versions = request.versions.into_iter();
     let released = versions.filter_map(|(key, version)| space.take_staged(key, version));
-    session.node.store.record_abandoned_blocks(released.count());
+    session.acceptor.store.record_abandoned_blocks(released.count());
 }
 
 pub(super) async fn handle_update_credits(
@@ -194,7 +194,7 @@ pub(super) async fn handle_update_credits(
 }
 
 pub(super) async fn handle_poll_credit_recall(session: Rc<Session>, _: PollCreditRecall) -> bool {
-    session.node.admission.wait_for_recall(&session.space).await
+    session.acceptor.admission.wait_for_recall(&session.space).await
 }
 
 impl Session {
@@ -206,7 +206,7 @@ impl Session {
         update: UpdateCredits,
         now: Instant,
     ) -> Result<(Arc<VolumeEntry>, Reservation), VoteError> {
-        let result = self.node.voter.check_header(header);
+        let result = self.acceptor.voter.check_header(header);
         let credits = &mut self.space.borrow_mut().credits;
         credits.handle_update(update, now);
         // After `NodeBehind` the sender repeats the request with the same credits.
@@ -214,21 +214,21 @@ impl Session {
         let slots =
             credits.take_spent_slots(if is_repeated { 0 } else { update.attached_count }, now);
         let volume = result?;
-        validate_proposals(header, self.node.config.store.group_count, &volume, proposals)?;
+        validate_proposals(header, self.acceptor.config.store.group_count, &volume, proposals)?;
         Ok((volume, slots))
     }
 
     pub(super) fn refill_credits(&self, has_demand: bool, now: Instant) -> CreditGrant {
-        let node = &self.node;
+        let acceptor = &self.acceptor;
         let count_rows = || {
-            let partners = node.pending_limits.get_partners();
+            let partners = acceptor.pending_limits.get_partners();
             partners
                 .iter()
-                .map(|&partner| node.rows.count_unclaimed_rows(partner))
+                .map(|&partner| acceptor.rows.count_unclaimed_rows(partner))
                 .min()
                 .unwrap_or(0)
         };
-        node.admission.refill_credits(
+        acceptor.admission.refill_credits(
             &mut self.space.borrow_mut().credits,
             has_demand,
             count_rows,
