@@ -70,7 +70,7 @@ The pacer halves the transfer rate every 100 ms while more than 1% of foreground
 3 ms, and otherwise raises it by half. Its floor of 16 MiB/s per receiver comes from the target of
 replacing 4 TB in 30 minutes over about 200 receivers (11 MB/s each); fewer turned out to be active, so
 replacements now get four times that (`scale.md`). A fixed rate was rejected: it is
-either too slow on an idle cluster or too fast at peak.
+either too slow on an idle cluster or too fast at peak. [The present pacer](repair-pacing.md) also sees the network.
 
 Scrub starts at a random group after each start instead of storing a cursor. A node that restarts
 often still covers all groups in expectation, and no journal write is needed.

@@ -1,0 +1,63 @@
+# The pace and the tail of a replacement
+
+## Problem
+
+After the loss of a rack, write p99 rose 7 to 11 times. The last tenth of a lost node took half the time.
+
+Reading the pacer gave four causes. Its only signal was the node's own service time, so it saw neither the
+network nor the source. Its guaranteed rate of 64 MiB/s per receiver suited a 4 TB node, but applied to each of
+40 small nodes on one machine. Scrub kept the shared rate at its maximum between failures, so a replacement
+started at full speed. And one queue served all kinds of transfer.
+
+## Pace
+
+| Option | Why not, or why |
+| --- | --- |
+| A window of transfers in flight | Its minimum of one block per node still saturates a shared machine |
+| The node's grantor as the only signal | The same blindness to the network. It now limits repair to two transfers while clients wait for the disk |
+| Yield whenever clients exceed 3 ms | With a low guaranteed rate, a replacement on slow disks would never speed up |
+| A rate that yields to added delay (chosen) | Halves when fetches take 1.5 times their lowest average, or clients 1.25 times what they took before the replacement |
+
+Each kind has its own queue and guaranteed rate, so none starves, and relocation and scrub get no more while
+another kind runs. A rate rises only while it is the limit. A replacement's guaranteed rate follows the node's
+capacity: 64 MiB/s at 4 TB, and at least 2 MiB/s. Last copies are not paced.
+
+A wrong guess: the first version inferred idleness from a request count that it sampled at each adjustment. The
+first adjustment then took requests of any age for recent ones, and an idle cluster began at the lowest rate.
+
+## Tail
+
+A simulated model isolates the distribution: 48 nodes, 2,048 groups of two blocks on average, and a fixed 4 s per
+block and receiver. An even distribution would take 22 and 20 s. Cells are seconds until 90% and 100%, two seeds.
+
+| | Seed 0 | Seed 1 |
+| --- | --- | --- |
+| Before | 56, 84 | 60, 104 |
+| Batches of 1/256 of a node instead of 1/64 | 40, 56 | 40, 64 |
+| And offers in proportion to the coordinator's share | 40, 56 | 36, 60 |
+| And up to three refusals in search of an idle receiver (chosen) | 32, 52 | 28, 64 |
+
+The total fell by 38%, nearly all of it through the smaller batches, and the time to 90% by half. The last tenth
+still takes 38% to 56% of it. We attribute that to the largest groups, which one receiver copies: with sizes that
+vary as in the model, one of seven blocks takes 28 s. With equal groups, as on a large node, 24 nodes took 22 s
+against an even 16.7 s, with or without the last two changes. Splitting one group among receivers would need
+another protocol.
+
+One replacement per receiver, without exception, was rejected by reasoning. After the loss of a rack there are more
+offers than receivers, and every refusal costs a connection and a new plan. The search for idle receivers adds
+partners, by estimate up to ten per survivor instead of two to four.
+
+For 4 TB among 600 nodes, about 140 offers run at once. Their guaranteed rates add up to 9 GB/s, and 20 minutes
+need 3.3 GB/s, or 93 MB/s from each of 36 sources. That is arithmetic, not a measurement.
+
+## On separate machines
+
+600 nodes of 640 MiB on 60 machines, one rack lost at 0.5 GB/s, with the new pacer and before the changes to the
+tail. Two single runs:
+
+| Worst p99 during the repair | p99 before | 90% of 5.5 GB | All |
+| --- | --- | --- | --- |
+| 25 ms | 13 to 18 ms | 6.6 s | 15.6 s |
+| 33 ms | 19 ms | 10 s | 19 s |
+
+The parts of the pacer were not measured separately.
