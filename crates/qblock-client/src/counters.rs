@@ -27,7 +27,7 @@ pub struct ClientCounters {
     pub tombstone_count: u64,
     /// Whole blocks sent to a member that lacked a patch's base or the staged content.
     pub resent_block_count: u64,
-    /// Committed blocks that one member refused or did not answer.
+    /// Committed blocks that one member refused or did not answer, unless it held a later version.
     pub missed_block_count: u64,
     /// Third copies that were never sent, because their node was slow or silent.
     pub skipped_message_count: u64,

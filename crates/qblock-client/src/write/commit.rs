@@ -59,8 +59,15 @@ impl Round {
 
     pub fn queue_commit_marks(&self, index: usize, is_recipient: impl Fn(usize, &Voter) -> bool) {
         let mark = self.create_commit_mark(index);
+        // Repair can bring a lagging member a later write of this client before this one arrives.
+        let is_superseded = |voter: &Voter| {
+            matches!(voter.get_refusal(index), Some(BlockError::Rejected(rejection))
+                if rejection.promise.round == 0
+                    && rejection.promise.attach_epoch == mark.ballot.attach_epoch
+                    && rejection.promise.sequence > mark.ballot.sequence)
+        };
         self.context.counters.borrow_mut().missed_block_count +=
-            u64::from(mark.missed_by.is_some());
+            u64::from(mark.missed_by.is_some() && !self.voters.iter().any(is_superseded));
         for (voter_index, voter) in self.voters.iter().enumerate() {
             if is_recipient(voter_index, voter) {
                 let payload_bytes = self.blocks[index].proposal.content.count_page_bytes();
