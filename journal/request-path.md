@@ -75,6 +75,10 @@ The first version failed the test of a rollback that only a commit mark reveals.
 matter of space alone. They now leave within 30 ms if another member of the group has missed the write, lags or is silent, because a rollback of
 either holder would then lose it. A write that all three hold survives one undetected rollback.
 
+On 60 machines, a8189fe then needed 16.1, 14.5 and 13.6 packets per request at 0.5, 1 and 2 GB/s, against 17.1, 16.2 and 14.0 before, on other machines.
+The first two agree with the chance that a request follows in time, since the kernel acknowledges a reply anyway. The gain at 2 GB/s is small, probably
+because third members are then late, which sends the marks early. One full member also still sends the marks of all nodes. Neither cause was isolated.
+
 **Polling.** The worker polls only while one request is in flight at a time, each is answered within 400 µs, and the next follows within 200 µs. With
 a limit of 1 ms, 4 KiB writes at depth 1 gained 7% (1,882, 1,615, 1,463 against 1,700, 1,499, 1,518) for 60% more CPU time, so we lowered it. Only
 `--busy-poll` on all processes comes near the targets at depth 1: reads 1.5x, and writes 1.4x, at four times the CPU time.
