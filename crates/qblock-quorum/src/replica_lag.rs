@@ -19,7 +19,7 @@ use crate::{Cluster, NodeConnection};
 /// A node with a lower latency, and without a queue, does not lag.
 const MIN_LAG_LATENCY: Duration = Duration::from_millis(5);
 /// A node is slow if it says so, or if its latency exceeds this although the windows aim far lower.
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(80);
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(120);
 /// The latency must also exceed this multiple of that of each other member.
 const SLOW_LATENCY_FACTOR: u32 = 4;
 /// A healthy node can be slow for less than this, when a burst arrives or its disk pauses.

@@ -13,8 +13,11 @@ use tokio::time::Instant;
 
 use super::Feedback;
 use super::speed::SpeedMonitor;
-use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES, TARGET_DELAY};
+use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES};
 
+/// A lower target costs throughput on machines whose scheduling adds delay. See
+/// `journal/flow-control.md`.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
 const INTERVAL: Duration = Duration::from_millis(20);
 /// A window below the cost of one request makes its sender pause between requests.
 const MIN_WINDOW_BYTES: usize = PAGE_BYTES;
@@ -92,7 +95,7 @@ pub(crate) struct Arrival {
 impl Default for WindowGrantor {
     fn default() -> Self {
         Self {
-            window: AdaptiveWindow::new(MIN_WINDOW_BYTES),
+            window: AdaptiveWindow::new(MIN_WINDOW_BYTES, TARGET_DELAY),
             shared_window_bytes: MAX_WINDOW_BYTES,
             service_times: Default::default(),
             volumes: FxHashMap::default(),
@@ -160,7 +163,9 @@ impl WindowGrantor {
         if now >= *self.interval_start_time.get_or_insert(now) + INTERVAL {
             self.end_interval(now);
         }
-        self.speed.record_reply(kind, cost, self.window.bytes() < INITIAL_WINDOW_BYTES, now);
+        let is_saturated =
+            self.window.bytes() < INITIAL_WINDOW_BYTES || self.last_delay > TARGET_DELAY / 4;
+        self.speed.record_reply(kind, cost, is_saturated, now);
         let (window_bytes, is_degraded) = (self.get_window_bytes(), self.speed.is_degraded());
         Feedback { window_bytes, service_time, is_degraded }
     }

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use super::window::AdaptiveWindow;
 
+const TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 /// Growth in one interval for each volume, which makes connections share a link by their volumes.
 const STEP_BYTES: usize = 32 << 10;
@@ -50,7 +51,7 @@ pub(super) struct PathSample {
 
 impl PathWindow {
     pub fn new(now: Instant) -> Self {
-        let window = AdaptiveWindow::new(MIN_WINDOW_BYTES);
+        let window = AdaptiveWindow::new(MIN_WINDOW_BYTES, TARGET_DELAY);
         Self {
             transit_seconds: 0.0,
             service_seconds: 0.0,

@@ -31,7 +31,7 @@ impl SpeedMonitor {
         self.is_degraded
     }
 
-    /// `is_saturated` tells whether the node's delay has lowered its window.
+    /// `is_saturated` tells whether the node has a queue or a reduced window.
     pub fn record_reply(
         &mut self,
         kind: DemandKind,

@@ -240,12 +240,12 @@ fn run_disk(
 
 #[test]
 fn keeps_delay_near_target_at_any_speed_and_volume_count() {
-    for (bytes_per_second, heavy_count) in [(200 * MIB, 1), (500 * MIB, 1), (1000 * MIB, 20)] {
+    for (bytes_per_second, heavy_count) in [(50 * MIB, 1), (200 * MIB, 1), (1000 * MIB, 20)] {
         let (mut grantor, mut now) = (WindowGrantor::default(), Instant::now());
 
         let (_, delay) = run_disk(&mut grantor, &mut now, bytes_per_second, heavy_count, false);
 
-        assert!((10 * MILLISECOND..30 * MILLISECOND).contains(&delay), "delay={delay:?}");
+        assert!((25 * MILLISECOND..75 * MILLISECOND).contains(&delay), "delay={delay:?}");
     }
 }
 

@@ -5,18 +5,17 @@ use std::time::Duration;
 /// The window of a new or lightly used path. It admits one stripe.
 pub(super) const INITIAL_WINDOW_BYTES: usize = 1 << 20;
 pub(super) const MAX_WINDOW_BYTES: usize = 16 << 20;
-/// Queueing delay that keeps a disk or a link busy. See `journal/flow-control.md`.
-pub(super) const TARGET_DELAY: Duration = Duration::from_millis(20);
 const MIN_FACTOR: f64 = 0.125;
 
 pub(super) struct AdaptiveWindow {
     bytes: usize,
     min_bytes: usize,
+    target_delay: Duration,
 }
 
 impl AdaptiveWindow {
-    pub fn new(min_bytes: usize) -> Self {
-        Self { bytes: INITIAL_WINDOW_BYTES, min_bytes }
+    pub fn new(min_bytes: usize, target_delay: Duration) -> Self {
+        Self { bytes: INITIAL_WINDOW_BYTES, min_bytes, target_delay }
     }
 
     pub fn bytes(&self) -> usize {
@@ -28,14 +27,14 @@ impl AdaptiveWindow {
     /// converge to the ratio of their steps.
     pub fn adjust(&mut self, delay: Duration, used_bytes: usize, step_bytes: usize) {
         let bytes = self.bytes;
-        let new_bytes = if delay > TARGET_DELAY {
+        let new_bytes = if delay > self.target_delay {
             // Half of the correction, because the next interval still contains the old queue.
-            let factor = TARGET_DELAY.div_duration_f64(delay).sqrt().max(MIN_FACTOR);
+            let factor = self.target_delay.div_duration_f64(delay).sqrt().max(MIN_FACTOR);
             (bytes as f64 * factor) as usize
         } else if used_bytes < bytes && bytes >= INITIAL_WINDOW_BYTES {
             // No measurement supports an unused window, and a burst would fill it at once.
             (bytes - bytes / 16).max(INITIAL_WINDOW_BYTES)
-        } else if delay < TARGET_DELAY / 2 {
+        } else if delay < self.target_delay / 2 {
             bytes + step_bytes.max(bytes / 4)
         } else {
             bytes + step_bytes

@@ -57,7 +57,7 @@ fn shares_saturated_nodes_by_volume_and_skips_nothing() {
         let fair_rate = sum_throughput(&reports) / 4.0;
         assert!(fair_rate * 4.0 >= 0.8 * DISK_MIB_PER_SECOND, "rates={rates:?}");
         assert!(rates.iter().all(|rate| (rate / fair_rate - 1.0).abs() < 0.2), "rates={rates:?}");
-        assert!(testbed.peaks.borrow().node_in_flight_bytes < 6 * MIB, "{:?}", testbed.peaks);
+        assert!(testbed.peaks.borrow().node_in_flight_bytes < 12 * MIB, "{:?}", testbed.peaks);
         assert_eq!(testbed.sum_counter(|counters| counters.missed_block_count), 0);
     });
 }
