@@ -105,6 +105,8 @@ directly into their sectors, which saves one of a patch's three copies. Store co
 - **The extents must fit one sector.** Removal cuts an extent's start where it can, because a cut at the end of the last one adds
   an extent at each truncation.
 - **Memory and restart** are bounded by the limit of 256 MiB. The log borrows only while it holds under 30 s of its traffic.
+  After 600 MiB of 16 KiB patches a node of 2 GiB had grown from 48 to 345 MB. Killed, it restarted in 0.44 s of CPU time and
+  314 MB, and was back at 35 MB after 24 s without requests (one run).
 
 Fault found by the first test: returning slots leaves little log space, which looked like a shortage and cancelled the return.
 
