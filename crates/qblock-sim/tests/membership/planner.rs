@@ -8,7 +8,7 @@ use qblock_client::ErrorKind;
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand, VolumeCommand};
 use qblock_protocol::{BLOCK_BYTES, FailureDomains, Settings};
-use qblock_sim::{Cluster, ClusterOptions, RequestError, RuleAction, wait_until};
+use qblock_sim::{Cluster, ClusterOptions, Message, RequestError, RuleAction, wait_until};
 use qblock_store::SpaceUsage;
 use tokio::time::sleep;
 
@@ -307,6 +307,24 @@ fn keeps_space_from_new_blocks_for_copies_of_wiped_node() {
     check_replacement_after_cluster_has_filled(async |cluster| {
         cluster.wipe_disk("node-3");
         cluster.start_process("node-3");
+    });
+}
+
+#[test]
+fn assigns_missing_copies_of_wiped_node_to_that_node() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
+        fill_cluster(&cluster, 0.55).await.unwrap();
+        cluster.wait_until_healed().await;
+        let lost_slots = get_usage(&cluster, "node-3").required_slots;
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<OfferGroups>);
+
+        cluster.wipe_disk("node-3");
+        cluster.start_process("node-3");
+        sleep(Duration::from_secs(10)).await;
+
+        let assigned_slots = get_usage(&cluster, "node-3").missing_copy_slots;
+        assert!(assigned_slots >= lost_slots, "assigned={assigned_slots}, lost={lost_slots}");
+        assert_eq!(get_usage(&cluster, "node-0").missing_copy_slots, 0);
     });
 }
 

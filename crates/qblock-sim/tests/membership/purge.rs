@@ -5,6 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{Method, PAGES_PER_BLOCK, RecordKind};
@@ -215,6 +216,8 @@ fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
             create_volume_and_assign_roles(&cluster).await;
             write_block(&cluster, 0).await;
             cluster.wait_until_healed().await;
+            // Until the setup's last log entries are durable, heartbeats reveal any rollback.
+            sleep(OBSERVATION_PERIOD).await;
             let network = cluster.network();
             let name = cluster.list_member_names(GROUP_ID)[member_index].clone();
             let member = get_group(&cluster).members[member_index];
@@ -224,7 +227,9 @@ fn detects_rollback_of_commit_mark_that_only_its_purge_has_seen() {
             let snapshot = cluster.get_disk(&name).take_snapshot();
             network.remove_rule(held_marks);
             network.wait_for_message(Message::is_request::<ConfirmPurge>).await;
+            // These exchanges carry witnesses too.
             network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+            network.add_rule(RuleAction::Drop, Message::is_request::<SetPendingLimit>);
             wait_until_true(|| count_tombstones(&cluster) == 0).await;
 
             cluster.roll_back_disk(&name, &snapshot);

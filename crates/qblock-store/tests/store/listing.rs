@@ -109,6 +109,19 @@ fn changes_only_bucket_digest_of_differing_ballot() {
 }
 
 #[test]
+fn changes_group_digest_for_key_that_only_holds_promise() {
+    run_test(async {
+        let (store, _disk) = create_store(32).await;
+        let group_id = create_key(0).compute_group_id(GROUP_COUNT);
+        let digest = store.get_group_digest(group_id);
+
+        store.prepare(create_key(0), create_version(1).to_ballot(), BlockState::UNWRITTEN).unwrap();
+
+        assert_ne!(store.get_group_digest(group_id), digest);
+    });
+}
+
+#[test]
 fn moves_counts_between_classes_with_group() {
     run_test(async {
         let (store, _disk) = create_store(32).await;
