@@ -34,7 +34,7 @@ block and receiver. An even distribution would take 22 and 20 s. Cells are secon
 | --- | --- | --- |
 | Before | 56, 84 | 60, 104 |
 | Batches of 1/256 of a node instead of 1/64 | 40, 56 | 40, 64 |
-| And offers in proportion to the coordinator's share | 40, 56 | 36, 60 |
+| And offers in proportion to the coordinator's share | 32, 56 | 36, 60 |
 | And up to three refusals in search of an idle receiver (chosen) | 32, 52 | 28, 64 |
 
 The total fell by 38%, nearly all of it through the smaller batches, and the time to 90% by half. The last tenth
