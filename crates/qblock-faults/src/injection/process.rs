@@ -62,7 +62,7 @@ impl Process<'_> {
     }
 
     pub fn send_signal(&self, signal: Signal) -> Result<()> {
-        let process_id = fs::read_to_string(self.resolve_path("pid"))?.trim().parse()?;
+        let process_id = self.read_process_id()?;
         ensure!(self.is_running()? && process_id > 0, "{} has exited by itself", self.name);
         Ok(kill_process(Pid::from_raw(process_id).expect("process_id is positive"), signal)?)
     }
@@ -83,8 +83,10 @@ impl Process<'_> {
 
     /// Starts the process and kills it after `delay`.
     pub async fn interrupt_start(&self, delay: Duration) -> Result<()> {
+        let previous_id = self.read_process_id()?;
         let kill_later = async {
-            while !self.is_running()? {
+            // The launcher locks the file before it writes the new identifier.
+            while !self.read_process_id().is_ok_and(|process_id| process_id != previous_id) {
                 sleep(Duration::from_millis(1)).await;
             }
             sleep(delay).await;
@@ -113,6 +115,10 @@ impl Process<'_> {
     pub fn restore_data(&self) -> io::Result<()> {
         self.delete_data()?;
         fs::rename(self.resolve_path("backup"), self.resolve_path("data"))
+    }
+
+    fn read_process_id(&self) -> Result<i32> {
+        Ok(fs::read_to_string(self.resolve_path("pid"))?.trim().parse()?)
     }
 
     /// A process locks its `pid` file while it runs, so a reused identifier is never signalled.
