@@ -61,3 +61,19 @@ tail. Two single runs:
 | 33 ms | 19 ms | 10 s | 19 s |
 
 The parts of the pacer were not measured separately.
+
+## On one machine
+
+`qblock bench rack-loss --nodes 24 --racks 12 --fill 70% --rate 500 --volumes 24`, on 32 cores that other work kept at
+a load of about 100. That work dominates the latencies, so these runs show no gain in p99. They do show the cost: small
+nodes on a busy machine copy 360 MiB three to four times more slowly.
+
+| Build | p99 before, during, after, in ms | Seconds until 90% and 100% |
+| --- | --- | --- |
+| Release 0.1.0 | 85, 257, 9 | 2.1, 2.1 |
+| Release 0.1.0 | 11, 137, 44 | 2.1, 2.6 |
+| New | 1,286, 80, 311 | 6.6, 9.1 |
+| New | 11, 170, 43 | 6.2, 8.2 |
+
+A run of the new build with 40 nodes, at a load above 400, had 182, 25,428 and 1,024 ms and lost no copy. We did not
+isolate its cause.
