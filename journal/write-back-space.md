@@ -1,5 +1,7 @@
 # Reads that need space
 
+[Pending limits](pending-limits.md) have since replaced the retained reservations that this entry chose.
+
 ## Problem
 
 Throughout, A holds a pending record, its gateway has failed, B is down, and C is full. A reader cannot

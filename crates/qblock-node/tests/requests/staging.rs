@@ -3,7 +3,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, Release, Shortage, SlotDemand,
 };
-use qblock_protocol::{Content, PageMask};
+use qblock_protocol::{Content, PageMask, RecordKind};
 use tokio::time::sleep;
 
 use crate::harness::{ALL_NODES, RESERVE_SLOTS, create_pages, run_test, wait_until};
@@ -26,7 +26,7 @@ fn accepts_staged_block_after_node_has_filled() {
 }
 
 #[test]
-fn frees_staged_slots_after_release_or_timeout() {
+fn refuses_late_accept_after_release_or_timeout() {
     run_test(32, async |cluster| {
         let proposals = [0, 1].map(|block_index| cluster.create_proposal(block_index, 1));
         for proposal in &proposals {
@@ -38,6 +38,11 @@ fn frees_staged_slots_after_release_or_timeout() {
         assert_eq!(cluster.get_usage(0).reserved_slots, 1);
         wait_until(|| cluster.get_usage(0).reserved_slots == 0).await;
         assert_eq!(cluster.node(0).store().get_counters().drops.abandoned, 2);
+        for proposal in proposals {
+            let omitted = Proposal { content: Content::Omitted, ..proposal };
+            let result = cluster.send_accept(0, Admission::Reserved, &omitted).await;
+            assert_eq!(result, Err(BlockError::BlockRequired));
+        }
     });
 }
 
@@ -97,5 +102,22 @@ fn keeps_no_slot_for_stage_that_its_accept_has_overtaken() {
 
         assert_eq!(results, (Ok(()), Ok(())));
         assert_eq!(cluster.get_usage(0).reserved_slots, 0);
+    });
+}
+
+#[test]
+fn reports_work_in_flight_while_discard_on_full_node_is_pending() {
+    run_test(32, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..32 - RESERVE_SLOTS, 1).await;
+        let mut discard = cluster.create_proposal(0, 2);
+        (discard.record.kind, discard.content) = (RecordKind::Tombstone, Content::Omitted);
+        cluster.send_accept(0, Admission::Unreserved, &discard).await.unwrap();
+
+        let result = cluster.send_stage(0, &cluster.create_proposal(100, 1)).await;
+
+        let Err(BlockError::OutOfSpace { shortage, .. }) = result else {
+            panic!("result={result:?}")
+        };
+        assert_eq!(shortage, Shortage::InFlight { needed_slots: 1, settled_slots: 1 });
     });
 }

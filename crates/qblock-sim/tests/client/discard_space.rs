@@ -6,6 +6,7 @@ use futures::future::join;
 use qblock_client::Volume;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::repair::{ListEntries, ReportMissed};
+use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
 use qblock_sim::{Cluster, RuleAction};
 use tokio::time::sleep;
 
@@ -17,7 +18,7 @@ const DISCARDED_BYTES: u64 = 8 * BLOCK;
 /// Writes new blocks at `offset`, and removes the network faults while that write waits.
 async fn write_during_fault(cluster: &Cluster, volume: &Volume, offset: u64) {
     let (data, ()) = join(write_data(volume, offset, 2 * BLOCK, 1), async {
-        sleep(Duration::from_millis(300)).await;
+        sleep(MIN_SPACE_TIMEOUT + Duration::from_millis(500)).await;
         cluster.network().remove_faults();
     })
     .await;

@@ -11,6 +11,7 @@ use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::PurgeRecords;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::message::repair::{CompareDigests, ListEntries, ReadEntries};
 use qblock_protocol::message::rows::GrantRows;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
@@ -316,6 +317,8 @@ fn keeps_rows_of_keys_that_partners_have_only_persisted() {
         cluster.network().add_rule(RuleAction::Drop, |message| {
             let accept = message.decode_request::<Accept>();
             accept.is_some_and(|accept| accept.mode != AcceptMode::Limited)
+                // The limits of empty nodes are below every part of a stripe.
+                || message.is_request::<SetPendingLimit>()
                 || message.is_request::<Prepare>()
                 || (message.is_from(WRITER) && message.is_to("node-2"))
         });
