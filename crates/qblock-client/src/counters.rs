@@ -25,7 +25,7 @@ pub struct ClientCounters {
     pub whole_block_count: u64,
     pub patch_count: u64,
     pub tombstone_count: u64,
-    /// Whole blocks sent to a member that lacked a patch's base or the staged content.
+    /// Whole blocks sent to a member that lacked a patch's base or its payload.
     pub resent_block_count: u64,
     /// Committed blocks that one member refused or did not answer, unless it held a later version.
     pub missed_block_count: u64,

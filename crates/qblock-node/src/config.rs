@@ -28,7 +28,7 @@ pub struct NodeConfig {
     pub disk_timeout: Duration,
     /// Age at which the node resolves a pending record itself.
     pub pending_timeout: Duration,
-    /// Age at which staged content may be dropped.
+    /// Age at which staged blocks may be dropped.
     pub stage_timeout: Duration,
     /// Age at which unspent credits are revoked if the client ignores their recall.
     pub credit_timeout: Duration,

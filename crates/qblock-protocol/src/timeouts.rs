@@ -20,7 +20,7 @@ pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time without progress after which a call fails.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Age at which a node may drop staged content.
+/// Age at which a node may drop staged blocks.
 pub const STAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time without an acknowledgement from the peer's kernel after which a connection fails.
 pub const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);

@@ -16,7 +16,7 @@ use crate::replica_lag::LagReporter;
 /// Calls beyond this count fail while the handshake is unfinished, as it is with a paused node.
 const MAX_CALLS_DURING_HANDSHAKE: usize = 1024;
 
-/// Clones share the connection. It never reconnects, so credits and staged content end with it.
+/// Clones share the connection. It never reconnects, so credits and staged blocks end with it.
 #[derive(Clone)]
 pub struct NodeConnection(Rc<Shared>);
 
