@@ -49,7 +49,7 @@ saturation, where a thread seldom sleeps, the same binary needs 18 s/GB.
 
 | Change | Its own gain | Its cost |
 | --- | --- | --- |
-| Our own TLS record layer, and one sending task for all links | 25.5 against 27.2 s/GB, in one pair side by side on the busy machine. Two more pairs were overloaded | 170 lines that own the nonces and key updates |
+| Our own TLS record layer, and one sending task for all links | 25.5, 33.5, 29.4, 38.5 s/GB against 27.2, 34.6, 31.3, 41.6, side by side on the busy machine, on tmpfs at 2,500 to 3,500 requests/s. Two more pairs were overloaded | 170 lines that own the nonces and key updates |
 | A network thread for an overloaded thread | On tmpfs, saturation at 964, 866, 808 MB/s against 728, 692, 628. At 535 MB/s, p99 5.5, 6.2, 6.6 ms against 9.1, 11.2, 14.0 | 25% more CPU time while it is in use |
 | Commit marks wait for a request, by their size | With half of today's longest delay: 24.7, 24.9, 25.5 s/GB against 26.1, 26.5, 25.8 | Nodes keep more pending records, and learn their partners' log positions later |
 | A gateway worker polls for a synchronous client | 4 KiB reads at depth 1: 3,568, 2,762, 3,137 per second against 3,057, 2,676, 2,455 | A third more CPU time for those reads |
