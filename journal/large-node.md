@@ -146,3 +146,25 @@ Measured at `fc99236` as the difference between stores of 6 and 18 million copie
 
 The index exceeds 32 bytes per copy below about five copies per layer of a stripe. A restart packs
 its trees; random insertions can add an estimated 15 bytes per layer of a stripe.
+
+## A workload spread over the whole table
+
+The foreground volumes' rows are now scattered over the table, and the benchmark counts table pages per request. A read of a row
+that is not cached used to wait for its table page and then for its slot; the two reads now run concurrently. The gain is not measured.
+
+One run per size at `80bc0cf`, busy, with `--volume-size 100MiB` and 5 or 8 s per workload:
+
+| | 6 million copies | 60 million copies |
+| --- | --- | --- |
+| Table pages read per request, across the workloads | 0.00 | 0.03 to 0.06 |
+| Table pages written per request during the reclamation | 0.13 | 1.19 |
+| Resident after the restart | 210 MB | 1,766 MB (29.4 bytes per copy) |
+| Resident under load | 461 MB | 1,921 MB (32.0 bytes per copy) |
+| Peak of the restart | 327 MB | 2,261 MB (37.7 bytes per copy) |
+
+The peak was 2,538 MB at `a34f55c`, and **still misses 32 bytes per copy**. Volumes of 100 MiB mostly fit in the table page cache, so the
+first row is a lower bound for larger working sets.
+
+**These runs say nothing about latency.** The load average was 60 to 230, and even a node with 108,000 copies could not sustain 2,000 requests
+per second. The restart took 43.6 s, and the ratio of p99 during and before the reclamation was 0.2, 2.8 and 8.0 at the three sizes. The targets of
+1.2 for that ratio and of 0.8 for throughput against small nodes need an idle machine. The last valid ratio is the 1.79 above.
