@@ -56,16 +56,18 @@ impl<'a> Injector<'a> {
         Self { workload, node_count, quota_bytes, disks, rng: SmallRng::seed_from_u64(seed).into() }
     }
 
-    /// All processes are running when this succeeds.
+    /// Runs at least one step. All processes are running when this succeeds.
     pub async fn inject_faults(&self, mix: FaultMix, duration: Duration) -> Result<()> {
         let deadline = Instant::now() + duration;
         self.run_command("config set replacement_grace_period 6s").await?;
-        while Instant::now() < deadline {
+        loop {
             let step = Step::generate(&mut self.rng.borrow_mut(), self.node_count, mix);
             self.run_step(&step, mix).await.with_context(|| format!("in the step with {step}"))?;
             self.check_processes()?;
+            if Instant::now() >= deadline {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Kills all processes under load, and interrupts their first starts with `executable`.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Stdio;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qblock::launcher::Signal;
 use rustix::process::{Pid, kill_process};
@@ -205,10 +205,13 @@ fn loses_nothing_in_flatten_under_load_while_command_gateway_and_node_are_killed
     let start_flatten = |block_index| {
         let flatten = cluster.start_service("volume flatten desk");
         let process_id = Pid::from_child(&flatten.0);
+        let mut stop_time = Instant::now();
         let run_briefly = || {
             kill_process(process_id, Signal::CONT).unwrap();
-            sleep(Duration::from_millis(20));
+            // A slow machine takes longer to observe, and the command's calls would time out.
+            sleep(Duration::from_millis(20).max(stop_time.elapsed() / 12));
             kill_process(process_id, Signal::STOP).unwrap();
+            stop_time = Instant::now();
             is_copied(block_index)
         };
         wait_until(run_briefly, |&is_copied| is_copied);
