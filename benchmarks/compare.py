@@ -34,8 +34,8 @@ def create_parser() -> argparse.ArgumentParser:
         choices=SYSTEMS,
         default=["hardware", "ceph", "qblock"],
         help="what each round measures; `full` fills qblock nodes of 4 GiB, "
-        "`pressure` is `qblock bench pressure`, and `paths` is "
-        "the other operations that users wait for",
+        "`pressure` is `qblock bench pressure`, `workloads` is the job files in workloads/, "
+        "and `paths` is the other operations that users wait for",
     )
     add("--jobs", nargs="+", default=["*"], metavar="GLOB", help="names of the jobs to run")
     add("--rounds", type=int, default=3, help="runs of each job; 0 only reports")

@@ -22,6 +22,7 @@ from harness.measurement import Measurement
 from harness.processes import run_command
 from harness.qblock_cluster import QblockCluster, start_qblock
 from harness.user_paths import USER_PATH_JOBS, measure_user_paths
+from harness.workloads import WORKLOAD_FILES, measure_workloads
 
 NEARLY_FULL_FRACTION = 0.94
 # Log and metadata take at most 1% of a node of this size.
@@ -117,5 +118,6 @@ SYSTEMS: dict[str, Callable[[Path, RunOptions], Iterator[Measurement]]] = {
     "full": measure_full_qblock,
     "pressure": measure_pressure,
     "paths": measure_user_paths,
+    "workloads": measure_workloads,
 }
-JOB_NAMES = [*JOBS, *FULL_CLUSTER_JOBS, *PRESSURE_JOBS, *USER_PATH_JOBS]
+JOB_NAMES = [*JOBS, *FULL_CLUSTER_JOBS, *PRESSURE_JOBS, *USER_PATH_JOBS, *WORKLOAD_FILES]

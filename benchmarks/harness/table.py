@@ -8,6 +8,8 @@ from harness.cluster import REPLICA_COUNT
 from harness.measurement import TARGET_P99_MS, Measurement, format_figure
 
 RATE_FIELDS = ("iops", "megabytes_per_second")
+# The systems that get a table of their own, with one row for each job.
+JOB_TABLES = ("paths", "workloads")
 
 
 @dataclass(frozen=True)
@@ -74,15 +76,15 @@ def clear_failed_search(run: Measurement) -> Measurement:
 
 def format_tables(measurements: Sequence[Measurement]) -> str:
     measurements = [clear_failed_search(run) for run in measurements]
-    tables = [format_comparison(measurements), format_user_paths(measurements)]
+    tables = [format_comparison(measurements), *(format_jobs(measurements, s) for s in JOB_TABLES)]
     return "\n\n".join(filter(None, tables))
 
 
-def format_user_paths(measurements: Sequence[Measurement]) -> str:
+def format_jobs(measurements: Sequence[Measurement], system: str) -> str:
     fields = ("p50_ms", "p99_ms", "megabytes_per_second")
     rows = [
-        [f"`{job}`", *(format_runs(list_figures(measurements, ["paths"], job, f)) for f in fields)]
-        for job in dict.fromkeys(run.job for run in measurements if run.system == "paths")
+        [f"`{job}`", *(format_runs(list_figures(measurements, [system], job, f)) for f in fields)]
+        for job in dict.fromkeys(run.job for run in measurements if run.system == system)
     ]
     return format_markdown(["Job", "p50 or duration, ms", "p99, ms", "MB/s"], rows)
 
