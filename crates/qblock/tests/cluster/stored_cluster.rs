@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use qblock::launcher::{ClusterLayout, LocalCluster};
+use qblock_nbd::ErrorCode;
 use qblock_protocol::{ClusterId, Role};
 use qblock_rpc::CertificateAuthority;
 
@@ -81,6 +82,23 @@ fn reads_every_byte_and_writes_after_opening_cluster_of_format_version_1() {
     for export_name in ["base@first", "base@second", "clone"] {
         assert_expected_content(&cluster, export_name);
     }
+}
+
+#[test]
+fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_format_version_2() {
+    let cluster = start_stored_cluster("cluster-v2.tar.gz");
+
+    for export_name in ["base", "base@first", "base@second", "clone", "flat"] {
+        assert_expected_content(&cluster, export_name);
+    }
+    assert_eq!(cluster.wait_for_health("ok")["pools"][0]["name"], "office");
+    assert!(cluster.run("volume info clone").contains("5000"));
+    let data = generate_data(1, MIB);
+    let error = cluster.open_volume(0, "flat").write(0, &data).unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotPermitted));
+
+    cluster.open_volume(0, "base").write_all(1000, &data);
+    cluster.open_volume(0, "base").assert_content(1000, &data);
 }
 
 #[test]
