@@ -85,11 +85,28 @@ gateway's writes that wait for one node only the first polls, and its time in th
 | Each of several merged requests would wait 3 s for its own refusal | Reading | They share the batch's wait |
 | A write-back under the writer's ballot was refused when the key's chain of pending versions was full, so reads failed while the nodes could not resolve it. 0.1.0 has the same rule | 4 of 240,000 schedules | It has the limits of a resolution |
 
+### Nodes that compete with a slow writer
+
+If one disk operation takes over a second, a write stays pending for over 2 s. The nodes then resolved it, which
+rejected its second phase, and did the same to each retry until the gateway returned `EIO`. The test's latency had
+been lowered from 900 to 550 ms to avoid that. It is restored, but 900 ms no longer showed the fault, so a second
+test goes up to 3.5 s.
+
+A retry's ballot now counts the write's rejections in `proposer`, which was 0. Its new sequence still decides the order,
+so Paxos is unchanged. A node sends no prepare above such a ballot for 8 s, or 32 s after two rejections, unless the
+writer is detached. It still recovers marks after 2 s. A resolution that a retry rejects is not repeated above it.
+
+| Disk latency (simulator, one seed) | 0.9 s | 1.2 s | 1.5 s | 2 s | 2.5 s | 3 s | 3.5 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Rejected block writes before | 0 | 9 | 38 | 16 | `EIO` | `EIO` | `EIO` |
+| After both changes | 0 | 1 | 9 | 4 | 5 | 45 | 48 |
+
+Not built: a timeout that follows the node's own disk misses slow partners, and a count kept by each node misses the
+resolutions of the other two. The cost is that an abandoned retry can hold its slot for 32 s.
+
 ## What remains
 
 - Under overload the versions stay pending longer, and writes exceed the limits. With the main workload at 85% full on
   a busy machine, about 1.5% of the writes took two phases on nodes of 1 GiB. On overloaded nodes of 512 MiB, with one
   down, 35% of the accepts were only persisted. A patch is then logged twice.
 - That machine was too busy to measure the main figure with a node down.
-- If one disk operation takes about a second, a write stays pending for over 2 s. The nodes then resolve it, and can
-  reject each retry until the gateway gives up.

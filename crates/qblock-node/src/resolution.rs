@@ -12,6 +12,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::control::ReportResolved;
 use qblock_protocol::message::repair::GroupHeader;
+use qblock_protocol::timeouts::RETRY_TIMEOUT_FACTORS;
 use qblock_protocol::{AttachEpoch, Ballot, BlockKey, BlockState, NodeId, QUORUM_SIZE, VolumeId};
 use qblock_quorum::{QuorumError, Resolution};
 use qblock_store::Scope;
@@ -38,6 +39,8 @@ struct Round {
     due_entries: BTreeMap<BlockKey, Ballot>,
     /// The due keys whose writer was detached uncleanly.
     unclean_keys: BTreeSet<BlockKey>,
+    /// The due keys that get no prepare yet, because it would reject a writer's retry.
+    deferred_keys: BTreeSet<BlockKey>,
 }
 
 impl ResolutionPlanner {
@@ -63,6 +66,20 @@ impl ResolutionPlanner {
         }
         if is_unclean || now >= first_time + self.pending_timeout {
             round.due_entries.insert(key, ballot);
+            let is_writer_detached =
+                round.unclean_epochs.get(&key.volume_id) >= Some(&ballot.attach_epoch);
+            if !is_writer_detached && now < first_time + self.compute_retry_timeout(ballot) {
+                round.deferred_keys.insert(key);
+            }
+        }
+    }
+
+    /// A retry shows that the writer is alive, and that its previous attempt needed more time.
+    fn compute_retry_timeout(&self, ballot: Ballot) -> Duration {
+        match ballot.get_rejection_count() {
+            0 => Duration::ZERO,
+            1 => self.pending_timeout * RETRY_TIMEOUT_FACTORS[0],
+            _ => self.pending_timeout * RETRY_TIMEOUT_FACTORS[1],
         }
     }
 }
@@ -106,7 +123,7 @@ async fn resolve_due_entries(replica: &Replica, planner: &mut ResolutionPlanner)
         })
         .await;
 
-    let unresolved_keys = resolve_entries(replica, &round.due_entries).await;
+    let unresolved_keys = resolve_entries(replica, &round).await;
     if let Some(mut report) = report {
         let blocked_ids: BTreeSet<_> = (unresolved_keys.intersection(&round.unclean_keys))
             .map(|&key| replica.voter.compute_group_id(key))
@@ -145,13 +162,11 @@ fn create_report(replica: &Replica) -> Option<ReportResolved> {
     Some(ReportResolved { member, revision: replica.cluster.state().revision(), groups })
 }
 
-/// Settles each key at or above its given ballot, and returns the keys for which that failed.
+/// Settles each due key at or above its ballot, and returns the keys for which that failed.
 ///
 /// Most entries lack only their commit mark, which one batched request per partner recovers.
-async fn resolve_entries(
-    replica: &Replica,
-    entries: &BTreeMap<BlockKey, Ballot>,
-) -> BTreeSet<BlockKey> {
+async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey> {
+    let entries = &round.due_entries;
     let mut partner_keys = BTreeMap::<NodeId, Vec<BlockKey>>::new();
     for &key in entries.keys() {
         let group = replica.voter.get_voting_group(replica.voter.compute_group_id(key));
@@ -176,9 +191,10 @@ async fn resolve_entries(
             let state = replica.store.get_state(key).filter(is_unsettled)?;
             // A higher ballot means that a writer or reader is at work, which is left to finish.
             let is_resolved = get_highest_ballot(&state) == ballot
+                && !round.deferred_keys.contains(&key)
                 && keys_with_majority.contains(&key)
                 // If only the two partners have accepted it, they recover the mark from each other.
- && !(state.ballot < ballot && holder_counts.get(&(key, ballot)) >= Some(&QUORUM_SIZE))
+                && !(state.ballot < ballot && holder_counts.get(&(key, ballot)) >= Some(&QUORUM_SIZE))
                 && resolve_entry(replica, key, &state).await;
             (!is_resolved).then_some(key)
         })
@@ -267,6 +283,32 @@ mod tests {
         });
 
         assert_eq!(results, [false, false, true]);
+    }
+
+    /// Returns the seconds for which a write of attach epoch 3 over an absent record is deferred.
+    fn measure_deferral(rejection_count: usize, unclean_epoch: u32) -> Option<u64> {
+        let version = Version { attach_epoch: AttachEpoch::new(3), sequence: 1 };
+        let prepared =
+            (0..rejection_count).fold(version.to_ballot(), |ballot, _| ballot.to_retry(version));
+        let state = BlockState { prepared, ..BlockState::UNWRITTEN };
+        let (mut planner, start_time) = (ResolutionPlanner::new(TIMEOUT), Instant::now());
+        (0..60).find(|&seconds| {
+            let mut round =
+                planner.start_round([(KEY.volume_id, AttachEpoch::new(unclean_epoch))].into());
+            planner.handle_entry(
+                &mut round,
+                KEY,
+                &state,
+                start_time + Duration::from_secs(seconds),
+            );
+            round.due_entries.contains_key(&KEY) && !round.deferred_keys.contains(&KEY)
+        })
+    }
+
+    #[test]
+    fn defers_prepare_above_retry_unless_its_writer_is_detached() {
+        assert_eq!([0, 1, 2, 9].map(|count| measure_deferral(count, 2)), [0, 8, 32, 32].map(Some));
+        assert_eq!(measure_deferral(2, 3), Some(0));
     }
 
     #[test]

@@ -41,7 +41,7 @@ pub struct Ballot {
     pub sequence: u64,
     /// 0 for the writer; each resolution takes a higher round.
     pub round: u32,
-    /// 0 for the writer; a new random value for each resolution attempt.
+    /// The writer's count of rejected attempts; a new random value for each resolution attempt.
     pub proposer: u64,
 }
 
@@ -57,6 +57,18 @@ impl Ballot {
     #[must_use]
     pub const fn to_next_round(self, proposer: u64) -> Self {
         Self { round: self.round.saturating_add(1), proposer, ..self }
+    }
+
+    /// Returns the writer's next ballot after `self` was rejected. `unused_version` is newly
+    /// allocated, so its sequence alone decides the order among the writer's ballots.
+    #[must_use]
+    pub const fn to_retry(self, unused_version: Version) -> Self {
+        Self { proposer: self.proposer.saturating_add(1), ..unused_version.to_ballot() }
+    }
+
+    /// Returns how often the write was rejected before this ballot, or 0 for a resolution's ballot.
+    pub const fn get_rejection_count(self) -> u64 {
+        if self.round == 0 { self.proposer } else { 0 }
     }
 }
 

@@ -16,6 +16,8 @@ pub const MIN_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
 pub const FAILING_WRITE_AGE: Duration = Duration::from_secs(15);
 /// Age at which a node resolves a pending record itself.
 pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
+/// Multiples of [`PENDING_TIMEOUT`] for a write that was rejected once, and more than once.
+pub const RETRY_TIMEOUT_FACTORS: [u32; 2] = [4, 16];
 /// Age at which a node revokes credits that are recalled, or spent without a request.
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time without progress after which a call fails.
@@ -59,6 +61,11 @@ const _: () = assert!(is_ascending(&[CALL_TIMEOUT, STAGE_TIMEOUT]));
 const _: () = assert!(is_ascending(&[CREDIT_TIMEOUT, STAGE_TIMEOUT, SPACE_TIMEOUT]));
 // A live client repeats its accept before a node resolves the record.
 const _: () = assert!(is_ascending(&[MAX_RETRY_DELAY, PENDING_TIMEOUT]));
+// An abandoned retry is resolved before a write that waits for its slot gives up.
+const _: () = assert!(is_ascending(&[
+    PENDING_TIMEOUT.saturating_mul(RETRY_TIMEOUT_FACTORS[1]),
+    QUORUM_TIMEOUT
+]));
 // A request outlasts a dead connection, and a lack of space is not reported as an I/O error.
 const _: () =
     assert!(is_ascending(&[CALL_TIMEOUT, DEAD_PEER_TIMEOUT, SPACE_TIMEOUT, QUORUM_TIMEOUT]));

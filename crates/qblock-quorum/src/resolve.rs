@@ -48,7 +48,10 @@ impl Cluster {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
         match self.resolve_in_context(&context, key, lower_bound, stored_epoch).await {
             // The caller did not know the members' promises, so this is not yet contention.
-            Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) => {
+            // A writer's retry is, and the member that holds it resolves it if the writer fails.
+            Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. })
+                if rejected.promise.get_rejection_count() == 0 =>
+            {
                 self.resolve_in_context(&context, key, rejected.promise, stored_epoch).await
             }
             result => result,

@@ -110,7 +110,8 @@ impl Round {
             let has_rejected =
                 |voter: &Voter| matches!(voter.get_refusal(index), Some(BlockError::Rejected(_)));
             if self.voters.iter().any(has_rejected) {
-                block.proposal.ballot = attachment.allocate_version().to_ballot();
+                block.proposal.ballot =
+                    block.proposal.ballot.to_retry(attachment.allocate_version());
             }
             // A reader can commit a tombstone for this client, and a later epoch can purge it.
             if block.proposal.record.kind != RecordKind::Payload {

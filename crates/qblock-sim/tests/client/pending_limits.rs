@@ -105,10 +105,20 @@ fn reads_blocks_of_successive_failed_clients_after_write_back_has_used_retained_
 
 #[test]
 fn completes_overwrites_that_wait_longer_than_space_timeout_for_earlier_ones() {
+    assert_overwrites_complete(Duration::from_millis(900));
+}
+
+#[test]
+fn completes_overwrites_that_stay_pending_for_several_pending_timeouts() {
+    for latency_ms in [1500, 2500, 3000, 3500] {
+        assert_overwrites_complete(Duration::from_millis(latency_ms));
+    }
+}
+
+fn assert_overwrites_complete(latency: Duration) {
     run_on_full_cluster(async |cluster, client, volume, end| {
         let share_bytes = u64::from(get_share_slots()) * BLOCK;
         for name in cluster.list_node_names() {
-            let latency = Duration::from_millis(550);
             cluster.get_disk(&name).set_latency(latency..=latency);
         }
 

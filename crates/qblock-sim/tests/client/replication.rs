@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::{Volume, VolumeError};
 use qblock_protocol::Method;
-use qblock_protocol::message::block::{Accept, Prepare};
+use qblock_protocol::message::block::{Accept, BlockError, Prepare};
 use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::relay::DeliverPacket;
 use qblock_protocol::{Ballot, Version};
@@ -208,6 +208,27 @@ fn completes_write_after_higher_promise_to_reader() {
         assert_content(&volume, 0, &[&patch, &next_patch, &base[2 * PAGE as usize..]].concat())
             .await;
         cluster.wait_until_healed().await;
+    });
+}
+
+#[test]
+fn does_not_repeat_resolution_above_retry_of_writer() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let key = get_head_key(cluster, &volume, 0);
+        let version =
+            cluster.get_node("node-0").unwrap().store().get_state(key).unwrap().record.version;
+        let next_ballot = Version { sequence: version.sequence + 1, ..version }.to_ballot();
+        client.cluster().resolve_block(key, next_ballot, None).await.unwrap();
+        write_data(&volume, 0, PAGE, 2).await;
+
+        let result = client.cluster().resolve_block(key, next_ballot, None).await;
+
+        let Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) = result
+        else {
+            panic!("result={result:?}");
+        };
+        assert_eq!(rejected.promise.get_rejection_count(), 1);
     });
 }
 
