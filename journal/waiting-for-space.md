@@ -32,6 +32,22 @@ expect any staged slot of the same connection to become free, so a write that ar
 Delaying that message reproduces the symptom; that it caused the failed run is an inference. Such slots now count as transient for
 other writes. Counting all of a connection's other writes would make concurrent ones wait for each other on a full cluster (reasoning).
 
+## Overwrites after a snapshot was deleted
+
+An audit filled three nodes, created and deleted a snapshot, and got `ENOSPC` for overwrites. The blocks stay in the sealed layer,
+and gateway and node looked for a payload only in the head layer, although the commit frees the hidden copy. Both now share the
+pool quota's rule, `is_freed_by_overwrite`.
+
+| Class of the node's slot (reasoning) | Verdict |
+| --- | --- |
+| `Overwrite` | Reserves no row for the new key (R16). The index does not count the pending slot against the overwrite share, so such writes could take the write-back share (R15) |
+| The same, with the index counting across layers | The store would have to know the snapshots, also in recovery |
+| **`LayerOverwrite`, with the limit of admitted writes** | Chosen. It reserves a row, and at least one share lies between the write limit and its own |
+
+The cost: repair can use that margin too, and a lowered quota removes it. Such a node still refuses these overwrites.
+A discard of such blocks needs no slot, but all its rows at once up to 32 MiB. One request for 36 blocks exceeded the grant of 34 rows
+on simulated nodes of 48 slots and was refused, so the test discards the whole volume, which proceeds by stripe.
+
 ## Tombstones fill the record table during an outage
 
 No tombstone is purged while a member is away (R10), and the table has two rows per slot. Once it is

@@ -21,6 +21,9 @@ pub enum SpaceClass {
     LastCopyRepair,
     /// Everything but the overwrite and write-back shares.
     AdmittedWrite,
+    /// An overwrite under a new key, whose commit frees a lower layer's slot. Everything but the
+    /// overwrite and write-back shares, because the index does not count its slot as transient.
+    LayerOverwrite,
     /// Everything but the write-back share, also while use exceeds a lowered quota.
     Overwrite,
     /// Everything but the overwrite share, also while use exceeds a lowered quota.

@@ -20,7 +20,7 @@ use crate::volume_state::VolumeState;
 #[derive(Clone)]
 pub(super) struct BlockWrite {
     pub proposal: Proposal,
-    /// Whether the record is known to replace a payload of the head layer.
+    /// Whether the record is known to replace a payload that no snapshot shares.
     pub is_overwrite: bool,
 }
 
@@ -33,14 +33,14 @@ impl BlockWrite {
         matches!(self.proposal.content, Content::Block(_))
     }
 
-    /// Returns whether the head layer may own one more block afterwards.
+    /// Returns whether the volume may own one more block afterwards.
     pub fn adds_payload(&self) -> bool {
         !self.is_overwrite && self.proposal.record.kind == RecordKind::Payload
     }
 
-    /// A tombstone that frees a payload needs no space (R14).
+    /// A tombstone that frees a payload needs no slot (R14), but a new key needs a row (R16).
     pub fn needs_space(&self) -> bool {
-        !self.is_overwrite || self.proposal.record.kind == RecordKind::Payload
+        self.proposal.stored_epoch.is_none() || self.proposal.record.kind == RecordKind::Payload
     }
 }
 
@@ -54,6 +54,7 @@ struct BlockPlan<'a> {
     base: Option<Base>,
     /// The version to patch. A patch never crosses layers.
     patched_version: Option<Version>,
+    is_overwrite: bool,
 }
 
 impl VolumeState {
@@ -119,9 +120,23 @@ impl VolumeState {
             let is_small = edit.changed != PageMask::ALL
                 && edit.changed.len() <= self.context.config.max_patch_pages;
             let patched_version = base.and_then(Base::get_version).filter(|_| is_small);
-            BlockPlan { edit, base, patched_version }
+            let is_overwrite = base.is_some_and(|base| self.is_freed_by_overwrite(base));
+            BlockPlan { edit, base, patched_version, is_overwrite }
         };
         edits.iter().map(create_plan).collect()
+    }
+
+    /// The result is not cached, because deleting a snapshot keeps the attach epoch.
+    fn is_freed_by_overwrite(&self, base: Base) -> bool {
+        match base {
+            Base::Payload { .. } => true,
+            Base::Inherited { layer_id: Some(layer_id) } => {
+                let state = self.context.cluster.state();
+                let volume = state.get_volume(self.volume_id);
+                volume.is_some_and(|volume| volume.is_freed_by_overwrite(layer_id))
+            }
+            Base::Inherited { layer_id: None } | Base::Zeros => false,
+        }
     }
 
     /// Reads the records of the edited blocks, and of the stripe's other uncached blocks that no
@@ -156,8 +171,8 @@ impl VolumeState {
                 RecordKind::Payload if key.layer_id == attachment.layer_id => {
                     Base::from_version(version, ballot == version.to_ballot())
                 }
-                RecordKind::Payload => Base::Inherited,
-                RecordKind::Absent if attachment.has_parent => Base::Inherited,
+                RecordKind::Payload => Base::Inherited { layer_id: Some(key.layer_id) },
+                RecordKind::Absent if attachment.has_parent => Base::Inherited { layer_id: None },
                 RecordKind::Absent | RecordKind::Tombstone => Base::Zeros,
             });
         }
@@ -181,7 +196,7 @@ impl BlockPlan<'_> {
         match self.base? {
             Base::Zeros => None,
             base if covered == PageMask::ALL => {
-                (is_zero && base == Base::Inherited).then_some(PageMask::EMPTY)
+                (is_zero && matches!(base, Base::Inherited { .. })).then_some(PageMask::EMPTY)
             }
             // The block may stay unchanged, or become all zeros.
             _ if is_zero => Some(PageMask::ALL),
@@ -232,6 +247,6 @@ impl BlockPlan<'_> {
             // No purge removes a key whose record has a payload.
             stored_epoch: base_version.map(|_| GroupEpoch::MAX),
         };
-        Some(BlockWrite { proposal, is_overwrite: base_version.is_some() })
+        Some(BlockWrite { proposal, is_overwrite: self.is_overwrite })
     }
 }

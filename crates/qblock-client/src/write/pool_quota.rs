@@ -2,8 +2,8 @@
 
 use futures::future::try_join_all;
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::{PageMask, Pool, RecordKind, VolumeEntry};
-use qblock_quorum::{BlockValue, ReadTarget};
+use qblock_protocol::{PageMask, Pool, RecordKind};
+use qblock_quorum::ReadTarget;
 
 use super::edit::BlockEdit;
 use crate::VolumeError;
@@ -30,7 +30,10 @@ impl VolumeState {
             });
         let stripes = Box::pin(try_join_all(reads)).await?;
         let is_overwrite = stripes.iter().all(|stripe| {
-            stripe.blocks.iter().all(|block| is_freed_by_overwrite(&stripe.volume, block))
+            stripe.blocks.iter().all(|block| {
+                block.record.kind == RecordKind::Payload
+                    && stripe.volume.is_freed_by_overwrite(block.key.layer_id)
+            })
         });
         if is_overwrite { Ok(()) } else { Err(error) }
     }
@@ -47,10 +50,4 @@ impl VolumeState {
             _ => Ok(()),
         }
     }
-}
-
-fn is_freed_by_overwrite(volume: &VolumeEntry, block: &BlockValue) -> bool {
-    let mut snapshots = volume.snapshots.iter();
-    block.record.kind == RecordKind::Payload
-        && !snapshots.any(|snapshot| volume.is_in_chain(block.key.layer_id, snapshot.layer_id))
 }

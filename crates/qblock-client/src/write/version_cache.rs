@@ -4,7 +4,9 @@
 //! base. Entries are therefore keyed by attach epoch, within which only this client writes.
 
 use hashlink::LruCache;
-use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, StripeIndex, Version, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, LayerId, StripeIndex, Version, VolumeId,
+};
 use rustc_hash::FxBuildHasher;
 
 /// The committed content of a block, as seen from the head layer.
@@ -12,8 +14,8 @@ use rustc_hash::FxBuildHasher;
 pub(super) enum Base {
     /// The whole chain gives zeros.
     Zeros,
-    /// A lower layer has a payload, or the block falls through to the parent snapshot.
-    Inherited,
+    /// The lower layer `layer_id` has a payload. With `None`, the parent snapshot is read instead.
+    Inherited { layer_id: Option<LayerId> },
     /// The head layer has a payload of the version `attach_epoch.sequence`. The fields are separate
     /// so that the value takes 16 bytes.
     Payload { attach_epoch: AttachEpoch, sequence: u64, is_first_ballot_committed: bool },

@@ -53,6 +53,16 @@ impl Entries {
         count_merged_layers(volume) > self.journal.get_swept_layer_count(volume.volume_id)
     }
 
+    /// Returns whether a commit of `key` frees a slot that its block occupies in a lower layer.
+    pub fn frees_lower_slot(&self, key: BlockKey) -> bool {
+        self.cluster.state().get_volume(key.volume_id).is_some_and(|volume| {
+            self.iter_layers(key, volume.iter_merged_chain(key.layer_id)).any(|(layer_id, _)| {
+                self.store.has_slot(BlockKey { layer_id, ..key })
+                    && volume.is_freed_by_overwrite(layer_id)
+            })
+        })
+    }
+
     /// Drops the lower layers of a block that the committed record of `key` has made unreachable.
     pub fn drop_hidden_layers(&self, key: BlockKey) {
         if key.layer_id == LayerId::ZERO {

@@ -185,7 +185,7 @@ impl PendingLimits {
         let state = self.replica.cluster.state();
         let name = &state.get_node(node_id)?.name;
         (self.replica.store.count_available_slots(SpaceClass::NewBlock) == 0
-            && self.replica.store.count_withheld_slots() > 0)
+            && self.replica.store.count_withheld_slots(SpaceClass::NewBlock) > 0)
             .then(|| {
                 format!("{slot_count} slot(s) stay free for write-back until {name} returns or is replaced")
             })

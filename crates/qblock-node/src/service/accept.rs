@@ -232,7 +232,7 @@ impl Acceptance<'_> {
 
     async fn reserve_slot(&self, proposal: &Proposal) -> Result<Reservation, BlockError> {
         let acceptor = &*self.session.acceptor;
-        let class = select_class(&acceptor.store, proposal, self.admission);
+        let class = select_class(acceptor, proposal, self.admission);
         let mut result = reserve_slot(&acceptor.store, class).await;
         if let Admission::WriteBack(suspension) = self.admission
             && result.is_err()

@@ -47,11 +47,19 @@ pub(super) fn takes_credit(store: &Store, proposal: &Proposal) -> bool {
     }
 }
 
-pub(super) fn select_class(store: &Store, proposal: &Proposal, admission: Admission) -> SpaceClass {
+pub(super) fn select_class(
+    acceptor: &Acceptor,
+    proposal: &Proposal,
+    admission: Admission,
+) -> SpaceClass {
+    let store = &acceptor.store;
     let replaces_payload =
         proposal.committed_ballot.is_some() || matches!(proposal.content, Content::Patch { .. });
     match admission {
         _ if store.has_slot(proposal.key) => SpaceClass::Overwrite,
+        Admission::Unreserved if acceptor.entries.frees_lower_slot(proposal.key) => {
+            SpaceClass::LayerOverwrite
+        }
         // The repair of the version that this node missed would take the same slot.
         Admission::Unreserved if replaces_payload => SpaceClass::MissedOverwrite,
         Admission::Unreserved => SpaceClass::NewBlock,

@@ -52,12 +52,13 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     for proposal in &proposals {
         let (key, version) = (proposal.key, proposal.record.version);
         let mut space = session.space.borrow_mut().take_staged(key, version).unwrap_or_default();
-        let class = select_class(&acceptor.store, proposal, Admission::Unreserved);
+        let class = select_class(acceptor, proposal, Admission::Unreserved);
         let needs_slot = needs_slot(acceptor, proposal);
         if !space.has_slot() && (needs_slot || takes_credit(&acceptor.store, proposal)) {
             space.slot = credit_slots.split_off(1);
         }
-        slots.add_slots(class == SpaceClass::Overwrite, needs_slot.into());
+        let is_overwrite = matches!(class, SpaceClass::Overwrite | SpaceClass::LayerOverwrite);
+        slots.add_slots(is_overwrite, needs_slot.into());
         let result = context.stage_block(proposal, needs_slot.then_some(class), &mut space).await;
         // The accept can have overtaken this request.
         if result.is_ok() && !acceptor.admission.is_reservation_obsolete(key, version) {
@@ -140,7 +141,9 @@ impl StageContext<'_> {
     async fn reserve_slot(&self, class: SpaceClass) -> Result<Reservation, BlockError> {
         let (acceptor, store) = (self.acceptor, &self.acceptor.store);
         let awaited_slots = match class {
-            SpaceClass::Overwrite => self.earlier.slots.overwrite_count,
+            SpaceClass::Overwrite | SpaceClass::LayerOverwrite => {
+                self.earlier.slots.overwrite_count
+            }
             SpaceClass::NewBlock => self.earlier.slots.new_count,
             _ => 0,
         };
@@ -158,13 +161,17 @@ impl StageContext<'_> {
             _ => new_count.saturating_add(overwrite_count),
         };
         let (needed_slots, settled_slots) = (needed_slots.max(1), store.count_settled_slots(class));
+        let withheld_slots = store.count_withheld_slots(match class {
+            SpaceClass::LayerOverwrite => class,
+            _ => SpaceClass::NewBlock,
+        });
         let is_in_flight = needed_slots <= settled_slots;
-        let is_withheld = needed_slots <= settled_slots + store.count_withheld_slots();
+        let is_withheld = needed_slots <= settled_slots + withheld_slots;
         if is_withheld && !is_in_flight {
             acceptor.pending_limits.recall_borrowed_slots();
         }
         // A repair or replacement can end with fewer slots than are kept for it.
-        let kept_slots = store.count_withheld_slots() + store.get_usage().missing_copy_slots;
+        let kept_slots = withheld_slots + store.get_usage().missing_copy_slots;
         let mut error = refuse_for_space(acceptor, needed_slots <= settled_slots + kept_slots);
         if let BlockError::OutOfSpace { shortage, is_repair_expected, .. } = &mut error {
             if is_in_flight && matches!(shortage, Shortage::Slots { .. }) {

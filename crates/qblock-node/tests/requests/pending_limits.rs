@@ -125,7 +125,7 @@ fn lowers_limits_so_that_new_blocks_reach_write_limit() {
     run_test(400, async |cluster| {
         settle_limits(cluster).await;
         let store = cluster.node(0).store();
-        assert!(store.count_withheld_slots() > 0);
+        assert!(store.count_withheld_slots(SpaceClass::NewBlock) > 0);
 
         for block_index in 1..store.get_slot_limit(SpaceClass::NewBlock) {
             cluster.write_blocks(&ALL_NODES, block_index..block_index + 1, 1).await;

@@ -55,6 +55,15 @@ impl VolumeEntry {
         range.is_some_and(|range| layer_id <= *range.end())
     }
 
+    /// Returns whether a commit in the head layer frees a payload that the head reads in `layer_id`.
+    /// That layer can be sealed, if its snapshots have been deleted.
+    pub fn is_freed_by_overwrite(&self, layer_id: LayerId) -> bool {
+        let index = self.snapshots.partition_point(|snapshot| snapshot.layer_id < layer_id);
+        !self.snapshots[index..]
+            .iter()
+            .any(|snapshot| self.is_in_chain(layer_id, snapshot.layer_id))
+    }
+
     /// Iterates over the chain below `layer_id` down to the next snapshot, which it excludes. A new
     /// record in `layer_id` can make only these layers unreachable.
     pub fn iter_merged_chain(

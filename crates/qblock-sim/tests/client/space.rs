@@ -8,13 +8,13 @@ use futures::future::{join, join_all, join3};
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::change::OfferGroups;
-use qblock_protocol::message::control::{AdminCommand, Setting};
+use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
 use qblock_protocol::timeouts::{MAX_RETRY_DELAY, MIN_SPACE_TIMEOUT};
 use qblock_sim::{Cluster, RuleAction};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
+    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, assert_zeros, count_required_slots,
     create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
     get_share_slots, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
     write_data,
@@ -170,6 +170,62 @@ fn refuses_overwrite_after_snapshot_on_full_cluster() {
 
         assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
         assert_content(volume, 0, &generate_data(0, BLOCK)).await;
+    });
+}
+
+async fn delete_snapshot(cluster: &Cluster, snapshot_name: &str) {
+    let command = VolumeCommand::DeleteSnapshot { snapshot_name: snapshot_name.into() };
+    cluster.administer_volume("disk", command).await.unwrap();
+}
+
+#[test]
+fn overwrites_and_discards_blocks_of_deleted_snapshots_on_full_cluster() {
+    run_on_full_cluster(async |cluster, _, volume, end| {
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
+        let mut expected = volume.read_bytes(0, end as usize).await.unwrap().to_vec();
+        let patterns = [(BLOCK, BLOCK), (PAGE, BLOCK), (share_bytes, share_bytes)];
+        for (seed, (length, stride)) in (1..).zip(patterns.repeat(2)) {
+            let snapshot_name = format!("backup-{seed}");
+            create_snapshot(cluster, "disk", &snapshot_name).await;
+            delete_snapshot(cluster, &snapshot_name).await;
+
+            let offsets = (0..end / stride).map(|index| index * stride);
+            let writes = offsets.map(async |offset| {
+                (offset as usize, write_data(volume, offset, length, seed + offset).await)
+            });
+            for (offset, data) in join_all(writes).await {
+                expected[offset..][..data.len()].copy_from_slice(&data);
+            }
+
+            assert_content(volume, 0, &expected).await;
+            cluster.wait_until_healed().await;
+            assert_eq!(u64::from(count_required_slots(cluster)), 3 * end / BLOCK);
+        }
+        create_snapshot(cluster, "disk", "old").await;
+        delete_snapshot(cluster, "old").await;
+
+        volume.discard(0, PAGE).await.unwrap();
+        assert_zeros(volume, 0, PAGE).await;
+        volume.discard(0, VOLUME_BYTES).await.unwrap();
+
+        assert_zeros(volume, 0, end).await;
+        cluster.wait_until_healed().await;
+        assert_eq!(count_required_slots(cluster), 0);
+    });
+}
+
+#[test]
+fn refuses_overwrite_on_full_cluster_until_last_sharing_snapshot_is_deleted() {
+    run_on_full_cluster(async |cluster, _, volume, _| {
+        create_snapshot(cluster, "disk", "first").await;
+        create_snapshot(cluster, "disk", "second").await;
+        delete_snapshot(cluster, "first").await;
+
+        let result = volume.write(0, generate_data(1, BLOCK)).await;
+        delete_snapshot(cluster, "second").await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_content(volume, 0, &write_data(volume, 0, BLOCK, 2).await).await;
     });
 }
 

@@ -282,7 +282,9 @@ impl State {
             }
             SpaceClass::NewBlock | SpaceClass::Relocation => settings.write_limit,
             SpaceClass::Repair | SpaceClass::MissedOverwrite => settings.repair_limit,
-            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite | SpaceClass::LayerOverwrite => {
+                1.0
+            }
             SpaceClass::Overwrite => {
                 let share_limit = self.count_admitted_slots() + unused_overwrite_slots;
                 let write_back_slots = share_slots + self.count_excess_retained_slots();
@@ -312,7 +314,9 @@ impl State {
         match class {
             SpaceClass::Cached | SpaceClass::NewBlock | SpaceClass::Relocation => 3 * share_slots,
             SpaceClass::Repair | SpaceClass::MissedOverwrite => 2 * share_slots + share_slots / 2,
-            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 2 * share_slots,
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite | SpaceClass::LayerOverwrite => {
+                2 * share_slots
+            }
             SpaceClass::Overwrite | SpaceClass::WriteBack => share_slots,
         }
     }

@@ -23,9 +23,9 @@ impl Store {
         self.engine.state().count_settled_slots(class)
     }
 
-    /// Returns the retained slots that new blocks could otherwise take.
-    pub fn count_withheld_slots(&self) -> u32 {
-        self.engine.state().count_withheld_slots(SpaceClass::NewBlock)
+    /// Returns the retained slots that `class` could otherwise take.
+    pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
+        self.engine.state().count_withheld_slots(class)
     }
 
     /// Returns the slots that can be retained without taking any from another class.
