@@ -85,3 +85,16 @@ At first, merging waited a call timeout for every group whose partners were both
 of 30 to 50 s in the other groups. It now skips those groups.
 
 With both changes, no read needs to choose between R5 and an error, so the fallback to R4 is gone.
+
+## The ledger's steps in release 0.2.0
+
+Each node grants up to two thirds of its free rows.
+
+1. A credit or staging claims one granted row of each other member, so a refusal precedes every accept (R2).
+   A new key spends them unless its commit mark shows that all three members store it.
+2. A grantee asks for a renewal once it has spent an eighth. The grantor then learns how many are spent, and
+   keeps those as unconfirmed rows. So it does with the rows of purged keys.
+3. When a sixteenth of its free rows is unconfirmed, it compares its groups with all reachable partners twice,
+   and keeps one row for each key that it still lacks. This needs one partner per group. The rows that an absent
+   partner has spent, or whose purge it may have missed, stay unconfirmed until it returns or is replaced.
+4. A joining node grants rows to the remaining members before step 2 of a change, and obtains theirs before step 4.

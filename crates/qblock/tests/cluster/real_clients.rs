@@ -184,7 +184,7 @@ fn run_with_block_device(cluster: &TestCluster, script: &str) {
              wait
          }}
          mkdir -p fuse
-         nbdfuse fuse/disk $NBD/disk &
+         nbdfuse fuse/disk $NBD/disk >nbdfuse.log 2>&1 &
          until [ -e fuse/disk ]; do kill -0 $!; sleep 0.1; done
          trap detach_device EXIT
          DEVICE=$(losetup --find --show fuse/disk)
