@@ -28,7 +28,7 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | Finding | State |
 | --- | --- |
 | ARCHITECTURE.md omitted the block writer, the record layer, the network thread and the relay, misstated when a slot is reused, and said that `Replica` has no state | Fixed |
-| The healing check no longer bounds `retained_slots`, and `check_slots` tests only their minimum. Slots that stay retained for a former partner would pass every schedule. Only unit tests of `Grantor` cover that. It should require at most the sum of the current partners' limits | Open |
+| The healing check no longer bounds `retained_slots`, and `check_slots` tests only their minimum. Slots that stay retained for a former partner would pass every schedule. Only unit tests of `Grantor` cover that. It should require at most the sum of the current partners' limits | Fixed. A partner counts with its limit, or with the higher count that it last reported |
 | No test loses 50 commit marks at once any more, which would exceed the pending limits | Open |
 | `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | Open |
 | Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` does not mention the relay | Open |
@@ -42,7 +42,7 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | --- | --- |
 | Rollback excuse (2bca75e) | Stricter. Only the first start after a replaced disk may have a short log, and a flipped bit is no longer an excuse |
 | Healing, tombstones of clones | As strict. It exempts only tombstones over blocks that the checker's own history shows empty in all ancestors, as it did for other volumes. Members may differ on those during a purge |
-| Healing, leaked slots | **Weaker:** see the findings |
+| Healing, leaked slots | Was weaker, now fixed: see the findings |
 | `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored |
 | `check_slots`, `votes.rs` | New, and as strict. A reply now says whether it is a vote |
 | `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority |

@@ -146,6 +146,7 @@ impl Cluster {
             usage.reserved_slots + usage.unreferenced_slots == 0,
             "{name} leaks a reservation: {usage:?}"
         );
+        self.check_retained_slots(node)?;
         let deleted_id =
             store.list_volume_ids().into_iter().find(|id| state.is_volume_deleted(*id));
         require!(deleted_id.is_none(), "{name} has copies of the deleted {deleted_id:?}");
@@ -164,6 +165,37 @@ impl Cluster {
         require!(
             allocated_bytes <= usage.quota_bytes,
             "{name} exceeds its quota: allocated_bytes={allocated_bytes} {usage:?}"
+        );
+        Ok(())
+    }
+
+    /// R15: a node retains slots only for its current partners. Each accounts for its pending limit,
+    /// or for the versions that it held when that limit was set, if those were more.
+    fn check_retained_slots(&self, node: &RunningNode) -> Result<(), String> {
+        let state = self.borrow_state();
+        let Some(member) = node.get_member().filter(|&member| !state.is_member_lost(member)) else {
+            return Ok(());
+        };
+        let mut limits = BTreeMap::new();
+        for (group_id, group) in state.iter_groups().filter(|(_, group)| group.is_voter(member)) {
+            for partner in self.list_members(group_id)? {
+                if partner.name != node.name {
+                    limits.insert(partner.name.clone(), partner.get_pending_limit(member, group));
+                }
+            }
+        }
+        let slot_counts = limits.iter().map(|(partner_name, &limit)| {
+            let report = self.votes.borrow().get_limit_report(partner_name, &node.name);
+            // A relayed report is not observed. The limit and the slots then differ from the
+            // planned limit by at most a quarter each.
+            (report.filter(|report| report.limit.version_count == limit))
+                .map_or(limit + 2 * (limit / 3), |report| limit.max(report.held_count))
+        });
+        let (max_slots, usage) = (slot_counts.sum::<u32>(), node.store().get_usage());
+        require!(
+            usage.retained_slots <= max_slots,
+            "{} retains more than max_slots={max_slots} for limits={limits:?}: {usage:?}",
+            node.name
         );
         Ok(())
     }

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, Proposal, Read, ReadReply, VoteHeader,
 };
+use qblock_protocol::message::pending_limit::{LimitReport, SetPendingLimit};
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, Content, GroupEpoch, PAGES_PER_BLOCK,
     PayloadStatus, QUORUM_SIZE, Record, RecordKind, Version, VolumeId,
@@ -50,6 +51,8 @@ pub(crate) struct VoteLog {
     /// The highest attach epoch in which each process has sent an accept of its own write, or has
     /// completed one without any because a concurrent discard covered it.
     writer_epochs: FxHashMap<(Rc<str>, VolumeId), AttachEpoch>,
+    /// The latest report by grantee and grantor, with the highest `held_count` of its sequence.
+    limit_reports: FxHashMap<(Rc<str>, Rc<str>), LimitReport>,
 }
 
 fn list_values(content: &Content) -> Vec<u64> {
@@ -110,8 +113,18 @@ impl VoteLog {
             self.request_times.entry(call_id).or_insert_with(Instant::now);
         } else if let Some(Ok(vote)) = message.decode_reply::<Read>() {
             return list_reported_records(&self.reads[&call_id], &vote.value);
+        } else if let Some(Some(vote)) = message.decode_reply::<SetPendingLimit>() {
+            let names = (message.sender.clone(), message.receiver.clone());
+            let latest = self.limit_reports.entry(names).or_insert(vote.value);
+            if latest.sequence != vote.value.sequence || latest.held_count < vote.value.held_count {
+                *latest = vote.value;
+            }
         }
         Vec::new()
+    }
+
+    pub(crate) fn get_limit_report(&self, grantee: &str, grantor: &str) -> Option<LimitReport> {
+        self.limit_reports.get(&(grantee.into(), grantor.into())).copied()
     }
 
     pub(crate) fn get_request_time(&self, reply: &Message) -> Instant {

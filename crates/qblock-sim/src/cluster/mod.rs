@@ -65,7 +65,7 @@ pub struct Cluster {
     rollback_limit_reached: Notify,
     pub(crate) groups: Rc<RefCell<GroupLog>>,
     recorder: Rc<RefCell<Recorder>>,
-    votes: RefCell<VoteLog>,
+    pub(crate) votes: RefCell<VoteLog>,
     pub(crate) copies: RefCell<CopyMonitor>,
 }
 
