@@ -2,7 +2,7 @@
 
 A model that had written none of the product listed the promises in the design, the README and `docs/`, read every product
 change since dece114, and recorded client histories under faults on a34f55c, after the last fix. It changed no product code.
-[The manual](../docs/guarantees.md#results) has the totals.
+[The manual](../docs/testing.md) has the totals.
 
 No run lost an acknowledged write within the fault model, returned wrong data or failed a read. **None of the five promises was
 broken. The design's statement that out-of-space means a cluster without room does not hold in two cases.** The manual
