@@ -7,7 +7,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
-use qblock_store::DATA_FILE_NAME;
+use qblock_store::{DATA_FILE_NAME, SUPERBLOCK_AREA_BYTES};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
@@ -37,7 +37,8 @@ fn damage_last_blocks(cluster: &Cluster, name: &str) {
 }
 
 fn damage_last_frame(cluster: &Cluster, name: &str) {
-    let (_, frame) = cluster.get_disk(name).list_last_writes().pop().unwrap();
+    let mut writes = cluster.get_disk(name).list_last_writes().into_iter();
+    let (_, frame) = writes.rfind(|(_, range)| range.start >= SUPERBLOCK_AREA_BYTES).unwrap();
     cluster.flip_bit(name, DATA_FILE_NAME, frame.start + 45, 0);
 }
 
