@@ -1,5 +1,7 @@
 # Pacing large writes, and other attempts on the main figure
 
+**Replaced by [flow control](flow-control.md).**
+
 Problem: at 9ca45ab the main figure was a quarter of the disk's limit. **It still misses its target.**
 
 Latencies are in ms, for writes of at most 64 KiB in `bench pressure` at 85%. An instrumented build switched

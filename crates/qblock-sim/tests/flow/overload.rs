@@ -1,11 +1,12 @@
 //! Latency, fairness, memory and repair debt at saturation, also with slow and silent nodes.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use qblock_protocol::message::block::{Accept, Read};
+use qblock_protocol::message::block::{Accept, Proposal, Read};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_sim::RuleAction;
@@ -193,6 +194,32 @@ fn repeats_no_read_that_waits_longer_than_call_timeout_on_slow_nodes() {
         assert_eq!(count_connections(testbed), connection_count);
         let sent_mib = sent_bytes.get() / MIB;
         assert!(sent_mib < 12 * 16 * 9 / 8, "sent_mib={sent_mib}");
+    });
+}
+
+#[test]
+fn repeats_no_write_that_is_queued_longer_than_call_timeout() {
+    run_testbed(3, 1, 8, async |testbed| {
+        for name in testbed.cluster.list_node_names() {
+            testbed.cluster.network().set_bandwidth(&name, Some(4 << 20));
+        }
+        // A write whose record a node has resolved meanwhile is repeated under a new ballot.
+        let mut sent_blocks = BTreeSet::new();
+        testbed.cluster.network().add_observer(move |message| {
+            let accept = message.decode_request::<Accept>().filter(|_| message.is_from("client-0"));
+            for Proposal { key, ballot, content, .. } in
+                accept.into_iter().flat_map(|accept| accept.proposals)
+            {
+                let is_repeated = content.count_page_bytes() > 0
+                    && !sent_blocks.insert((message.receiver.clone(), key, ballot));
+                assert!(!is_repeated, "receiver={} key={key}", message.receiver);
+            }
+        });
+
+        let reports = testbed.run_loads(&[create_writes(MIB, 8); 8], SECOND / 100).await;
+        sleep(CALL_TIMEOUT).await;
+
+        assert!(reports[0].get_percentile(100) > 2 * CALL_TIMEOUT);
     });
 }
 
