@@ -29,7 +29,7 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | --- | --- |
 | ARCHITECTURE.md omitted the block writer, the record layer, the network thread and the relay, misstated when a slot is reused, and said that `Replica` has no state | Fixed |
 | The healing check no longer bounds `retained_slots`, and `check_slots` tests only their minimum. Slots that stay retained for a former partner would pass every schedule. Only unit tests of `Grantor` cover that. It should require at most the sum of the current partners' limits | Fixed. A partner counts with its limit, or with the higher count that it last reported |
-| No test loses 50 commit marks at once any more, which would exceed the pending limits | Open |
+| No test loses 50 commit marks at once any more, which would exceed the pending limits | Fixed, on nodes whose limits exceed 50 |
 | `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | Open |
 | Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` does not mention the relay | Open |
 | A relayed link stays open when a full mailbox discards its frame, so the call ends only by its timeout | Open |
@@ -43,25 +43,25 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | Rollback excuse (2bca75e) | Stricter. Only the first start after a replaced disk may have a short log, and a flipped bit is no longer an excuse |
 | Healing, tombstones of clones | As strict. It exempts only tombstones over blocks that the checker's own history shows empty in all ancestors, as it did for other volumes. Members may differ on those during a purge |
 | Healing, leaked slots | Was weaker, now fixed: see the findings |
-| `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored |
+| `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored. Open |
 | `check_slots`, `votes.rs` | New, and as strict. A reply now says whether it is a vote |
-| `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority |
+| `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority. Open |
 | Unlocks in schedules and `qblock-faults` | As strict. They let writers return as before. The lock itself has a scenario and the mutant `fencing.revert-without-lock` |
 | `retention.rs`, now `pending_limits.rs` | As strict, judged by the cases' names and mutants. Eleven cases of a deleted mechanism became ten, with power loss, lowered quota and ended connections, and `check_slots` runs in every schedule without a damaged disk |
 | `…lost_their_credits_in_restart`, 130 blocks | As strict. With the 16 blocks of the setup, repair could still leave fewer than the 14 slots that the reader needs, of 150 |
-| `findings.rs`, two tests of a full member | Stricter in comparing values and requiring that the keys were missed. **Weaker** in load: 12 writes within the granted rows, instead of 20 with ignored results |
-| `bounds_rows_while_200_clones…` | Not in the release. **Weaker** than its first form: the bound holds for two capacities of discards per second, no longer for any rate |
-| `recovers_lost_commit_marks…` | **Weaker:** the same exact counts, but 5 pending blocks at a time instead of 50 |
+| `findings.rs`, two tests of a full member | Stricter in comparing values and requiring that the keys were missed. **Weaker** in load: 12 writes within the granted rows, instead of 20 with ignored results. **Fixed:** 20 writes again, of which at least 12 must be stored |
+| `bounds_rows_while_200_clones…` | Not in the release. **Weaker** than its first form: the bound holds for two capacities of discards per second, no longer for any rate. Open |
+| `recovers_lost_commit_marks…` | **Weaker:** the same exact counts, but 5 pending blocks at a time instead of 50. **Fixed:** all 50 are pending at once on each node |
 | `discard_space` | Stricter. The fault lasts 3.5 s instead of 0.3 s, which is beyond the minimum wait |
 | `full_table` | As strict. The refusal that it expected was a fault. 960 writes must now succeed, and `row_grants` and the store test the refusal |
-| `row_grants` | As strict, except that the count of purges is now awaited, which is **weaker** in time only |
-| Store: full filesystem | As strict in its counts. **Weaker** in that the test calls `probe_filesystem` instead of waiting for the store to notice the space |
+| `row_grants` | As strict, except that the count of purges is now awaited, which is **weaker** in time only. **Fixed:** it is asserted without a wait again |
+| Store: full filesystem | As strict in its counts. **Weaker** in that the test calls `probe_filesystem` instead of waiting for the store to notice the space. **Fixed** in the simulator, because the node now does the probing: an idle node must notice both changes within 3 s |
 | Store: torn payload, removed | Stricter. It asserted the loss that R17 forbids. Its successors damage the last payload and each sector of the last frame, and cut power at each step. The random damage test lost its excuse |
 | Repair limit | As strict. The limits of 30 and 32 slots are unchanged, and a backlog of 10 instead of 30 still exceeds both |
 | R10 rollback | Stricter. Two other witnesses are removed, so only the purge's can detect it |
 | Full member, real processes (2951cc8) | As strict. The new wait also ends on a null `capacity_bytes`, but the next one still requires a full node with a backlog |
-| `replication.rs` | Stricter for round trips (70 instead of 35) and the error's kind. **Weaker** for the silent member: the bound is the default window instead of a configured 4 blocks, and 16 missed blocks are required of 60 instead of 20 |
-| `stalls.rs` | As strict for the remaining cases. **Weaker:** the test of split stripe writes went with write pacing (bda0404), and no test of the present `split_stripes` was found |
+| `replication.rs` | Stricter for round trips (70 instead of 35) and the error's kind. **Weaker** for the silent member: the bound is the default window instead of a configured 4 blocks, and 16 missed blocks are required of 60 instead of 20. **Fixed:** a second test has the former bounds. It needs one more write after `SILENT_MEMBER_TIMEOUT`, because an idle gateway keeps the queued copies until its calls time out |
+| `stalls.rs` | As strict for the remaining cases. **Weaker:** the test of split stripe writes went with write pacing (bda0404), and no test of the present `split_stripes` was found. **Fixed** by `flow/splitting.rs` |
 | `space.rs` | As strict. It requires the refusal within a time range, instead of without a wait |
 | Wire fuzzer, `Duplicate` | As strict. It is a deliberate exit like `WrongDirectory`, and a panic still fails the run |
 | Flatten under load (5f48144) | As strict. The command runs longer between observations, and the test still asserts that it is unfinished at each fault |

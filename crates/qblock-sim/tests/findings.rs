@@ -30,14 +30,16 @@ async fn fill_and_kill_first_node(cluster: &Cluster) {
     cluster.kill_process("node-0");
 }
 
-/// Fewer than the rows that the full node has granted.
-const NEW_BLOCK_COUNT: u64 = 12;
+/// More than the rows that the full node has granted, so the last writes do not complete.
+const NEW_BLOCK_COUNT: u64 = 20;
+const MIN_MISSED_KEY_COUNT: u64 = 12;
 
-/// Returns the value of each write that was acknowledged.
-async fn write_new_blocks(cluster: &Cluster) -> Vec<Option<u64>> {
+/// Returns the value of each write that was acknowledged within `write_timeout`.
+async fn write_new_blocks(cluster: &Cluster, write_timeout: Duration) -> Vec<Option<u64>> {
     let pages = (2..2 + NEW_BLOCK_COUNT).map(|index| index * 16..index * 16 + 16);
-    let results = join_all(pages.map(|pages| cluster.write("gateway-0", "disk", pages))).await;
-    results.into_iter().map(Result::ok).collect()
+    let writes =
+        pages.map(|pages| timeout(write_timeout, cluster.write("gateway-0", "disk", pages)));
+    join_all(writes).await.into_iter().map(|result| result.ok()?.ok()).collect()
 }
 
 /// Returns the keys that node-2 has stored since the full node stopped.
@@ -81,19 +83,39 @@ fn writes_back_to_member_whose_filesystem_filled_before_its_first_write() {
 }
 
 #[test]
+fn restores_capacity_of_idle_node_when_filesystem_space_returns() {
+    Cluster::run(create_options(), async |cluster| {
+        cluster.wait_until_healed().await;
+        let node = cluster.get_node("node-0").unwrap();
+        let initial_slots = node.store().get_usage().capacity_slots;
+
+        for (free_bytes, is_full) in [(0, true), (1 << 40, false)] {
+            cluster.fill_filesystem("node-0", free_bytes);
+            sleep(Duration::from_secs(3)).await;
+
+            let usage = node.store().get_usage();
+            assert_eq!(usage.capacity_slots < initial_slots, is_full, "usage={usage:?}");
+        }
+    });
+}
+
+#[test]
 fn reads_all_blocks_that_full_member_missed_while_down() {
     let options = ClusterOptions { node_slot_counts: vec![13, 200, 200], ..create_options() };
     Cluster::run(options, async |cluster| {
         fill_and_kill_first_node(&cluster).await;
         let rule_id = drop_commit_marks(&cluster);
-        let values = write_new_blocks(&cluster).await;
-        assert_eq!(count_missed_keys(&cluster), NEW_BLOCK_COUNT);
+        let values = write_new_blocks(&cluster, Duration::from_millis(200)).await;
+        let acknowledged_count = values.iter().flatten().count() as u64;
+        assert!(acknowledged_count >= MIN_MISSED_KEY_COUNT, "values={values:?}");
+        assert_eq!(count_missed_keys(&cluster), acknowledged_count);
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-1");
         cluster.network().remove_rule(rule_id);
         cluster.start_process("node-0");
 
-        assert_eq!(read_new_blocks(&cluster).await, values);
+        let expected_values = Vec::from_iter(values.iter().map(|value| value.or(Some(0))));
+        assert_eq!(read_new_blocks(&cluster).await, expected_values);
     });
 }
 
@@ -110,8 +132,9 @@ fn reads_all_blocks_after_writes_that_full_member_missed_have_failed() {
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_to("node-1") && message.is_request::<Accept>()
         });
-        assert!(write_new_blocks(&cluster).await.iter().all(Option::is_none));
-        assert_eq!(count_missed_keys(&cluster), NEW_BLOCK_COUNT);
+        assert!(write_new_blocks(&cluster, Duration::MAX).await.iter().all(Option::is_none));
+        let missed_count = count_missed_keys(&cluster);
+        assert!(missed_count >= MIN_MISSED_KEY_COUNT, "missed_count={missed_count}");
         cluster.kill_process("node-1");
         cluster.start_process("node-0");
 

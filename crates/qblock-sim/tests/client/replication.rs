@@ -8,9 +8,10 @@ use qblock_protocol::Method;
 use qblock_protocol::message::block::{Accept, BlockError, Prepare};
 use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::relay::DeliverPacket;
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{Ballot, Version};
 use qblock_quorum::QuorumError;
-use qblock_sim::{Cluster, RuleAction, RuleId, wait_until};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction, RuleId, wait_until};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -56,6 +57,33 @@ fn acknowledges_without_waiting_for_paused_or_killed_member() {
             cluster.wait_until_healed().await;
         });
     }
+}
+
+#[test]
+fn stops_sending_to_silent_member_at_configured_window() {
+    let max_window_bytes = 4 * BLOCK as usize;
+    let options = ClusterOptions { max_window_bytes, ..create_options(&[400; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        write_data(&volume, 0, BLOCK, 0).await;
+        cluster.wait_until_healed().await;
+        cluster.pause_process("node-1");
+        let accepts = record_requests::<Accept>(cluster);
+
+        for seed in 1..=20 {
+            write_data(&volume, 0, BLOCK, seed).await;
+        }
+        // The next write after this timeout skips the queued third copies, but not its own.
+        sleep(SILENT_MEMBER_TIMEOUT).await;
+        write_data(&volume, 0, BLOCK, 21).await;
+        sleep(Duration::from_millis(50)).await;
+
+        let sent_count = accepts.borrow().iter().filter(|(name, _)| **name == *"node-1").count();
+        assert!(sent_count <= 4, "sent_count={sent_count}");
+        let missed_count = client.get_counters().missed_block_count;
+        assert!(missed_count >= 16, "missed_count={missed_count}");
+        cluster.resume_process("node-1");
+        cluster.wait_until_healed().await;
+    });
 }
 
 #[test]

@@ -5,3 +5,4 @@ mod hazards;
 mod limits;
 mod load;
 mod overload;
+mod splitting;

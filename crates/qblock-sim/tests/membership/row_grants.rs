@@ -197,7 +197,7 @@ fn writes_and_discards_many_tables_of_keys_while_absent_member_is_replaced() {
                 cluster.discard(WRITER, VOLUME, pages).await.unwrap();
             }
 
-            wait_until_true(|| sum_counters(&cluster, "drops_purged") > 3000).await;
+            assert!(sum_counters(&cluster, "drops_purged") > 3000);
         });
     }
 }

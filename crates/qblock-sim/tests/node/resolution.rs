@@ -36,18 +36,23 @@ async fn abandon_write_on_stopped_node(cluster: &Cluster) {
 
 #[test]
 fn recovers_lost_commit_marks_without_prepare() {
-    Cluster::run(create_options(100, 4), async |cluster| {
+    // The pending limits must cover all 50 blocks, or a third member would not vote.
+    let options = ClusterOptions {
+        configure_node: |config, _| config.store.reserve_share_slots = 128,
+        ..create_options(1000, 4)
+    };
+    Cluster::run(options, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         write_blocks(&cluster, [50]).await;
         sleep(Duration::from_secs(1)).await;
         cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Commit>());
 
-        // More blocks at once would exceed the pending limits, and a third member would not vote.
-        for first_index in (0..50).step_by(5) {
-            write_blocks(&cluster, first_index..first_index + 5).await;
-            cluster.wait_until_healed().await;
-        }
+        write_blocks(&cluster, 0..50).await;
 
+        for node in cluster.list_running_nodes() {
+            assert_eq!(node.store().get_required_counts().pending_count, 50, "{}", node.name);
+        }
+        cluster.wait_until_healed().await;
         assert_eq!(sum_counter(&cluster, |counters| counters.recovered_commit_mark_count), 150);
         assert_eq!(sum_counter(&cluster, |counters| counters.prepare_count), 0);
     });
