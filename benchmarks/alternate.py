@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `qblock bench` scenarios on several executables in turn, and appends every run to a CSV file.
+"""Runs `qblock bench` scenarios on several executables in turn, and records every run as CSV.
 
 One driver generates all load, so each executable gets the same workload and the same search.
 """

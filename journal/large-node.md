@@ -2,7 +2,7 @@
 
 Problem: 32 bytes of memory per copy, a restart in 30 s, and p99 within 1.2x while the node drops 10
 million copies. The store had been measured only up to 18 million tombstones in full stripes.
-`docs/large-node.md` has the benchmark and the results. "Busy" marks figures from a 32-core machine
+`docs/scale.md` has the benchmark and the results. "Busy" marks figures from a 32-core machine
 with a load average of 25 to 150, whose times are inflated; its byte counts are not.
 
 ## Building the benchmark

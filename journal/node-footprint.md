@@ -7,7 +7,7 @@ idle node had 35 MB resident, against 25. Neither had been profiled.
 
 The experiments used 8-core virtual machines and the code that became `9405ba1`, `4c8076f` and `12f2399`,
 with a temporary switch for each variant. Smaller clusters kept the rates of `bench footprint` per node and
-per gateway: nine writes a second reach each node. `docs/many-nodes.md` has the figures at full size.
+per gateway: nine writes a second reach each node. `docs/scale.md` has the figures at full size.
 
 ## Where the CPU time goes
 

@@ -1,6 +1,7 @@
 # What 1,000 nodes and 60 machines showed
 
-Hardware and current figures are in `docs/scale.md`. The sections up to "One slow machine among 60" describe
+Hardware and current figures are in `docs/scale.md`, and later work in `studio-run.md`. The reports of these runs are in
+`benchmarks/results/scale/` at `b706ca5`. The sections up to "One slow machine among 60" describe
 the first runs. High water and the six-machine runs are from
 `cc3f4e0`, rack loss from `4428455`, and footprint, boot storm and growth from `8cd19e3` plus the change
 that became `9d5b805`. The first two were built just before their rebase. The runs from 6 to 60 machines
