@@ -262,6 +262,14 @@ impl Gateway {
             Err(error) if error.is_indeterminate() => Outcome::Indeterminate,
             Err(_) => Outcome::Refused,
         });
+        // The write's accepts can still be queued behind a window, where no message shows their epoch.
+        if result.as_ref().is_err_and(VolumeError::is_indeterminate)
+            && let Some(entry) = self.view.state().get_volume(volume.volume_id())
+            && entry.holder.as_ref().is_some_and(|holder| holder.name == *self.name)
+        {
+            let mut votes = self.cluster.votes.borrow_mut();
+            votes.record_writer_epoch(&self.name, entry.volume_id, entry.attach_epoch);
+        }
         if result.is_ok() && value != 0 {
             let mut votes = self.cluster.votes.borrow_mut();
             votes.check_acknowledgement(volume.volume_id(), &pages, value);
