@@ -38,18 +38,20 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// A flatten can end, and the parent be deleted, between the reads of the clone and its parent.
+    /// A flatten can end during the read. The parent can then be deleted, and the tombstones that hid
+    /// its blocks purged. The clone's members know of the end before they purge, so their reply shows it.
     async fn repeat_if_flattened(
         self,
         read: impl Future<Output = Result<StripeData, QuorumError>>,
         requests: &[BlockRequest],
     ) -> Result<StripeData, QuorumError> {
-        match read.await {
-            Err(QuorumError::NotFound(volume_id)) if self.has_lost_ancestor(volume_id).await => {
-                Box::pin(self.read_chain(requests)).await
-            }
-            result => result,
-        }
+        let result = read.await;
+        let is_flattened = match result {
+            Err(QuorumError::NotFound(volume_id)) => self.has_lost_ancestor(volume_id).await,
+            Ok(_) => self.get_parent_reader()?.is_none(),
+            Err(_) => false,
+        };
+        if is_flattened { Box::pin(self.read_chain(requests)).await } else { result }
     }
 
     /// Returns whether `ancestor_id`, which a read has not found, is no longer among the ancestors.

@@ -8,12 +8,12 @@ use futures::future::join;
 use qblock_client::{Client, Volume};
 use qblock_protocol::message::block::{Accept, Read, Stage};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_sim::{Cluster, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, assert_zeros, count_required_slots, create_clone,
-    create_snapshot, run_on_three_nodes, write_data,
+    create_config, create_options, create_snapshot, run_on_three_nodes, run_scenario, write_data,
 };
 
 /// Runs `scenario` with the open volume `clone` of `disk`, and the two stripes that it inherits.
@@ -139,5 +139,30 @@ fn stores_nothing_of_slower_flatten_under_discarded_blocks() {
         cluster.wait_until_healed().await;
         assert_zeros(&clone, 0, 2 * STRIPE).await;
         assert_eq!(count_required_slots(cluster), 3 * 32);
+    });
+}
+
+#[test]
+fn reads_zeros_if_flatten_ends_and_tombstone_is_purged_during_read() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.membership.purge_interval = Duration::from_millis(500),
+        ..create_options(&[400; 3])
+    };
+    run_scenario(options, create_config("first"), async |cluster, client, parent| {
+        write_data(&parent, 0, 2 * BLOCK, 1).await;
+        parent.close().await;
+        create_clone(cluster, "disk", "clone").await;
+        let clone = client.open_volume("clone").await.unwrap();
+        clone.discard(0, 2 * BLOCK).await.unwrap();
+        let is_read = |message: &Message| message.is_from("first") && message.is_request::<Read>();
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_read);
+        let purge_tombstones = async {
+            cluster.network().wait_for_message(is_read).await;
+            flatten_clone(cluster).await;
+            sleep(Duration::from_secs(4)).await;
+            cluster.network().remove_rule(rule_id);
+        };
+
+        join(assert_zeros(&clone, 0, 2 * BLOCK), purge_tombstones).await;
     });
 }
