@@ -1,0 +1,75 @@
+# The audit of 0.2
+
+An auditor who wrote none of the product listed the promises in the design, the README and `docs/`, and recorded client histories
+under faults: first on commits from 1f8e1d2 to a4ad4d0, and again on e4acc9b, after the last change to product code. The figures are from
+e4acc9b, built with the `profiling` profile. `benchmarks/results/faults.jsonl` has each report and its seed.
+
+**No promise was broken on e4acc9b.** No run of either pass lost an acknowledged write or returned wrong data. The first pass
+found one breach of promise 4, which a4ad4d0 fixes.
+
+## Runs
+
+| Faults | Runs, seconds of load | Faults or steps | Acknowledged writes | Reads | Snapshots |
+| --- | --- | --- | --- | --- | --- |
+| `processes` | 2, 438 | 45 | 53,501 | 348,311 | 111 |
+| `outages` | 3, 493 | 53 | 48,364 | 818,065 | 38 |
+| `disks` | 3, 553 | 76 | 96,196 | 856,344 | 175 |
+| Upgrade from b706ca5 under load | 2, 271 | 28 | 29,117 | 179,851 | 36 |
+| `--churn`, each fault and none | 6, 180 | 5 | 40,996 | 1,806 | |
+| Combined faults under `record` | 4, 720 | 74 | 181,101 | 773,350 | 206 |
+
+The control `ignored-syncs` failed as it must, in 4 of 4 runs of both passes. Most steps began with required copies at 70% to 95% of the quotas; nodes of 64 MiB
+refuse new blocks at 80% to 85%. One `outages` run stayed below 20%. Most data directories were on tmpfs, and the machine was overloaded, so the times say
+nothing about speed. The longest request took 32 s, including outages.
+
+The harness has no partitions, and knows neither flatten nor dirty bitmaps. For the combined faults, each process ran under its own user in a private network
+namespace, where routing rules cut chosen links. Beside `record`, four clients compared each sector with a model, while they took snapshots,
+reverted, cloned, flattened and renamed. That program and the directed checks below are not in the repository.
+
+| Combined fault | Count |
+| --- | --- |
+| A gateway and two nodes cut off from the controllers, and those nodes from the commands | 21 |
+| A gateway and one to three nodes cut off from everything else | 11 |
+| No link between any two nodes, and one node killed | 6 |
+| A frozen ext4, or a node that runs a tenth of the time, and then another node silent, with unpaced clients | 13 |
+| All controllers killed; other processes killed | 5; 7 |
+| A drain or a wiped node, during which one of the partitions or kills began | 11 |
+
+## Promises and their evidence
+
+| Promise | Evidence |
+| --- | --- |
+| 1: durable on two nodes | 168 power losses of nodes, which lost 40,740 unsynced sectors with those of the controllers. 20 more damaged the last write, and 16 flipped 400 bits. Directed: 10 times, a sector that changed on one of a write's two holders was damaged, and the other holder started late |
+| 2: no older version; R5 | Every history is linearizable. 134,172 reads were checked for R5 |
+| 3: readable with two members | 180 full reads during faults, 106 of them without controllers and one node. No recorded read failed, also without links between nodes |
+| 4: a refusal changes nothing | No refused write was read |
+| 4: overwrites and discards continue when full | Directed: with a node down, back or wiped; without controllers; after a snapshot's deletion; while another volume's snapshots race with its writes; on a filesystem smaller than the quota |
+| 4: `ENOSPC` means full | No refusal under churn. Directed: 200 clones wrote and discarded 27 GiB on four nodes of 128 MiB without controllers. The largest table grew to 57 MiB, and shrank to the 23 MiB that hide the parent |
+| 4: overload causes no error | Directed: 16 connections with 256 writes of 1 MiB or 1,024 discards of 32 MiB each, for which the gateway took 1 GiB; queues of over a minute behind a volume's limit. All 38 `EIO` for writes followed a takeover of their attachment |
+| 5: only safe drops | A clean `fsck` and a full read after each run but the churn; no space in use after each such `local` run |
+| Snapshots, clones, flatten, dirty bitmaps | 5,671 comparisons, 90 flattens and 1,014 bitmaps. The incremental backup of `docs/backup.md` equals its snapshot |
+| Open volumes and locks | No stale write was acknowledged after 99 forced reverts. Directed: deletion, revert and rename were refused, and locks held, across restarts of the gateway and of all processes |
+| A damaged or hung controller | Directed: 8 databases with flipped bits, and 30 snapshots while the leader's filesystem was frozen |
+| Upgrade | Directed: two full, killed clusters of b706ca5 with snapshots, clones and patches, on full filesystems. Of 192 killed starts, 16 reached the migration. Every export was intact without each node in turn, and `qemu-io` with `reconnect-delay` continued. A third had full record tables |
+
+The 13 scripts that reproduce the faults of b706ca5 pass, in 18 variants. With a damaged last frame and the other holder down, a read
+gets `EIO` until that holder returns, as R9 requires.
+
+## Findings
+
+| Finding | State |
+| --- | --- |
+| On a full cluster, an overwrite got `ENOSPC` if its blocks had been written before a snapshot that was since deleted. Gateway and node looked for the old copy in the head layer only. b706ca5 does the same. The harness missed it, because its mixed workload accepts every `ENOSPC` | Fixed by a4ad4d0 |
+| The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
+| A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Open |
+| A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Open; no wrong map is returned |
+| The upgrade run could read a starting process's `pid` file before it was written | Fixed by 595d0e3 |
+
+A wrong suspicion: the tables stayed at 23 MiB after the controllers returned, seven times what the hiding tombstones seemed to need. The check's own
+discards had covered 56 MiB of the parent in each clone, not 8.
+
+## Not audited
+
+A physical power cut or failing disk; nodes above 4 GiB, or more than 7 of them; outages beyond 90 s; TLS for NBD, revocation and roles; the package,
+monitor and dashboard; QEMU guests; the README in a fresh clone; the performance figures. The audit ran neither the simulator, the test suite nor the
+mutants. With about 45 minutes of recorded load, it is weak evidence against a rare fault.
