@@ -112,3 +112,20 @@ Seed 22370083 at 6c5f23f, one of 1,008,000; as many other seeds had passed on a0
 last unproven payload flipped during its recovery. The node took that frame for a torn one, and every witness was gone, which is the
 documented rollback limit. The check missed the rollback, because it read the log's end after the start had appended as many entries
 as were lost. It now reads the recovered end, like the check for damage that precedes a start.
+
+## A million schedules before release 0.2.0
+
+Two campaigns ran on other machines. Each found faults that some thousand local schedules had not.
+
+| Commit | Schedules | Failures | Cause |
+| --- | --- | --- | --- |
+| 5e90399 | 240,000 | 4 | Product: a write-back was refused when the key's chain of pending versions was full |
+| | | 7 | Product: an underflow in the count of settled slots |
+| | | 11 | Checker: a second start after an injected rollback |
+| e4acc9b | 1,024,000 | 3 | Product, a wrong answer: [a read during the end of a flatten](flatten.md) |
+| | | 50 | Checker: the epoch of a write that failed while its accepts were queued |
+| | | 33 | Checker: [a stop without a member](torn-or-damaged.md) after an injected rollback |
+| | | 2 | The simulated quorum timeout of 200 ms ended a write during a replica set change |
+| | | 1 | The slots retained under R15 were not available on a node of 11 slots |
+
+The three wrong answers had the same message as the 50 errors of the checker. They showed only after those were gone.
