@@ -10,6 +10,8 @@ use std::ops::RangeInclusive;
 use qblock_history::{Action, History, Outcome, Request};
 use qblock_protocol::{AttachEpoch, LayerId, StateUpdate, VolumeEntry, VolumeId};
 
+use super::votes::VoteLog;
+
 /// An attach epoch is divided into fence levels. A gateway moves to the next level after its own
 /// indeterminate write, which R5 forbids to appear after that gateway's next read.
 const LEVELS_PER_EPOCH: u64 = 1000;
@@ -110,6 +112,19 @@ impl Recorder {
             None => {
                 generation.epochs = *generation.epochs.start()..=attach_epoch;
                 generation.head_layer_id = head_layer_id;
+            }
+        }
+    }
+
+    /// Limits each write to the attach epoch of its first accept, which can be sent after the write
+    /// has failed. No bound is raised, so an accept under a later epoch still violates R5.
+    pub(crate) fn limit_write_levels(&mut self, votes: &VoteLog) {
+        for RecordedRequest { request, .. } in &mut self.requests {
+            if let Action::Write { value: value @ 1.., .. } = request.action
+                && let Some(epoch) = votes.find_first_epoch(value)
+            {
+                let last_level = to_last_level(epoch).min(*request.attach_epochs.end());
+                request.attach_epochs = last_level.min(*request.attach_epochs.start())..=last_level;
             }
         }
     }

@@ -263,12 +263,11 @@ impl Gateway {
             Err(_) => Outcome::Refused,
         });
         // The write's accepts can still be queued behind a window, where no message shows their epoch.
-        if result.as_ref().is_err_and(VolumeError::is_indeterminate)
-            && let Some(entry) = self.view.state().get_volume(volume.volume_id())
-            && entry.holder.as_ref().is_some_and(|holder| holder.name == *self.name)
+        if let Err(VolumeError::Indeterminate(cause)) = &result
+            && let Some(epoch) = self.find_write_epoch(volume.volume_id(), cause)
         {
             let mut votes = self.cluster.votes.borrow_mut();
-            votes.record_writer_epoch(&self.name, entry.volume_id, entry.attach_epoch);
+            votes.record_writer_epoch(&self.name, volume.volume_id(), epoch);
         }
         if result.is_ok() && value != 0 {
             let mut votes = self.cluster.votes.borrow_mut();
@@ -276,6 +275,16 @@ impl Gateway {
             votes.record_writer_epoch(&self.name, volume.volume_id(), request.start_epoch);
         }
         result
+    }
+
+    /// Returns the attach epoch of a write that has just become indeterminate because of `cause`.
+    fn find_write_epoch(&self, volume_id: VolumeId, cause: &VolumeError) -> Option<AttachEpoch> {
+        if let VolumeError::Fenced { attach_epoch } = *cause {
+            return Some(attach_epoch);
+        }
+        let state = self.view.state();
+        let entry = state.get_volume(volume_id)?;
+        (entry.holder.as_ref()?.name == *self.name).then_some(entry.attach_epoch)
     }
 
     /// Returns `None` once the gateway knows that the volume was deleted.

@@ -98,6 +98,7 @@ impl Cluster {
                 cluster.copies.borrow_mut().check_cluster(cluster);
             }
             cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+            cluster.recorder.borrow_mut().limit_write_levels(&cluster.votes.borrow());
             cluster.recorder.borrow().check_history();
             cluster.add_run_counters(start_time.elapsed());
             Report {
