@@ -85,5 +85,14 @@ In 240,000 schedules that check then failed 11 times, and was itself wrong. Each
 recognized by a mark that the simulator clears once the cluster has healed, here while the node was still starting. It now has
 its own mark, which excuses only the first start after the replacement and is therefore stricter.
 
+In a million schedules the stricter check failed 33 times, and was wrong again. Each time an injected rollback was excused
+in the first start, and the node then stopped while it had no incarnation. In 30 it had just detected the rollback, and
+crashed before that was durable. The other three logged no detection, which fits an image taken during a registration.
+The simulator recorded a position only for a node with an incarnation, so it compared the second start with the log from
+before the rollback. It now also tracks the durable end of the rolled-back log, and every later start must recover that.
+Without a rollback the check is unchanged, and the check of R9 still remembers the lost position. Of the 33 schedules, 32
+now pass. Seed 60125255 (at e4acc9b) ends at the documented limit of rollback detection: the whole cluster lost power in
+the millisecond of the detection, and the node voted afterwards.
+
 Two of the first nine mutants survived their first tests. One test damaged the pages after the superblock instead of
 those after the last frame, and in the other a disk latency of zero completed the first copy before the second began.

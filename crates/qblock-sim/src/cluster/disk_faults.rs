@@ -21,6 +21,9 @@ pub(super) struct DiskDamage {
     pub(super) has_bit_flips: bool,
     /// The node's incarnation and durable log position when it last stopped.
     pub(super) last_position: Option<(Member, LogSequence)>,
+    /// The durable end of a log that an injected rollback left shorter than `last_position`. Set until
+    /// the node stops with an incarnation, which updates `last_position`.
+    pub(super) rolled_back_sequence: Option<LogSequence>,
     /// Set until the node votes or has a new incarnation.
     pub(super) rollback: Option<Rollback>,
 }

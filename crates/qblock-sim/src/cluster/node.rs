@@ -173,8 +173,11 @@ impl Cluster {
             };
             let lost_position =
                 damage.rollback.map_or(position, |earlier| earlier.lost_position.max(position));
-            host.damage
-                .set(DiskDamage { rollback: Some(Rollback { lost_position, kind }), ..damage });
+            host.damage.set(DiskDamage {
+                rollback: Some(Rollback { lost_position, kind }),
+                rolled_back_sequence: Some(recovery.sequence),
+                ..damage
+            });
             if self.options.are_witnesses_reachable && kind == RollbackKind::GatewayWitness {
                 sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
             }
@@ -246,10 +249,18 @@ impl Cluster {
 
     pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {
         self.copies.borrow_mut().record_stop(self, node);
-        if let Some(member) = node.get_member() {
-            let last_position = Some((member, node.store().get_durable_sequence()));
-            host.damage.update(|damage| DiskDamage { last_position, ..damage });
-        }
+        let sequence = node.store().get_durable_sequence();
+        host.damage.update(|damage| match node.get_member() {
+            Some(member) => DiskDamage {
+                last_position: Some((member, sequence)),
+                rolled_back_sequence: None,
+                ..damage
+            },
+            None => DiskDamage {
+                rolled_back_sequence: damage.rolled_back_sequence.map(|end| end.max(sequence)),
+                ..damage
+            },
+        });
         for (name, count) in node.get_report().counters.into_iter().filter(|(_, count)| *count > 0)
         {
             self.add_to_counter(&format!("node.{name}"), count);
@@ -258,11 +269,12 @@ impl Cluster {
 }
 
 /// Checks that an incarnation continues with less than it made durable only in the first start after
-/// its disk was replaced.
+/// its disk was replaced. Later starts must recover all that was durable in the rolled-back log.
 fn check_recovered_sequence(host: &Host, node: &Node) {
     let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
     host.damage.set(DiskDamage { is_replaced: false, ..damage });
     if let (false, Some((member, sequence))) = (damage.is_replaced, damage.last_position) {
+        let sequence = damage.rolled_back_sequence.map_or(sequence, |end| end.min(sequence));
         assert!(
             node.get_member() != Some(member) || recovered >= sequence.get(),
             "R17: {} recovered sequence={recovered} of durable {sequence:?} without noticing",
