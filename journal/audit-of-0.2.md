@@ -17,6 +17,7 @@ found one breach of promise 4, which a4ad4d0 fixes.
 | Upgrade from b706ca5 under load | 2, 271 | 28 | 29,117 | 179,851 | 36 |
 | `--churn`, each fault and none | 6, 180 | 5 | 40,996 | 1,806 | |
 | Combined faults under `record` | 4, 720 | 74 | 181,101 | 773,350 | 206 |
+| Seven machines under `record` | 1, 165 | 11 | 63,814 | 152,622 | 52 |
 
 The control `ignored-syncs` failed as it must, in 4 of 4 runs of both passes. Most steps began with required copies at 70% to 95% of the quotas; nodes of 64 MiB
 refuse new blocks at 80% to 85%. One `outages` run stayed below 20%. Most data directories were on tmpfs, and the machine was overloaded, so the times say
@@ -35,7 +36,13 @@ reverted, cloned, flattened and renamed. That program and the directed checks be
 | All controllers killed; other processes killed | 5; 7 |
 | A drain or a wiped node, during which one of the partitions or kills began | 11 |
 
+The seven virtual machines had 2 cores each: one for the gateways and clients, and six with two nodes of 256 MiB. They had four power losses of one
+machine and two of all six, four partitions, one of them one-way, and a slow disk while another machine was silent. The cluster was full or nearly so
+from the 65th second. The longest request took 20 s, and four writes got `EIO` when their attachment was taken over after a partition from all controllers.
+
 ## Promises and their evidence
+
+These counts are from the runs on one machine.
 
 | Promise | Evidence |
 | --- | --- |
@@ -63,6 +70,7 @@ gets `EIO` until that holder returns, as R9 requires.
 | The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
 | A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Open |
 | A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Open; no wrong map is returned |
+| On the seven machines, the usable space in `status` varied between 872 and 955 MiB with all nodes up, and stayed at 894 MiB for 26 s after the load | Open; the cause was not examined |
 | The upgrade run could read a starting process's `pid` file before it was written | Fixed by 595d0e3 |
 
 A wrong suspicion: the tables stayed at 23 MiB after the controllers returned, seven times what the hiding tombstones seemed to need. The check's own
@@ -70,6 +78,6 @@ discards had covered 56 MiB of the parent in each clone, not 8.
 
 ## Not audited
 
-A physical power cut or failing disk; nodes above 4 GiB, or more than 7 of them; outages beyond 90 s; TLS for NBD, revocation and roles; the package,
+A physical power cut or failing disk; nodes above 4 GiB, or more than 12 of them; outages beyond 3 minutes; TLS for NBD, revocation and roles; the package,
 monitor and dashboard; QEMU guests; the README in a fresh clone; the performance figures. The audit ran neither the simulator, the test suite nor the
-mutants. With about 45 minutes of recorded load, it is weak evidence against a rare fault.
+mutants. With about 47 minutes of recorded load, it is weak evidence against a rare fault.
