@@ -115,7 +115,7 @@ as were lost. It now reads the recovered end, like the check for damage that pre
 
 ## A million schedules before release 0.2.0
 
-Two campaigns ran on other machines. Each found faults that some thousand local schedules had not.
+Three campaigns ran on other machines. Each found faults that some thousand local schedules had not.
 
 | Commit | Schedules | Failures | Cause |
 | --- | --- | --- | --- |
@@ -127,5 +127,15 @@ Two campaigns ran on other machines. Each found faults that some thousand local 
 | | | 33 | Checker: [a stop without a member](torn-or-damaged.md) after an injected rollback |
 | | | 2 | The simulated quorum timeout of 200 ms ended a write during a replica set change |
 | | | 1 | The slots retained under R15 were not available on a node of 11 slots |
+| 9007bcb | 1,024,000 | 1 | **Open:** the same check of R15, one slot short (seed 70380716) |
+| | | 1 | **Open:** one member still lacks a block after 600 s; two hold it (seed 70529312) |
 
 The three wrong answers had the same message as the 50 errors of the checker. They showed only after those were gone.
+
+The failure of R15 at e4acc9b (seed 60745695) is not fixed. After a lowered quota and a restart, `get_shrink_target` leaves out the
+surplus copies, which then become required without admission. The two timeouts were not fixed either, and did not recur. The two open
+failures of 9007bcb are not diagnosed.
+
+Of its schedules, 4,329 ended at the rollback limit, each after an injected rollback in a schedule whose other faults can hide the
+witnesses. In 4,183 no process had seen the lost position, in 107 only a gateway, and in 39 a partner. The checker does not prove that those 146
+witnesses were unreachable; it requires detection only in the schedules that keep all witnesses reachable.
