@@ -1,11 +1,11 @@
 # The audit of 0.2
 
 An auditor who wrote none of the product listed the promises in the design, the README and `docs/`, and recorded client histories
-under faults: first on commits from 1f8e1d2 to a4ad4d0, and again on e4acc9b, after the last change to product code. The figures are from
-e4acc9b, built with the `profiling` profile. `benchmarks/results/faults.jsonl` has each report and its seed.
+under faults in three passes: on commits from 1f8e1d2 to a4ad4d0, on e4acc9b, and more briefly on 25fe311, the last change to product code. Figures are from
+e4acc9b unless they name another commit. All builds used the `profiling` profile. `benchmarks/results/faults.jsonl` has each report, its commit and its seed.
 
-**No promise was broken on e4acc9b.** No run of either pass lost an acknowledged write or returned wrong data. The first pass
-found one breach of promise 4, which a4ad4d0 fixes.
+**No run lost an acknowledged write or returned wrong data.** The first pass found one breach of promise 4, which a4ad4d0 fixes.
+**Promise 3 is still broken in one schedule,** and e4acc9b broke promise 2. The simulator found both, and this audit missed them: see the findings.
 
 ## Runs
 
@@ -18,8 +18,9 @@ found one breach of promise 4, which a4ad4d0 fixes.
 | `--churn`, each fault and none | 6, 180 | 5 | 40,996 | 1,806 | |
 | Combined faults under `record` | 4, 720 | 74 | 181,101 | 773,350 | 206 |
 | Seven machines under `record` | 1, 165 | 11 | 63,814 | 152,622 | 52 |
+| On 25fe311: `processes`, `disks`, an upgrade with `outages`, and partitions with 55 flattens | 5, 713 | 95 | 184,986 | 662,878 | 196 |
 
-The control `ignored-syncs` failed as it must, in 4 of 4 runs of both passes. Most steps began with required copies at 70% to 95% of the quotas; nodes of 64 MiB
+The control `ignored-syncs` failed as it must, in 4 of 4 runs of the first two passes. Most steps began with required copies at 70% to 95% of the quotas; nodes of 64 MiB
 refuse new blocks at 80% to 85%. One `outages` run stayed below 20%. Most data directories were on tmpfs, and the machine was overloaded, so the times say
 nothing about speed. The longest request took 32 s, including outages.
 
@@ -59,7 +60,7 @@ These counts are from the runs on one machine.
 | A damaged or hung controller | Directed: 8 databases with flipped bits, and 30 snapshots while the leader's filesystem was frozen |
 | Upgrade | Directed: two full, killed clusters of b706ca5 with snapshots, clones and patches, on full filesystems. Of 192 killed starts, 16 reached the migration. Every export was intact without each node in turn, and `qemu-io` with `reconnect-delay` continued. A third had full record tables |
 
-The 13 scripts that reproduce the faults of b706ca5 pass, in 18 variants. With a damaged last frame and the other holder down, a read
+The 13 scripts that reproduce the faults of b706ca5 pass on e4acc9b and 25fe311, in 18 variants. With a damaged last frame and the other holder down, a read
 gets `EIO` until that holder returns, as R9 requires.
 
 ## Findings
@@ -67,6 +68,8 @@ gets `EIO` until that holder returns, as R9 requires.
 | Finding | State |
 | --- | --- |
 | On a full cluster, an overwrite got `ENOSPC` if its blocks had been written before a snapshot that was since deleted. Gateway and node looked for the old copy in the head layer only. b706ca5 does the same. The harness missed it, because its mixed workload accepts every `ENOSPC` | Fixed by a4ad4d0 |
+| A read during the end of a flatten could return discarded data. [The simulator found it](flatten.md) in 3 of a million schedules; 90 flattens under faults did not | Fixed by 25fe311 |
+| After [a snapshot's deletion that no node has heard of](partitioned-members.md#still-open-a-deletion-that-no-node-has-heard-of), reads can get `EIO`. No partition of the audit cut all nodes off from the controllers while a gateway reached both | **Open; breaks promise 3** |
 | The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
 | A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Open |
 | A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Open; no wrong map is returned |
@@ -80,4 +83,4 @@ discards had covered 56 MiB of the parent in each clone, not 8.
 
 A physical power cut or failing disk; nodes above 4 GiB, or more than 12 of them; outages beyond 3 minutes; TLS for NBD, revocation and roles; the package,
 monitor and dashboard; QEMU guests; the README in a fresh clone; the performance figures. The audit ran neither the simulator, the test suite nor the
-mutants. With about 47 minutes of recorded load, it is weak evidence against a rare fault.
+mutants. With about an hour of recorded load, it is weak evidence against a rare fault.
