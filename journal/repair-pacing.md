@@ -20,7 +20,7 @@ started at full speed. And one queue served all kinds of transfer.
 
 Each kind has its own queue and guaranteed rate, so none starves, and relocation and scrub get no more while
 another kind runs. A rate rises only while it is the limit. A replacement's guaranteed rate follows the node's
-capacity: 64 MiB/s at 4 TB, and at least 2 MiB/s. Last copies are not paced.
+capacity: 64 MiB/s at 4 TB, and at least 8 MiB/s. Last copies are not paced.
 
 A wrong guess: the first version inferred idleness from a request count that it sampled at each adjustment. The
 first adjustment then took requests of any age for recent ones, and an idle cluster began at the lowest rate.
@@ -77,3 +77,9 @@ nodes on a busy machine copy 360 MiB three to four times more slowly.
 
 A run of the new build with 40 nodes, at a load above 400, had 182, 25,428 and 1,024 ms and lost no copy. We did not
 isolate its cause.
+
+## The guaranteed rate of small nodes
+
+The floor was first 2 MiB/s. A test on real processes then failed once: under load, the one node that could replace a lost rack ran at that
+floor, and 360 MiB took more than 3 minutes. The floor is now 8 MiB/s, which changes only nodes below 500 GB. The figures above
+and those of the studio run were measured before, and the cost in p99 is not measured.

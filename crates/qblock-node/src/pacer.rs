@@ -32,7 +32,7 @@ const BASE_DRIFT_PER_SECOND: f64 = 0.01;
 const REPLACEMENT_RATE_FACTOR: f64 = 4.0;
 /// A smaller node meets the same time with a smaller guaranteed rate, down to `MIN_CAPACITY_RATIO`.
 const FULL_RATE_CAPACITY_BYTES: f64 = 4e12;
-const MIN_CAPACITY_RATIO: f64 = 1.0 / 32.0;
+const MIN_CAPACITY_RATIO: f64 = 1.0 / 8.0;
 
 /// A last copy, and the work that a write or a group waits for, is not paced at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -308,7 +308,7 @@ mod tests {
             fixture.measure_rate(TransferKind::Replacement, [10, 1])
         });
 
-        assert_eq!(rates, [64, 2]);
+        assert_eq!(rates, [64, 8]);
     }
 
     #[test]
