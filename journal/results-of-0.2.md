@@ -3,6 +3,44 @@
 The comparisons alternate release 0.1.0 (`b706ca5`) with the new code on an idle 32-core virtual machine.
 [docs/benchmarks.md](../docs/benchmarks.md) has the method, and [results-of-0.1.md](results-of-0.1.md) the earlier figures.
 
+## Targets and single runs
+
+**The main figure did not improve.** Its median is lower, within the release's range. The search ran on a446188, and the other rows on
+9007bcb in another guest. The runs are `pressure-0.2.csv`, `fio-b706ca5.csv` and `fio-9007bcb.csv` in `benchmarks/results/`.
+[flow-control.md](flow-control.md#result) has the overload targets.
+
+| Measure | 0.1.0 | 0.2.0 | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Main figure, MB/s | 225 / 259 / 0 | 197 / 230 / 177 | 0.88 | 2x: **missed** |
+| Its CPU time, s/GB | 26.5 / 25.3 / 28.7 | 25.6 / 23.9 / 26.1 | 0.96 | 12: **missed** |
+| Its disk bytes per byte | 4.52 / 4.49 / 4.54 | 4.06 / 4.04 / 4.09 | 0.90 | 3.6: **missed** |
+| Its disk requests per write | 9.85 / 8.85 / 10.9 | 8.19 / 7.52 / 9.02 | 0.83 | 4: **missed** |
+| Its workload at saturation, MB/s | 509 / 436 / 516 | 529 / 536 / 559 | 1.05 |  |
+| Its p99 at 178 MB/s, ms | 1,532 / 1,253 / 32.5 | 47.6 / 57.1 | 0.04 |  |
+| The same, one node down | 391 / 268 / 92.2 | 26.1 / 5.05 | 0.06 |  |
+| Compile, MB/s | 400 / 400 / 375 | 320 / 403 / 482 | 1.01 | A gain: **missed** |
+| Login storm, MB/s | 1,107 / 1,007 / 1,056 | 528 / 763 / 1,218 | 0.72 | A gain: **slower** in two runs |
+| Render cache, MB/s | 939 / 787 / 864 | 548 / 489 / 765 | 0.63 | A gain: **slower** in every run |
+| 4 KiB write, depth 1, IOPS | 1,130 / 1,282 / 1,203 | 1,442 / 1,343 / 1,291 | 1.12 | 1.5x: **missed** |
+| 64 KiB write, depth 1, IOPS | 930 / 771 / 810 | 818 / 918 / 809 | 1.01 | 1.5x: **missed** |
+| 4 KiB read, depth 1, IOPS | 2,466 / 2,769 / 2,473 | 2,923 / 3,199 / 2,710 | 1.18 | 1.4x: **missed** |
+| 4 KiB uniform write, 8 x 16, IOPS | 23,679 / 23,254 / 23,877 | 35,426 / 50,049 / 46,005 | 1.94 | The disk's limit, not remeasured |
+| 4 KiB Zipf write, 8 x 16, IOPS | 37,991 / 38,050 / 39,259 | 34,554 / 37,946 / 39,857 | 1.00 | 1.5x: **missed** |
+| Login storm, write p99, ms | 6.78 / 7.44 / 6.78 | 27.1 / 31.1 / 7.83 | 4.00 |  |
+| Render cache, write p99, ms | 42.2 / 41.7 / 38.5 | 118 / 102 / 43.8 | 2.45 |  |
+| 4 KiB write, depth 1, disk bytes per byte | 6.04 / 6.05 / 6.05 | 17.5 / 18.3 / 18.8 | 3.02 |  |
+| 64 KiB write, depth 1, disk bytes per byte | 3.19 / 3.19 / 3.19 | 6.35 / 6.34 / 6.35 | 1.99 |  |
+| Missed copies in a whole run of the main figure | 559 / 2 / 16 | 80 / 57 / 38 | 3.56 | 0: **missed** |
+
+- The release's third search confirmed no rate and counts as 0. Its last attempt had a p99 of 151 ms at 163 MB/s.
+- The main figure's costs are at each run's own rate. No confirmed phase needed repair; the missed copies include the saturated warm-up.
+- The second guest was noisy. The release saturated there at 189 to 419 MB/s, against 436 to 516 in the first, so 178 MB/s was often near
+  its limit. Neither commit met 5 ms at that rate, and a node down gave the lower median p99 on both. The vCPUs waited
+  14, 21 and 17 s for the host in the release's runs, and 70, 18 and 1 s in the others, of which the last was shorter.
+- The fixed rates ran for 8 s. A time limit cut the new code's third runs. The fio jobs ran for 5 s, or 2 s at depth 1.
+- Writes at depth 1 cost two to three times the disk bytes. Neither this nor the two slower workloads were profiled.
+- Not measured here: tmpfs, 50% and 94% full, the search with a node down, the first `ENOSPC`, the other fio jobs and Ceph.
+
 ## Workloads that nothing was tuned to
 
 The store and the request path were tuned on the mix of `qblock bench pressure`. The three job files in `benchmarks/workloads/`
