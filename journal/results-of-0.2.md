@@ -37,7 +37,7 @@ The comparisons alternate release 0.1.0 (`b706ca5`) with the new code on an idle
 - The second guest was noisy. The release saturated there at 189 to 419 MB/s, against 436 to 516 in the first, so 178 MB/s was often near
   its limit. Neither commit met 5 ms at that rate, and a node down gave the lower median p99 on both. The vCPUs waited
   14, 21 and 17 s for the host in the release's runs, and 70, 18 and 1 s in the others, of which the last was shorter.
-- The fixed rates ran for 8 s. A time limit cut the new code's third runs. The fio jobs ran for 5 s, or 2 s at depth 1.
+- The fixed rates ran for 8 s. The new code's third runs were skipped for lack of time. The fio jobs ran for 5 s, or 2 s at depth 1.
 - Writes at depth 1 cost two to three times the disk bytes. Neither this nor the two slower workloads were profiled.
 - Not measured here: tmpfs, 50% and 94% full, the search with a node down, the first `ENOSPC`, the other fio jobs and Ceph.
 
