@@ -1,51 +1,61 @@
 //! The calling side: many concurrent typed calls over one link.
+//!
+//! A call is an entry with a callback. One task for each connection receives the replies, runs the
+//! callbacks and has the only timer.
 
-use std::cell::RefCell;
+use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
-use std::marker::PhantomData;
 use std::mem;
 use std::ops::Range;
-use std::pin::Pin;
-use std::rc::{Rc, Weak};
+use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use qblock_protocol::message::demand::DemandKind;
+use qblock_protocol::message::demand::{Demand, DemandKind};
 use qblock_protocol::{Method, Role, VolumeId};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
-use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::task::spawn_local;
+use tokio::time::{Instant, Sleep, sleep_until};
 
+use crate::call::{Call, CallId, PendingCall, ReplyCallback, create_reply_callback};
 use crate::flow::{Feedback, FlowStatus, FlowTotals, LagTicket, Scheduler, SchedulerAction};
 use crate::frame::HEADER_BYTES;
-use crate::segments::{Segments, count_body_bytes, decode_body, encode_body};
+use crate::segments::{Segments, count_body_bytes, encode_body};
 use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcError};
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 
-/// A connection to a server. Clones share it; it closes when all clones and calls are dropped.
+/// A connection to a server. Clones share it; it closes when all clones and [`Call`]s are dropped.
 ///
 /// A closed connection never reconnects.
 #[derive(Clone)]
-pub struct Connection(Rc<Multiplexer>);
+pub struct Connection(Rc<CloseOnDrop>);
+
+struct CloseOnDrop(Rc<Multiplexer>);
 
 struct Multiplexer {
     state: RefCell<State>,
     phase_changed: Notify,
-    receive_task: AbortHandle,
 }
 
 struct State {
-    multiplexer: Weak<Multiplexer>,
     phase: Phase,
     last_call_id: u64,
-    calls: FxHashMap<u64, CallState>,
+    calls: FxHashMap<u64, PendingCall>,
+    /// The calls that have failed, until the connection's task runs their callbacks.
+    failed_calls: Vec<(u64, RpcError)>,
     scheduler: Scheduler<Frame<Segments>>,
     waiting_writes: FxHashMap<LagTicket, oneshot::Sender<()>>,
     last_reply_time: Instant,
+    /// No later than the deadline of any call. A reply does not change it.
+    timeout_check_time: Option<Instant>,
+    scheduler_timer_time: Option<Instant>,
+    task_waker: Waker,
 }
 
 enum Phase {
@@ -54,110 +64,81 @@ enum Phase {
     Closed(RpcError),
 }
 
-enum CallState {
-    Waiting(Waker),
-    Answered(Frame<Segments>),
-    Failed(RpcError),
-}
-
 impl Connection {
     /// Starts connecting to a server with `role` at `address`, and returns at once.
     ///
     /// Calls are queued until the connection is established, and fail if it cannot be.
     pub fn connect(network: &Rc<dyn Network>, address: &str, role: Role) -> Self {
-        let connecting = network.connect(address, role);
-        let phase = Phase::Connecting { frames: Vec::new(), queued_bytes: 0 };
         let now = Instant::now();
-        let create_state = |multiplexer| State {
-            multiplexer,
-            phase,
+        let state = RefCell::new(State {
+            phase: Phase::Connecting { frames: Vec::new(), queued_bytes: 0 },
             last_call_id: 0,
             calls: FxHashMap::default(),
+            failed_calls: Vec::new(),
             scheduler: Scheduler::new(now),
             waiting_writes: FxHashMap::default(),
             last_reply_time: now,
-        };
-        Self(Rc::new_cyclic(|multiplexer| Multiplexer {
-            state: RefCell::new(create_state(multiplexer.clone())),
-            phase_changed: Notify::new(),
-            receive_task: spawn_local(receive_replies(multiplexer.clone(), connecting))
-                .abort_handle(),
-        }))
-    }
-
-    /// Encodes and queues `request` before returning. The call has no timeout.
-    ///
-    /// A request with a demand waits for its windows, so later ones can overtake it. Dropping the
-    /// future discards the reply, and withdraws only a read that is still waiting.
-    pub fn call<M: Method>(&self, request: &M) -> Call<M> {
-        let (state, demand) = (&mut *self.0.state.borrow_mut(), request.get_demand());
-        let flow = demand.as_ref().map(|demand| (demand.kind, demand.volume_id));
-        let call_id = state.encode_request(FrameKind::Request, request).map(|frame| {
-            let call_id = frame.call_id;
-            state.calls.insert(call_id, CallState::Waiting(Waker::noop().clone()));
-            let frame = match demand {
-                Some(demand) => {
-                    state.scheduler.submit_request(call_id, demand, frame, Instant::now())
-                }
-                None => Some(frame),
-            };
-            match frame {
-                Some(frame) => state.phase.send_frame(frame),
-                None => state.perform_actions(),
-            }
-            call_id
+            timeout_check_time: None,
+            scheduler_timer_time: None,
+            task_waker: Waker::noop().clone(),
         });
-        Call { connection: self.clone(), call_id, flow, method: PhantomData }
+        let multiplexer = Rc::new(Multiplexer { state, phase_changed: Notify::new() });
+        spawn_local(ConnectionTask(Rc::clone(&multiplexer)).run(network.connect(address, role)));
+        Self(Rc::new(CloseOnDrop(multiplexer)))
     }
 
-    /// Like [`Self::call`], but fails once the call has made no progress for `timeout`. It makes
-    /// progress while the server answers the requests that precede it.
+    /// Encodes and queues `request`. Unless that fails or the call is cancelled, `on_reply` runs
+    /// once, in the connection's task and never inside one of its methods.
     ///
-    /// A timeout closes the connection only if the server has answered nothing for that long.
-    pub async fn call_with_timeout<M: Method>(
+    /// A request with a demand waits for its windows, so later ones can overtake it. The call fails
+    /// once it has made no progress for `timeout`. It makes progress while the server answers the
+    /// requests that precede it. A timeout closes the connection only if the server has answered
+    /// nothing for that long.
+    pub fn start_call<M: Method>(
         &self,
         request: &M,
         timeout: Duration,
-    ) -> Result<M::Reply, RpcError> {
-        let (mut call, start_time) = (self.call(request), Instant::now());
-        let mut progress_time = start_time;
-        loop {
-            if let Ok(result) = timeout_at(progress_time + timeout, &mut call).await {
-                return result;
-            }
-            let (call_id, now) = (call.call_id.clone()?, Instant::now());
-            let is_silent = {
-                let state = self.0.state.borrow();
-                progress_time =
-                    state.scheduler.get_progress_time(call_id, call.flow.is_some(), start_time);
-                now >= state.last_reply_time + timeout
-            };
-            if is_silent && now >= progress_time + timeout {
-                self.close();
-            } else if call.flow.is_some() {
-                self.update_scheduler(|scheduler| scheduler.expire_requests(timeout, now));
-            }
-            if now >= progress_time + timeout {
-                return Err(RpcError::TimedOut);
-            }
-        }
+        on_reply: impl FnOnce(Result<M::Reply, RpcError>) + 'static,
+    ) -> Result<CallId, RpcError> {
+        let frame = self.borrow_state().encode_request(FrameKind::Request, request)?;
+        let call_id = CallId(frame.call_id);
+        let callback = create_reply_callback::<M>(on_reply);
+        self.borrow_state().add_call(frame, request.get_demand(), timeout, callback);
+        Ok(call_id)
+    }
+
+    /// Drops the callback of a call that has not ended. Withdraws only a read that is still waiting.
+    pub fn cancel_call(&self, CallId(call_id): CallId) {
+        let callback = self.borrow_state().remove_call(call_id);
+        // It can own this connection.
+        drop(callback);
+    }
+
+    /// Like [`Self::call_with_timeout`], without a timeout.
+    pub fn call<M: Method>(&self, request: &M) -> Call<M> {
+        self.call_with_timeout(request, Duration::MAX)
+    }
+
+    /// Like [`Self::start_call`], with a future for the reply. Dropping it cancels the call.
+    pub fn call_with_timeout<M: Method>(&self, request: &M, timeout: Duration) -> Call<M> {
+        Call::start(self, request, timeout)
     }
 
     /// Sends `request` at once to the same handler as [`Self::call`]. The server sends no reply.
     pub fn notify<M: Method>(&self, request: &M) -> Result<(), RpcError> {
-        let state = &mut *self.0.state.borrow_mut();
+        let mut state = self.borrow_state();
         let frame = state.encode_request(FrameKind::Notification, request)?;
         state.phase.send_frame(frame);
         Ok(())
     }
 
     pub fn get_flow_status(&self) -> FlowStatus {
-        self.0.state.borrow().scheduler.get_status()
+        self.borrow_state().scheduler.get_status()
     }
 
     /// Returns the payload beyond which the volume should split a write into several requests.
     pub fn get_part_bytes(&self, volume_id: VolumeId) -> usize {
-        self.0.state.borrow().scheduler.get_part_bytes(volume_id)
+        self.borrow_state().scheduler.get_part_bytes(volume_id)
     }
 
     pub fn take_flow_totals(&self) -> FlowTotals {
@@ -183,17 +164,17 @@ impl Connection {
         block_indexes: &Range<u32>,
         follower: &impl Method,
     ) -> Option<oneshot::Receiver<()>> {
-        let frame = self.0.state.borrow_mut().encode_request(FrameKind::Notification, follower);
+        let frame = self.borrow_state().encode_request(FrameKind::Notification, follower);
         let mut frame = frame.ok();
         let ticket = self.update_scheduler(|scheduler| {
             scheduler.handle_quorum(volume_id, block_indexes, &mut frame, Instant::now())
         });
         if let Some(frame) = frame {
-            self.0.state.borrow_mut().phase.send_frame(frame);
+            self.borrow_state().phase.send_frame(frame);
         }
         let ticket = ticket?;
         let (sender, receiver) = oneshot::channel();
-        self.0.state.borrow_mut().waiting_writes.insert(ticket, sender);
+        self.borrow_state().waiting_writes.insert(ticket, sender);
         Some(receiver)
     }
 
@@ -214,45 +195,55 @@ impl Connection {
 
     /// Closes the connection and fails all unanswered calls.
     pub fn close(&self) {
-        self.0.set_phase(Phase::Closed(RpcError::from_close_reason("closed by this process")));
+        self.0.0.close();
     }
 
     pub fn is_closed(&self) -> bool {
-        matches!(self.0.state.borrow().phase, Phase::Closed(_))
+        matches!(self.borrow_state().phase, Phase::Closed(_))
     }
 
     /// Returns the size of the requests that have their windows but have not left this process.
     pub fn queued_bytes(&self) -> usize {
-        self.0.state.borrow().phase.count_queued_bytes()
+        self.borrow_state().phase.count_queued_bytes()
     }
 
     /// Returns the server's identity once the handshake has completed.
     pub async fn wait_until_connected(&self) -> Result<PeerIdentity, RpcError> {
         loop {
-            match &self.0.state.borrow().phase {
+            match &self.borrow_state().phase {
                 Phase::Connecting { .. } => {}
                 Phase::Connected(link) => return Ok(link.peer().clone()),
                 Phase::Closed(error) => return Err(error.clone()),
             }
-            self.0.phase_changed.notified().await;
+            self.0.0.phase_changed.notified().await;
         }
     }
 
     /// Returns the reason once the connection has closed or could not be established.
     pub async fn wait_until_closed(&self) -> RpcError {
         loop {
-            if let Phase::Closed(error) = &self.0.state.borrow().phase {
+            if let Phase::Closed(error) = &self.borrow_state().phase {
                 return error.clone();
             }
-            self.0.phase_changed.notified().await;
+            self.0.0.phase_changed.notified().await;
         }
     }
 
+    fn borrow_state(&self) -> RefMut<'_, State> {
+        self.0.0.state.borrow_mut()
+    }
+
     fn update_scheduler<T>(&self, update: impl FnOnce(&mut Scheduler<Frame<Segments>>) -> T) -> T {
-        let state = &mut *self.0.state.borrow_mut();
+        let mut state = self.borrow_state();
         let result = update(&mut state.scheduler);
         state.perform_actions();
         result
+    }
+}
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close();
     }
 }
 
@@ -299,24 +290,58 @@ impl State {
         }
     }
 
+    fn add_call(
+        &mut self,
+        frame: Frame<Segments>,
+        demand: Option<Demand>,
+        timeout: Duration,
+        callback: ReplyCallback,
+    ) {
+        let (call_id, now) = (frame.call_id, Instant::now());
+        let flow = demand.as_ref().map(|demand| (demand.kind, demand.volume_id));
+        self.calls.insert(call_id, PendingCall { callback, flow, start_time: now, timeout });
+        if let Some(deadline) = now.checked_add(timeout)
+            && self.timeout_check_time.is_none_or(|time| deadline < time)
+        {
+            self.timeout_check_time = Some(deadline);
+            self.task_waker.wake_by_ref();
+        }
+        let frame = match demand {
+            Some(demand) => self.scheduler.submit_request(call_id, demand, frame, now),
+            None => Some(frame),
+        };
+        match frame {
+            Some(frame) => self.phase.send_frame(frame),
+            None => self.perform_actions(),
+        }
+    }
+
+    /// Ends a call that has no reply. Returns `None` if it has already ended.
+    fn remove_call(&mut self, call_id: u64) -> Option<ReplyCallback> {
+        let call = self.calls.remove(&call_id)?;
+        if let Some((DemandKind::Read, volume_id)) = call.flow {
+            self.scheduler.withdraw_request(call_id, volume_id);
+            self.perform_actions();
+        }
+        Some(call.callback)
+    }
+
+    fn fail_call(&mut self, call_id: u64, error: RpcError) {
+        if self.calls.contains_key(&call_id) {
+            self.failed_calls.push((call_id, error));
+            self.task_waker.wake_by_ref();
+        }
+    }
+
     fn perform_actions(&mut self) {
         while let Some(action) = self.scheduler.poll_action() {
             match action {
                 SchedulerAction::Send(frame) => self.phase.send_frame(frame),
-                SchedulerAction::Skip { call_id } => {
-                    self.end_call(call_id, CallState::Failed(RpcError::Skipped));
-                }
-                SchedulerAction::Expire { call_id } => {
-                    self.end_call(call_id, CallState::Failed(RpcError::TimedOut));
-                }
+                SchedulerAction::Skip { call_id } => self.fail_call(call_id, RpcError::Skipped),
+                SchedulerAction::Expire { call_id } => self.fail_call(call_id, RpcError::TimedOut),
                 SchedulerAction::StartTimer(time) => {
-                    let multiplexer = self.multiplexer.clone();
-                    spawn_local(async move {
-                        sleep_until(time).await;
-                        Connection(multiplexer.upgrade()?)
-                            .update_scheduler(|scheduler| scheduler.handle_timer(Instant::now()));
-                        Some(())
-                    });
+                    self.scheduler_timer_time = Some(time);
+                    self.task_waker.wake_by_ref();
                 }
                 // Dropping the sender completes the receiver.
                 SchedulerAction::ReleaseWrite(ticket) => drop(self.waiting_writes.remove(&ticket)),
@@ -324,17 +349,63 @@ impl State {
         }
     }
 
-    /// Ignores a call that has already ended or was dropped.
-    fn end_call(&mut self, call_id: u64, result: CallState) {
-        if let Some(call @ CallState::Waiting(_)) = self.calls.get_mut(&call_id)
-            && let CallState::Waiting(waker) = mem::replace(call, result)
-        {
-            waker.wake();
+    fn handle_reply(&mut self, frame: &mut Frame<Segments>) -> Option<ReplyCallback> {
+        let call_id = frame.call_id;
+        self.last_reply_time = Instant::now();
+        if self.scheduler.is_in_flight(call_id) {
+            let feedback = (frame.kind == FrameKind::Reply)
+                .then(|| Feedback::take_trailer(&mut frame.body))
+                .flatten();
+            self.scheduler.handle_reply(call_id, feedback, self.last_reply_time);
+            self.perform_actions();
         }
+        self.calls.remove(&call_id).map(|call| call.callback)
+    }
+
+    fn get_timer_time(&self) -> Option<Instant> {
+        self.timeout_check_time.into_iter().chain(self.scheduler_timer_time).min()
+    }
+
+    /// Returns whether the server has answered nothing for the timeout of a call that now fails.
+    fn handle_timer(&mut self, now: Instant) -> bool {
+        if self.scheduler_timer_time.take_if(|time| *time <= now).is_some() {
+            self.scheduler.handle_timer(now);
+        }
+        let is_check_due = self.timeout_check_time.take_if(|time| *time <= now).is_some();
+        let is_silent = is_check_due && self.fail_overdue_calls(now);
+        self.perform_actions();
+        is_silent
+    }
+
+    fn fail_overdue_calls(&mut self, now: Instant) -> bool {
+        let (mut is_silent, mut flow_timeout) = (false, Duration::MAX);
+        for (&call_id, &PendingCall { flow, start_time, timeout, .. }) in &self.calls {
+            let progress_time =
+                self.scheduler.get_progress_time(call_id, flow.is_some(), start_time);
+            let Some(deadline) = progress_time.checked_add(timeout) else { continue };
+            if now >= deadline {
+                is_silent |= now >= self.last_reply_time + timeout;
+                self.failed_calls.push((call_id, RpcError::TimedOut));
+            } else if self.timeout_check_time.is_none_or(|time| deadline < time) {
+                self.timeout_check_time = Some(deadline);
+            }
+            // The call may wait for the window of a lost request whose caller has left.
+            if flow.is_some() && now >= start_time + timeout {
+                flow_timeout = flow_timeout.min(timeout);
+            }
+        }
+        if !is_silent && flow_timeout < Duration::MAX {
+            self.scheduler.expire_requests(flow_timeout, now);
+        }
+        is_silent
     }
 }
 
 impl Multiplexer {
+    fn close(&self) {
+        self.set_phase(Phase::Closed(RpcError::from_close_reason("closed by this process")));
+    }
+
     /// Moves to `phase`, unless the connection is already closed.
     fn set_phase(&self, phase: Phase) {
         let state = &mut *self.state.borrow_mut();
@@ -348,106 +419,95 @@ impl Multiplexer {
             (Phase::Connected(link), _) => link.close(),
             _ => {}
         }
-        if matches!(state.phase, Phase::Closed(_)) {
-            self.receive_task.abort();
+        if let Phase::Closed(error) = &state.phase {
             state.scheduler.clear_requests(Instant::now());
             state.waiting_writes.clear();
-            for call in state.calls.values() {
-                if let CallState::Waiting(waker) = call {
-                    waker.wake_by_ref();
-                }
-            }
+            let mut call_ids: Vec<_> = state.calls.keys().copied().collect();
+            call_ids.sort_unstable();
+            state.failed_calls.extend(call_ids.into_iter().map(|id| (id, error.clone())));
+            state.task_waker.wake_by_ref();
         }
         self.phase_changed.notify_waiters();
     }
+}
 
-    fn deliver_reply(&self, mut frame: Frame<Segments>) {
-        let (state, call_id) = (&mut *self.state.borrow_mut(), frame.call_id);
-        state.last_reply_time = Instant::now();
-        if state.scheduler.is_in_flight(call_id) {
-            let feedback = (frame.kind == FrameKind::Reply)
-                .then(|| Feedback::take_trailer(&mut frame.body))
-                .flatten();
-            state.scheduler.handle_reply(call_id, feedback, state.last_reply_time);
-            state.perform_actions();
+/// Ends when the connection has closed and all callbacks have run.
+struct ConnectionTask(Rc<Multiplexer>);
+
+impl ConnectionTask {
+    async fn run(self, mut connecting: LocalBoxFuture<'static, Result<Rc<dyn Link>, RpcError>>) {
+        let mut timer = pin!(sleep_until(Instant::now()));
+        poll_fn(|context| {
+            self.0.state.borrow_mut().task_waker.clone_from(context.waker());
+            if matches!(self.0.state.borrow().phase, Phase::Connecting { .. })
+                && let Poll::Ready(result) = connecting.poll_unpin(context)
+            {
+                self.0.set_phase(result.map_or_else(Phase::Closed, Phase::Connected));
+            }
+            // A reply that has arrived takes precedence over its timeout.
+            self.receive_replies(context);
+            self.poll_timer(context, timer.as_mut());
+            self.report_failed_calls();
+            match self.0.state.borrow().phase {
+                Phase::Closed(_) => Poll::Ready(()),
+                _ => Poll::Pending,
+            }
+        })
+        .await;
+    }
+
+    fn receive_replies(&self, context: &mut Context<'_>) {
+        loop {
+            let poll = match &self.0.state.borrow().phase {
+                Phase::Connected(link) => link.poll_receive_segments(context),
+                _ => return,
+            };
+            match poll {
+                Poll::Ready(Ok(mut frame)) => {
+                    let callback = self.0.state.borrow_mut().handle_reply(&mut frame);
+                    if let Some(callback) = callback {
+                        callback(Ok(frame));
+                    }
+                }
+                Poll::Ready(Err(error)) => self.0.set_phase(Phase::Closed(error)),
+                Poll::Pending => return,
+            }
         }
-        state.end_call(call_id, CallState::Answered(frame));
     }
-}
 
-impl Drop for Multiplexer {
-    fn drop(&mut self) {
-        self.receive_task.abort();
+    fn poll_timer(&self, context: &mut Context<'_>, mut timer: Pin<&mut Sleep>) {
+        loop {
+            let Some(time) = self.0.state.borrow().get_timer_time() else { return };
+            if timer.deadline() != time {
+                timer.as_mut().reset(time);
+            }
+            if timer.as_mut().poll(context).is_pending() {
+                return;
+            }
+            if self.0.state.borrow_mut().handle_timer(Instant::now().max(time)) {
+                return self.0.close();
+            }
+        }
     }
-}
 
-/// Runs until the link fails. Closing or dropping the multiplexer aborts it.
-async fn receive_replies(
-    multiplexer: Weak<Multiplexer>,
-    connecting: LocalBoxFuture<'static, Result<Rc<dyn Link>, RpcError>>,
-) -> Option<()> {
-    let error = match connecting.await {
-        Ok(link) => {
-            multiplexer.upgrade()?.set_phase(Phase::Connected(link.clone()));
-            loop {
-                match poll_fn(|context| link.poll_receive_segments(context)).await {
-                    Ok(frame) => multiplexer.upgrade()?.deliver_reply(frame),
-                    Err(error) => break error,
+    fn report_failed_calls(&self) {
+        while !self.0.state.borrow().failed_calls.is_empty() {
+            let failed_calls = mem::take(&mut self.0.state.borrow_mut().failed_calls);
+            for (call_id, error) in failed_calls {
+                let callback = self.0.state.borrow_mut().remove_call(call_id);
+                if let Some(callback) = callback {
+                    callback(Err(error));
                 }
             }
         }
-        Err(error) => error,
-    };
-    multiplexer.upgrade()?.set_phase(Phase::Closed(error));
-    Some(())
-}
-
-/// The future reply to a request that [`Connection::call`] has already queued.
-#[must_use = "use `Connection::notify` if the reply is not needed"]
-pub struct Call<M> {
-    connection: Connection,
-    call_id: Result<u64, RpcError>,
-    flow: Option<(DemandKind, VolumeId)>,
-    method: PhantomData<fn() -> M>,
-}
-
-impl<M: Method> Future for Call<M> {
-    type Output = Result<M::Reply, RpcError>;
-
-    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let call_id = self.call_id.clone()?;
-        let state = &mut *self.connection.0.state.borrow_mut();
-        let call = state.calls.get_mut(&call_id).expect("a call is registered until it is dropped");
-        match (call, &state.phase) {
-            (CallState::Answered(frame), _) => Poll::Ready(decode_reply::<M>(frame)),
-            (CallState::Failed(error), _) => Poll::Ready(Err(error.clone())),
-            (CallState::Waiting(_), Phase::Closed(error)) => Poll::Ready(Err(error.clone())),
-            (CallState::Waiting(waker), _) => {
-                waker.clone_from(context.waker());
-                Poll::Pending
-            }
-        }
     }
 }
 
-impl<M> Drop for Call<M> {
+impl Drop for ConnectionTask {
+    /// If the runtime ends first, a callback that owns the connection would keep it for ever.
     fn drop(&mut self) {
-        let Ok(call_id) = self.call_id else { return };
-        let call = self.connection.0.state.borrow_mut().calls.remove(&call_id);
-        if let (Some(CallState::Waiting(_)), Some((DemandKind::Read, volume_id))) =
-            (call, self.flow)
-        {
-            self.connection
-                .update_scheduler(|scheduler| scheduler.withdraw_request(call_id, volume_id));
-        }
+        self.0.close();
+        let calls = mem::take(&mut self.0.state.borrow_mut().calls);
+        drop(calls);
     }
-}
-
-fn decode_reply<M: Method>(frame: &Frame<Segments>) -> Result<M::Reply, RpcError> {
-    let outcome = match frame.kind {
-        FrameKind::Reply => decode_body(&frame.body).map(Ok),
-        FrameKind::Refusal => decode_body(&frame.body).map(RpcError::Refused).map(Err),
-        FrameKind::Request | FrameKind::Notification | FrameKind::Segment => None,
-    };
-    outcome.unwrap_or(Err(RpcError::MalformedReply { method: M::NAME }))
 }

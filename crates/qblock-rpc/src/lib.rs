@@ -4,6 +4,7 @@
 //! [`Router`] serves them. All types are single-threaded and need a tokio `LocalSet`.
 
 mod authority;
+mod call;
 mod connection;
 mod credentials;
 mod error;
@@ -17,7 +18,8 @@ mod segments;
 mod tcp;
 
 pub use authority::{CertificateAuthority, PrivateKey};
-pub use connection::{Call, Connection, MAX_QUEUED_BYTES};
+pub use call::{Call, CallId};
+pub use connection::{Connection, MAX_QUEUED_BYTES};
 pub use credentials::{CertificateInfo, Credentials, CredentialsError, write_private_file};
 pub use error::{Refusal, RpcError};
 pub use flow::{FlowStatus, FlowTotals, WindowGrantor};

@@ -256,6 +256,33 @@ fn pairs_replies_with_concurrent_calls_of_all_sizes() {
 }
 
 #[test]
+fn runs_each_callback_once_and_outside_methods_of_connection() {
+    run_test(async |fixture| {
+        let (connection, results) =
+            (fixture.connect_as(Role::Gateway), Rc::new(RefCell::new(vec![])));
+        let start_call = |name, timeout| {
+            let results = Rc::clone(&results);
+            let on_reply = move |reply| results.borrow_mut().push((name, reply));
+            connection.start_call(&Block(Bytes::new()), timeout, on_reply).unwrap()
+        };
+        start_call("closed", HOUR);
+        start_call("timed out", Duration::from_secs(3));
+        let cancelled_call = start_call("cancelled", HOUR);
+        while results.borrow().is_empty() {
+            assert_eq!(connection.call(&PING).await, Ok(PING.0));
+            sleep(Duration::from_millis(1)).await;
+        }
+
+        connection.close();
+        connection.cancel_call(cancelled_call);
+
+        assert_eq!(results.take(), [("timed out", Err(RpcError::TimedOut))]);
+        wait_until(|| Rc::strong_count(&results) == 1).await;
+        assert_eq!(results.take(), [("closed", Err(connection.wait_until_closed().await))]);
+    });
+}
+
+#[test]
 fn refuses_method_to_role_that_it_does_not_list() {
     run_test(async |fixture| {
         let expected = Refusal::PermissionDenied { method: "GetPeerName".into(), role: Role::Node };

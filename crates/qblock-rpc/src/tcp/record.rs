@@ -15,7 +15,7 @@ pub(super) const RECORD_HEADER_BYTES: usize = 5;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
 /// The content type and the tag.
 const TRAILER_BYTES: usize = 1 + 16;
-/// Section 5.2 permits 256 bytes for the trailer and padding.
+/// Section 5.2 permits an expansion of 256 bytes by any cipher.
 pub(super) const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYTES + 256;
 
 const ALERT: u8 = 21;
@@ -165,6 +165,10 @@ impl RecordDecrypter {
         let nonce = self.key.take_nonce();
         let plaintext = (self.key.key.open_in_place(nonce, Aad::from(header), body))
             .map_err(|_| Error::DecryptError)?;
+        // Section 5.4 limits the content and its padding together.
+        if plaintext.len() > MAX_CONTENT_BYTES + 1 {
+            return Err(Error::PeerSentOversizedRecord);
+        }
         let type_index = (plaintext.iter().rposition(|&byte| byte != 0))
             .ok_or(InvalidMessage::InvalidContentType)?;
         match (plaintext[type_index], &plaintext[..type_index]) {
@@ -186,7 +190,9 @@ mod tests {
     use tokio::io::duplex;
 
     use super::super::handshake::tests::connect_sessions;
-    use super::{Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes};
+    use super::{
+        Aad, Error, MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes,
+    };
 
     async fn create_client_and_server() -> [(RecordEncrypter, RecordDecrypter); 2] {
         let (mut client, mut server) = duplex(1 << 16);
@@ -222,6 +228,25 @@ mod tests {
 
             assert!(decrypt_message(&mut decrypter, &records) == Ok(message), "length={length}");
             assert!(encrypter.key.sequence < 4, "length={length}");
+        }
+    }
+
+    #[tokio::test]
+    async fn rejects_record_whose_content_and_padding_exceed_limit() {
+        let [(mut encrypter, _), (_, mut decrypter)] = create_client_and_server().await;
+        let cases = [(16_384, 0, true), (1, 16_383, true), (16_385, 0, false), (1, 16_384, false)];
+        for (content_bytes, padding_bytes, is_valid) in cases {
+            let mut body = [vec![1; content_bytes], vec![23], vec![0; padding_bytes]].concat();
+            let length = (body.len() as u16 + 16).to_be_bytes();
+            let header = [23, 3, 3, length[0], length[1]];
+            let nonce = encrypter.key.take_nonce();
+            let key = &encrypter.key.key;
+            key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+
+            let result = decrypt_message(&mut decrypter, &[&header, &body[..]].concat());
+
+            let expected = is_valid.then_some(content_bytes).ok_or(Error::PeerSentOversizedRecord);
+            assert_eq!(result.map(|data| data.len()), expected, "padding_bytes={padding_bytes}");
         }
     }
 
