@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use std::{io, mem, net};
 use bytes::Buf;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::{spawn_blocking, spawn_local, yield_now};
 
 use super::handshake::describe_error;
 use super::poller::Poller;
@@ -66,7 +67,7 @@ pub(super) struct DetachedLink {
 struct LinkState {
     reader: TlsReader,
     receive_queue: ReceiveQueue,
-    /// Set after a read that filled the buffer, so that one busy link cannot starve other tasks.
+    /// Set after a read that filled the buffer, so that a large frame delays no other link.
     must_yield: bool,
     /// `None` while [`send_backlog`] runs, and once the socket is closed.
     writer: Option<TlsWriter>,
@@ -250,8 +251,8 @@ impl LocalLink {
                 return Poll::Ready(Err(error.clone()));
             }
             if mem::take(&mut state.must_yield) {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
+                // After `wake_by_ref`, the runtime would not check its sockets and disk ring first.
+                ready!(pin!(yield_now()).poll(context));
             }
             let decode_frames = |plaintext: &[u8]| state.receive_queue.decode_plaintext(plaintext);
             match ready!(state.reader.poll_plaintext(context, decode_frames)) {
