@@ -1,38 +1,21 @@
 //! The serving side: authorizes requests and runs their handlers.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker, ready};
 
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
 use qblock_protocol::{Method, Role};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
-use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_local};
-use tokio::time::Instant;
 
-use crate::flow::{Arrival, WindowGrantor};
-use crate::segments::{Segments, count_body_bytes, decode_body, encode_body};
-use crate::{Frame, FrameKind, Link, Listener, MAX_BODY_BYTES, PeerIdentity, Refusal};
+use crate::flow::WindowGrantor;
+use crate::responder::UnfinishedRequest;
+use crate::segments::decode_body;
+use crate::{Frame, Link, Listener, PeerIdentity, Refusal, Responder, Segments, ServerConnection};
 
-/// A connection is not read while its unfinished requests cost this much.
-const MAX_UNFINISHED_BYTES: usize = 96 << 20;
-/// Cost of an unfinished request in addition to its body and the payload that it requests. It
-/// bounds the number of handlers.
-const HANDLER_COST_BYTES: usize = 4096;
-/// A connection is not read while more than this much of its replies is unsent.
-const MAX_UNSENT_BYTES: usize = 8 << 20;
-
-/// Decodes a request from a peer with the given role.
-type Route<S> = Box<dyn Fn(Rc<S>, Role, Segments) -> Result<Handler, Refusal>>;
-
-struct Handler {
-    encoded_reply: LocalBoxFuture<'static, Segments>,
-    requested_bytes: usize,
-}
+/// Decodes a request from a peer with the given role, and starts its handler.
+type Route<S> = Box<dyn Fn(&Rc<S>, Role, UnfinishedRequest, Segments)>;
 
 /// Maps methods to handlers. `S` is the session: the state of one connection.
 pub struct Router<S> {
@@ -65,30 +48,36 @@ impl<S: 'static> Router<S> {
     /// Serves `M` to the roles in `M::ROLES`.
     ///
     /// Handlers start in arrival order, run concurrently, and run to completion even if the
-    /// connection closes.
+    /// connection closes. One that does not wait runs inside the connection's receive step.
     #[must_use]
-    pub fn route<M: Method>(
+    pub fn route<M: Method>(self, handler: impl AsyncFn(Rc<S>, M) -> M::Reply + 'static) -> Self {
+        self.route_with_responder(async move |session, request, responder: Responder<M>| {
+            responder.send_reply(&handler(session, request).await);
+        })
+    }
+
+    /// Like [`Self::route`], for a handler that can return before its reply is sent.
+    #[must_use]
+    pub fn route_with_responder<M: Method>(
         mut self,
-        handler: impl AsyncFn(Rc<S>, M) -> M::Reply + 'static,
+        handler: impl AsyncFn(Rc<S>, M, Responder<M>) + 'static,
     ) -> Self {
-        let shared = Rc::new((handler, Rc::clone(&self.grantor)));
-        let route: Route<S> = Box::new(move |session, role, body| {
+        let handler = Rc::new(handler);
+        let route: Route<S> = Box::new(move |session, role, unfinished, body| {
             if !M::ROLES.contains(&role) {
-                return Err(Refusal::PermissionDenied { method: M::NAME.into(), role });
+                let method = M::NAME.into();
+                return unfinished.send_refusal(&Refusal::PermissionDenied { method, role });
             }
-            let request = decode_body::<M>(&body)
-                .ok_or_else(|| Refusal::MalformedRequest { method: M::NAME.into() })?;
-            let (shared, demand) = (Rc::clone(&shared), request.get_demand());
-            let read_demand = demand.as_ref().filter(|demand| !demand.is_write());
-            let requested_bytes = read_demand.map_or(0, |demand| demand.payload_bytes);
-            let arrival = demand.map(|demand| {
-                shared.1.borrow_mut().record_arrival(&demand, role != Role::Node, Instant::now())
-            });
-            let encoded_reply = Box::pin(async move {
-                let (handler, grantor) = &*shared;
-                encode_reply(&handler(session, request).await, grantor, arrival)
-            });
-            Ok(Handler { encoded_reply, requested_bytes })
+            let Some(request) = decode_body::<M>(&body) else {
+                let method = M::NAME.into();
+                return unfinished.send_refusal(&Refusal::MalformedRequest { method });
+            };
+            let responder = Responder::new(unfinished, &request, role);
+            let (handler, session) = (Rc::clone(&handler), Rc::clone(session));
+            let mut handling = Box::pin(async move { handler(session, request, responder).await });
+            if handling.as_mut().now_or_never().is_none() {
+                spawn_local(handling);
+            }
         });
         let is_new = self.routes.insert(M::ID, route).is_none();
         assert!(is_new, "method_id={} of {} is routed twice", M::ID, M::NAME);
@@ -117,7 +106,8 @@ impl<S: 'static> Router<S> {
     }
 
     async fn serve_link(self: Rc<Self>, link: Rc<dyn Link>) {
-        let CloseOnDrop(connection) = &CloseOnDrop(ServerConnection::new(link));
+        let CloseOnDrop(connection) =
+            &CloseOnDrop(ServerConnection::new(link, Rc::clone(&self.grantor)));
         let session = Rc::new((self.create_session)(connection.clone()));
         while let Some(frame) = poll_fn(|context| connection.poll_request(context)).await {
             self.dispatch_request(connection, &session, frame);
@@ -130,104 +120,14 @@ impl<S: 'static> Router<S> {
         session: &Rc<S>,
         frame: Frame<Segments>,
     ) {
-        let mut request = UnfinishedRequest::new(connection, &frame);
-        let peer = connection.peer();
-        let handler = match self.routes.get(&frame.method_id) {
+        let (request, peer) = (UnfinishedRequest::new(connection, &frame), connection.peer());
+        match self.routes.get(&frame.method_id) {
             _ if (self.is_revoked)(peer) => {
-                Err(Refusal::CertificateRevoked { name: peer.name.clone() })
+                request.send_refusal(&Refusal::CertificateRevoked { name: peer.name.clone() });
             }
-            Some(route) => route(session.clone(), peer.role, frame.body),
-            None => Err(Refusal::UnknownMethod { method_id: frame.method_id }),
-        };
-        match handler {
-            Ok(Handler { mut encoded_reply, requested_bytes }) => {
-                request.add_cost(requested_bytes);
-                // A handler that does not wait needs no task.
-                match encoded_reply.as_mut().now_or_never() {
-                    Some(reply) => request.send_reply(reply),
-                    None => {
-                        drop(spawn_local(async move { request.send_reply(encoded_reply.await) }))
-                    }
-                }
-            }
-            Err(refusal) => request.send_refusal(&refusal),
+            Some(route) => route(session, peer.role, request, frame.body),
+            None => request.send_refusal(&Refusal::UnknownMethod { method_id: frame.method_id }),
         }
-    }
-}
-
-/// Appends the node's feedback if the request was subject to flow control.
-fn encode_reply(
-    reply: &impl Serialize,
-    grantor: &RefCell<WindowGrantor>,
-    arrival: Option<Arrival>,
-) -> Segments {
-    let Some(arrival) = arrival else { return encode_body(reply) };
-    let feedback = grantor.borrow_mut().record_reply(arrival, Instant::now());
-    encode_body(&(reply, feedback.to_trailer()))
-}
-
-/// The server's handle to an accepted connection.
-#[derive(Clone)]
-pub struct ServerConnection(Rc<ServerState>);
-
-struct ServerState {
-    link: Rc<dyn Link>,
-    is_closed: Cell<bool>,
-    closed: Notify,
-    unfinished_bytes: Cell<usize>,
-    receive_waker: RefCell<Waker>,
-}
-
-impl ServerConnection {
-    fn new(link: Rc<dyn Link>) -> Self {
-        Self(Rc::new(ServerState {
-            link,
-            is_closed: Cell::new(false),
-            closed: Notify::new(),
-            unfinished_bytes: Cell::new(0),
-            receive_waker: RefCell::new(Waker::noop().clone()),
-        }))
-    }
-
-    pub fn peer(&self) -> &PeerIdentity {
-        self.0.link.peer()
-    }
-
-    /// Closes the connection. No further handler starts, and later replies are discarded.
-    pub fn close(&self) {
-        if !self.0.is_closed.replace(true) {
-            self.0.link.close();
-            self.0.receive_waker.borrow().wake_by_ref();
-            self.0.closed.notify_waiters();
-        }
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.0.is_closed.get()
-    }
-
-    pub async fn wait_until_closed(&self) {
-        if !self.is_closed() {
-            self.0.closed.notified().await;
-        }
-    }
-
-    /// Returns the next request once there is capacity for it, or `None` if the connection has
-    /// ended.
-    fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame<Segments>>> {
-        if self.is_closed() {
-            return Poll::Ready(None);
-        }
-        self.0.receive_waker.borrow_mut().clone_from(context.waker());
-        if self.0.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
-            return Poll::Pending;
-        }
-        ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
-        let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
-        Poll::Ready(
-            frame
-                .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),
-        )
     }
 }
 
@@ -236,66 +136,5 @@ struct CloseOnDrop(ServerConnection);
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
         self.0.close();
-    }
-}
-
-/// Counts against [`MAX_UNFINISHED_BYTES`] until it is dropped.
-struct UnfinishedRequest {
-    connection: ServerConnection,
-    method_id: u16,
-    /// `None` for a notification.
-    call_id: Option<u64>,
-    cost_bytes: usize,
-}
-
-impl UnfinishedRequest {
-    fn new(connection: &ServerConnection, frame: &Frame<Segments>) -> Self {
-        let call_id = (frame.kind == FrameKind::Request).then_some(frame.call_id);
-        let mut request = Self {
-            connection: connection.clone(),
-            method_id: frame.method_id,
-            call_id,
-            cost_bytes: 0,
-        };
-        request.add_cost(count_body_bytes(&frame.body) + HANDLER_COST_BYTES);
-        request
-    }
-
-    fn add_cost(&mut self, cost_bytes: usize) {
-        self.cost_bytes += cost_bytes;
-        self.connection.0.unfinished_bytes.update(|total_bytes| total_bytes + cost_bytes);
-    }
-
-    fn send_reply(self, body: Segments) {
-        match count_body_bytes(&body) {
-            ..=MAX_BODY_BYTES => self.send_frame(FrameKind::Reply, body),
-            body_bytes => self.send_refusal(&Refusal::ReplyTooLarge { body_bytes }),
-        }
-    }
-
-    fn send_refusal(self, refusal: &Refusal) {
-        tracing::debug!(peer = ?self.connection.peer().name, %refusal, "refused a request");
-        self.send_frame(FrameKind::Refusal, encode_body(refusal));
-    }
-
-    fn send_frame(self, kind: FrameKind, body: Segments) {
-        if let Some(call_id) = self.call_id {
-            self.connection.0.link.send_segments(Frame {
-                kind,
-                method_id: self.method_id,
-                call_id,
-                body,
-            });
-        }
-    }
-}
-
-impl Drop for UnfinishedRequest {
-    fn drop(&mut self) {
-        let state = &self.connection.0;
-        if state.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
-            state.receive_waker.borrow().wake_by_ref();
-        }
-        state.unfinished_bytes.update(|total_bytes| total_bytes - self.cost_bytes);
     }
 }

@@ -1,0 +1,186 @@
+//! An accepted connection, and its requests between their arrival and their replies.
+
+use std::cell::{Cell, RefCell};
+use std::marker::PhantomData;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker, ready};
+
+use qblock_protocol::{Method, Role};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::flow::{Arrival, WindowGrantor};
+use crate::segments::{Segments, count_body_bytes, encode_body};
+use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
+
+/// A connection is not read while its unfinished requests cost this much.
+const MAX_UNFINISHED_BYTES: usize = 96 << 20;
+/// Cost of an unfinished request in addition to its body and the payload that it requests. It
+/// bounds the number of handlers.
+const HANDLER_COST_BYTES: usize = 4096;
+/// A connection is not read while more than this much of its replies is unsent.
+const MAX_UNSENT_BYTES: usize = 8 << 20;
+
+/// The server's handle to an accepted connection.
+#[derive(Clone)]
+pub struct ServerConnection(Rc<ServerState>);
+
+struct ServerState {
+    link: Rc<dyn Link>,
+    grantor: Rc<RefCell<WindowGrantor>>,
+    is_closed: Cell<bool>,
+    closed: Notify,
+    unfinished_bytes: Cell<usize>,
+    receive_waker: RefCell<Waker>,
+}
+
+impl ServerConnection {
+    pub(crate) fn new(link: Rc<dyn Link>, grantor: Rc<RefCell<WindowGrantor>>) -> Self {
+        Self(Rc::new(ServerState {
+            link,
+            grantor,
+            is_closed: Cell::new(false),
+            closed: Notify::new(),
+            unfinished_bytes: Cell::new(0),
+            receive_waker: RefCell::new(Waker::noop().clone()),
+        }))
+    }
+
+    pub fn peer(&self) -> &PeerIdentity {
+        self.0.link.peer()
+    }
+
+    /// Closes the connection. No further handler starts, and later replies are discarded.
+    pub fn close(&self) {
+        if !self.0.is_closed.replace(true) {
+            self.0.link.close();
+            self.0.receive_waker.borrow().wake_by_ref();
+            self.0.closed.notify_waiters();
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.is_closed.get()
+    }
+
+    pub async fn wait_until_closed(&self) {
+        if !self.is_closed() {
+            self.0.closed.notified().await;
+        }
+    }
+
+    /// Returns the next request once there is capacity for it, or `None` if the connection has
+    /// ended.
+    pub(crate) fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame<Segments>>> {
+        if self.is_closed() {
+            return Poll::Ready(None);
+        }
+        self.0.receive_waker.borrow_mut().clone_from(context.waker());
+        if self.0.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
+            return Poll::Pending;
+        }
+        ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
+        let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
+        Poll::Ready(
+            frame
+                .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),
+        )
+    }
+}
+
+/// Sends the reply to one request of `M`. Until then, the request counts against the connection's
+/// memory limit and the windows of flow control.
+#[must_use = "the caller waits for the reply"]
+pub struct Responder<M> {
+    request: UnfinishedRequest,
+    /// `None` if the request is not subject to flow control.
+    arrival: Option<Arrival>,
+    method: PhantomData<fn() -> M>,
+}
+
+impl<M: Method> Responder<M> {
+    pub(crate) fn new(mut request: UnfinishedRequest, message: &M, role: Role) -> Self {
+        let arrival = message.get_demand().map(|demand| {
+            request.add_cost(if demand.is_write() { 0 } else { demand.payload_bytes });
+            let mut grantor = request.connection.0.grantor.borrow_mut();
+            grantor.record_arrival(&demand, role != Role::Node, Instant::now())
+        });
+        Self { request, arrival, method: PhantomData }
+    }
+
+    /// Appends the node's feedback if the request was subject to flow control.
+    pub fn send_reply(self, reply: &M::Reply) {
+        let Self { request, arrival, .. } = self;
+        let grantor = &request.connection.0.grantor;
+        let body = match arrival {
+            Some(arrival) => {
+                let feedback = grantor.borrow_mut().record_reply(arrival, Instant::now());
+                encode_body(&(reply, feedback.to_trailer()))
+            }
+            None if request.call_id.is_none() => return,
+            None => encode_body(reply),
+        };
+        request.send_reply(body);
+    }
+}
+
+/// Counts against [`MAX_UNFINISHED_BYTES`] until it is dropped.
+pub(crate) struct UnfinishedRequest {
+    connection: ServerConnection,
+    method_id: u16,
+    /// `None` for a notification.
+    call_id: Option<u64>,
+    cost_bytes: usize,
+}
+
+impl UnfinishedRequest {
+    pub fn new(connection: &ServerConnection, frame: &Frame<Segments>) -> Self {
+        let call_id = (frame.kind == FrameKind::Request).then_some(frame.call_id);
+        let mut request = Self {
+            connection: connection.clone(),
+            method_id: frame.method_id,
+            call_id,
+            cost_bytes: 0,
+        };
+        request.add_cost(count_body_bytes(&frame.body) + HANDLER_COST_BYTES);
+        request
+    }
+
+    fn add_cost(&mut self, cost_bytes: usize) {
+        self.cost_bytes += cost_bytes;
+        self.connection.0.unfinished_bytes.update(|total_bytes| total_bytes + cost_bytes);
+    }
+
+    fn send_reply(self, body: Segments) {
+        match count_body_bytes(&body) {
+            ..=MAX_BODY_BYTES => self.send_frame(FrameKind::Reply, body),
+            body_bytes => self.send_refusal(&Refusal::ReplyTooLarge { body_bytes }),
+        }
+    }
+
+    pub fn send_refusal(self, refusal: &Refusal) {
+        tracing::debug!(peer = ?self.connection.peer().name, %refusal, "refused a request");
+        self.send_frame(FrameKind::Refusal, encode_body(refusal));
+    }
+
+    fn send_frame(self, kind: FrameKind, body: Segments) {
+        if let Some(call_id) = self.call_id {
+            self.connection.0.link.send_segments(Frame {
+                kind,
+                method_id: self.method_id,
+                call_id,
+                body,
+            });
+        }
+    }
+}
+
+impl Drop for UnfinishedRequest {
+    fn drop(&mut self) {
+        let state = &self.connection.0;
+        if state.unfinished_bytes.get() >= MAX_UNFINISHED_BYTES {
+            state.receive_waker.borrow().wake_by_ref();
+        }
+        state.unfinished_bytes.update(|total_bytes| total_bytes - self.cost_bytes);
+    }
+}
