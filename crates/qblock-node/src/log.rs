@@ -43,8 +43,8 @@ impl DurableLog {
         }
     }
 
-    /// Like [`Self::wait_for_space`], but callers continue in the order of their calls. A patch
-    /// that overtook its base would be refused, and a mark that overtook its accept would be lost.
+    /// Like [`Self::wait_for_space`], but callers continue in the order of their calls, so that a
+    /// large request cannot starve.
     pub async fn queue_for_space(&self, mutation_count: usize, data_bytes: usize) {
         let _guard = self.queue.lock().await;
         self.wait_for_space(mutation_count, data_bytes).await;

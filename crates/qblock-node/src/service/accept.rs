@@ -2,16 +2,16 @@
 
 use std::rc::Rc;
 
+use futures::future::{join, join_all};
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, Prepare, Proposal, VoteHeader,
-    VoteResult, WriteReply,
+    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
+    VoteHeader, VoteResult, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::Session;
 use super::patches::{count_patch_bytes, expand_patch, is_patch_too_large};
 use super::reserve::{
     BUSY, check_spare_row, claim_rows, convert_write_error, count_refusals, is_new_key,
@@ -19,6 +19,7 @@ use super::reserve::{
 };
 use super::session::BlockSpace;
 use super::validation::{validate_ballot, validate_blocks};
+use super::{Acceptor, Session};
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
 use crate::replica::Replica;
 
@@ -87,12 +88,11 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let acceptance = Acceptance { session: &session, header, admission, mode, arrival_time };
     let (_, mut credit_slots) =
         session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
+    let key_guard =
+        acceptor.key_locks.lock_keys(proposals.iter().map(|proposal| proposal.key)).await;
     let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(acceptor, proposal)).sum();
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
     acceptor.log.queue_for_space(mutation_count, data_bytes).await;
-    if acceptor.store.wait_for_suspended_keys(proposals.iter().map(|proposal| proposal.key)).await {
-        acceptor.log.wait_for_space(mutation_count, data_bytes).await;
-    }
     acceptor.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
     // These marks can free the slots that the proposals need.
     for proposal in &proposals {
@@ -129,7 +129,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
             written_bytes += proposal.content.count_page_bytes();
         }));
     }
-    drop((proposals, written_blocks));
+    drop((proposals, written_blocks, key_guard));
     count_refusals(acceptor, &results);
     if results.iter().any(Result::is_ok) {
         acceptor.activity.record_write(header.volume_id, written_bytes);
@@ -174,11 +174,18 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             acceptor.cluster.record_witness(witness);
         }
     }
-    for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
+    let mut marks = request.marks;
+    let locked_marks = marks.extract_if(.., |mark| acceptor.key_locks.is_locked(mark.key));
+    let late_commits = join_all(Vec::from_iter(locked_marks).into_iter().map(async |mark| {
+        let _key_guard = acceptor.key_locks.lock_keys([mark.key]).await;
+        apply_commit_marks(acceptor, &[mark]).await;
+    }));
+    join(late_commits, apply_commit_marks(acceptor, &marks)).await;
+}
+
+async fn apply_commit_marks(acceptor: &Acceptor, marks: &[CommitMark]) {
+    for marks in marks.chunks(MUTATION_BATCH_SIZE) {
         acceptor.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
-        if acceptor.store.wait_for_suspended_keys(marks.iter().map(|mark| mark.key)).await {
-            acceptor.log.wait_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
-        }
         for mark in marks {
             acceptor.admission.settle_rows(mark);
             if acceptor.entries.apply_commit_mark(mark.key, mark.ballot)

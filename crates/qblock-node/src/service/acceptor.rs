@@ -7,6 +7,7 @@ use std::time::Duration;
 use qblock_protocol::StateUpdate;
 
 use super::admission::WriteAdmission;
+use super::key_order::KeyLocks;
 use crate::missing_copies::MissingCopies;
 use crate::partners::count_shared_groups;
 use crate::pending_limits::PendingLimits;
@@ -19,6 +20,7 @@ use crate::rows::Rows;
 pub(crate) struct Acceptor {
     replica: Rc<Replica>,
     pub(super) admission: WriteAdmission,
+    pub(super) key_locks: KeyLocks,
     pub(super) pending_limits: Rc<PendingLimits>,
     pub(super) rows: Rc<Rows>,
     pub(super) planning: Rc<Planning>,
@@ -44,7 +46,16 @@ impl Acceptor {
         missing_copies: Rc<MissingCopies>,
     ) -> Rc<Self> {
         let admission = WriteAdmission::new(replica.clone());
-        Rc::new(Self { replica, admission, pending_limits, rows, planning, hints, missing_copies })
+        Rc::new(Self {
+            replica,
+            admission,
+            key_locks: KeyLocks::default(),
+            pending_limits,
+            rows,
+            planning,
+            hints,
+            missing_copies,
+        })
     }
 
     pub async fn run(self: Rc<Self>) {

@@ -6,6 +6,7 @@ mod admission;
 mod copies;
 mod credits;
 mod inspect;
+mod key_order;
 mod new_keys;
 mod patches;
 mod read;

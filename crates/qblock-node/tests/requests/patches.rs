@@ -58,3 +58,21 @@ fn accepts_chain_of_patches_in_order_while_log_is_full() {
         assert_eq!(results, [Ok(()); 28]);
     });
 }
+
+#[test]
+fn accepts_patch_after_earlier_patch_that_waits_for_its_base() {
+    run_test(100, async |cluster| {
+        cluster.write_blocks(&ALL_NODES, 0..1, 1).await;
+        // The node reads the base of the first patch, which is too large for the log.
+        let patches =
+            [(2, 15), (3, 1)].map(|(sequence, count)| create_patch(cluster, 0, sequence, count).0);
+
+        let results = join_all(
+            patches.iter().map(|patch| cluster.send_accept(0, Admission::Reserved, patch)),
+        )
+        .await;
+
+        assert_eq!(cluster.node(0).get_counters().expanded_patch_count, 1);
+        assert_eq!(results, [Ok(()); 2]);
+    });
+}
