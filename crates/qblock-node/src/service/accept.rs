@@ -115,6 +115,11 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     drop(credit_slots);
     let written_blocks = write_blocks_ahead(acceptor, &proposals, &spaces).await;
     acceptor.log.wait_for_space(proposals.len(), patch_bytes).await;
+    if patch_bytes > 0 && !acceptor.store.can_hold_pending_patches(patch_bytes) {
+        // Other requests have taken the log's share of patches meanwhile. A refusal would also cost
+        // the patches behind these their bases.
+        Box::pin(acceptance.expand_patches(&mut proposals, &mut spaces)).await;
+    }
 
     let volume = acceptor.voter.check_header(header)?;
     let kind = acceptance.select_kind(&proposals);
@@ -235,6 +240,27 @@ impl Acceptance<'_> {
                 Some(claim_rows(acceptor, self.header.group_id, is_admitted || had_claim)?);
         }
         Ok(space)
+    }
+
+    /// Replaces all admitted patches by whole blocks, which no further wait can make too large.
+    async fn expand_patches(
+        &self,
+        proposals: &mut [Proposal],
+        spaces: &mut [Result<BlockSpace, BlockError>],
+    ) {
+        let acceptor = &*self.session.acceptor;
+        for (proposal, space) in proposals.iter_mut().zip(spaces) {
+            if let (Content::Patch { .. }, Ok(space)) = (&proposal.content, space) {
+                if !space.has_slot() {
+                    space.slot = self.reserve_slot(proposal).await.unwrap_or_default();
+                }
+                if space.has_slot() {
+                    expand_patch(acceptor, proposal).await;
+                }
+            }
+        }
+        let patch_bytes = proposals.iter().map(|proposal| count_patch_bytes(acceptor, proposal));
+        acceptor.log.wait_for_space(proposals.len(), patch_bytes.sum()).await;
     }
 
     async fn reserve_slot(&self, proposal: &Proposal) -> Result<Reservation, BlockError> {
