@@ -5,7 +5,7 @@ use std::rc::Rc;
 use qblock_disk::{Disk, WatchedDisk};
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::rows::RowGrant;
-use qblock_protocol::{AttachEpoch, GroupEntry, GroupId, Member, NodeId, VolumeId};
+use qblock_protocol::{AttachEpoch, BlockKey, GroupEntry, GroupId, Member, NodeId, VolumeId};
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{Listener, Network, RelayNetwork};
 use qblock_store::Store;
@@ -48,6 +48,7 @@ impl Node {
         membership::record_boot(&replica, &recovery).await?;
         membership::load_witnesses(&replica);
         subsystems.heartbeats.map_observer.start().await;
+        replica.entries.restore_layer_overwrites().await;
         Ok(Self { replica, subsystems, network, disk })
     }
 
@@ -119,9 +120,9 @@ impl Node {
         self.subsystems.rows.get_held_grant(grantor_id)
     }
 
-    /// Returns the rows of a partner's grant that are neither spent nor claimed by a write.
-    pub fn count_unclaimed_rows(&self, grantor: Member) -> u32 {
-        self.subsystems.rows.count_unclaimed_rows(grantor)
+    /// Returns the stored keys that claim a row of a partner's grant, and have not spent it yet.
+    pub fn list_claiming_keys(&self, grantor: Member) -> Vec<BlockKey> {
+        self.subsystems.acceptor.list_claiming_keys(grantor)
     }
 
     /// Returns the limit that `grantor` has set on this node's unreplicated versions, for `group`.

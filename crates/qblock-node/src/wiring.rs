@@ -73,6 +73,7 @@ impl Subsystems {
             planning.clone(),
             hints.clone(),
             missing_copies.clone(),
+            purger.clone(),
         );
         let reporter = Reporter::new(replica.clone())
             .add_section(&grantor, report_window)

@@ -91,6 +91,12 @@ impl StoreConfig {
         Self { quota_bytes: config.compute_quota_bytes(slot_count), ..config }
     }
 
+    /// Returns the free rows that are kept for keys whose commit removes another key (R14). Grants
+    /// leave a third of them, which holds one overwrite share for the node and for two partners.
+    pub fn count_reserve_rows(&self) -> u32 {
+        9 * self.reserve_share_slots
+    }
+
     /// Returns the smallest quota that gives a new store a capacity of `slot_count` slots.
     pub fn compute_quota_bytes(&self, slot_count: u32) -> u64 {
         crate::format::Layout::from_config(self).compute_quota_bytes(slot_count, 0)

@@ -21,8 +21,7 @@ pub enum SpaceClass {
     LastCopyRepair,
     /// Everything but the overwrite and write-back shares.
     AdmittedWrite,
-    /// An overwrite under a new key, whose commit frees a lower layer's slot. Everything but the
-    /// overwrite and write-back shares, because the index does not count its slot as transient.
+    /// Like `Overwrite`, but under a new key, whose commit frees the slot of a lower layer.
     LayerOverwrite,
     /// Everything but the write-back share, also while use exceeds a lowered quota.
     Overwrite,
@@ -31,6 +30,11 @@ pub enum SpaceClass {
 }
 
 impl SpaceClass {
+    /// Returns whether the class may use the overwrite share, because its commit frees a slot.
+    pub fn is_overwrite(self) -> bool {
+        matches!(self, Self::Overwrite | Self::LayerOverwrite)
+    }
+
     /// The other classes serve keys that a member holds already, whose rows R16 provides.
     pub(crate) fn needs_rows(self) -> bool {
         !matches!(self, Self::LastCopyRepair | Self::Overwrite | Self::WriteBack)
@@ -43,6 +47,7 @@ pub(crate) struct ReservationTotals {
     pub reserved_slots: Cell<u32>,
     pub new_block_slots: Cell<u32>,
     pub overwrite_slots: Cell<u32>,
+    pub layer_overwrite_slots: Cell<u32>,
     pub missed_overwrite_slots: Cell<u32>,
     /// Slots that are admitted, but whose reservation still waits for them to become free.
     pub waiting_slots: Cell<u32>,
@@ -65,6 +70,10 @@ impl Reservation {
 
     pub fn slot_count(&self) -> u32 {
         self.slot_count
+    }
+
+    pub(crate) fn is_layer_overwrite(&self) -> bool {
+        matches!(self.origin, Some((_, SpaceClass::LayerOverwrite)))
     }
 
     /// Moves `slot_count` slots, or all if there are fewer, into a new reservation.
@@ -92,6 +101,7 @@ impl Reservation {
             match class {
                 SpaceClass::NewBlock => totals.new_block_slots.update(adjust_total),
                 SpaceClass::Overwrite => totals.overwrite_slots.update(adjust_total),
+                SpaceClass::LayerOverwrite => totals.layer_overwrite_slots.update(adjust_total),
                 SpaceClass::MissedOverwrite => totals.missed_overwrite_slots.update(adjust_total),
                 _ => {}
             }

@@ -1,5 +1,6 @@
 //! Running write and discard requests, from the queue to their result.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
@@ -10,7 +11,8 @@ use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
-use super::edit::collect_edits;
+use super::discard_parts::DiscardParts;
+use super::edit::{BlockEdit, collect_edits};
 use super::flow::split_stripes;
 use super::plan::BlockWrite;
 use super::queue::Batch;
@@ -97,22 +99,46 @@ impl VolumeState {
                 Box::pin(self.resolve_indeterminate_writes(&request.range)).await?;
             }
         }
-        let edits =
+        let mut edits =
             collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
         let open_epoch =
             requests.iter().map(|request| request.open_epoch).fold(AttachEpoch::MAX, Ord::min);
+        let space_timeout =
+            if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
+        let (parts, mut is_changed) = (RefCell::default(), false);
+        loop {
+            let result = self.apply_edits(open_epoch, &edits, space_timeout, &parts).await;
+            let late_calls = result
+                .map_err(|error| if is_changed { error.into_indeterminate() } else { error })?;
+            let block_indexes = parts.borrow_mut().take_deferred_indexes();
+            if block_indexes.is_empty() {
+                return Ok(late_calls);
+            }
+            late_calls.complete_in_background();
+            edits.retain(|edit| block_indexes.binary_search(&edit.block_index).is_ok());
+            is_changed = true;
+        }
+    }
+
+    /// Writes `edits`, except for those that `parts` defers.
+    async fn apply_edits(
+        self: &Rc<Self>,
+        open_epoch: AttachEpoch,
+        edits: &[BlockEdit],
+        space_timeout: Duration,
+        parts: &RefCell<DiscardParts>,
+    ) -> Result<LateCalls, VolumeError> {
         let plan_write = async |needs_all_bases| {
             let (attachment, drain_guard) =
                 self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?;
-            let mut stripes = self.plan_stripes(&attachment, &edits, needs_all_bases).await?;
+            let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
             if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
-                self.check_pool_quota(&edits).await?;
+                self.check_pool_quota(edits).await?;
             }
+            parts.borrow_mut().limit_attempt(&mut stripes, needs_all_bases);
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
-        let space_timeout =
-            if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
         self.run_write(space_timeout, plan_write).await
     }
 }

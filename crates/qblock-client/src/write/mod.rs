@@ -6,6 +6,7 @@ mod batch;
 mod commit;
 mod credits;
 mod discard;
+mod discard_parts;
 mod edit;
 mod flatten;
 mod flow;

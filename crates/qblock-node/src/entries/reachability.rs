@@ -4,7 +4,7 @@ use std::iter;
 use std::ops::RangeInclusive;
 
 use qblock_protocol::{BlockKey, BlockState, LayerId, VolumeEntry};
-use qblock_store::{DropError, DropEvidence};
+use qblock_store::{DropError, DropEvidence, Scope};
 
 use super::Entries;
 use crate::journal::Change;
@@ -61,6 +61,16 @@ impl Entries {
                     && volume.is_freed_by_overwrite(layer_id)
             })
         })
+    }
+
+    /// Has a store that was just opened count such keys against the overwrite share again (R15).
+    pub async fn restore_layer_overwrites(&self) {
+        let mark_key = |key, state: BlockState| {
+            if !state.is_committed && self.store.has_slot(key) && self.frees_lower_slot(key) {
+                self.store.mark_layer_overwrite(key);
+            }
+        };
+        self.visit_entries(&Scope::Pending, mark_key).await;
     }
 
     /// Drops the lower layers of a block that the committed record of `key` has made unreachable.

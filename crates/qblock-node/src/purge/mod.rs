@@ -55,6 +55,17 @@ impl Purger {
         self.schedule.borrow().is_urgent(self.get_table_counts())
     }
 
+    /// Starts a purge if the committed records make it urgent. The next heartbeat would start it too,
+    /// but the table would then grow in proportion to the rate of discards.
+    pub fn check_growth(&self, capacity_slots: u32) {
+        let counts = self.replica.store.get_required_counts();
+        let record_count =
+            count_records_without_payload(counts).saturating_sub(counts.pending_count);
+        if self.schedule.borrow().is_urgent(TableCounts { record_count, capacity_slots }) {
+            self.replica.events.purge_needed.notify_one();
+        }
+    }
+
     fn get_table_counts(&self) -> TableCounts {
         let store = &self.replica.store;
         TableCounts {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qblock_protocol::message::rows::RowGrant;
-use qblock_protocol::{BlockKey, LayerId, REPLICA_COUNT, VolumeId};
+use qblock_protocol::{BlockKey, LayerId, Member, REPLICA_COUNT, VolumeId};
 use smallvec::SmallVec;
 
 use super::ledger::HeldGrant;
@@ -19,7 +19,7 @@ pub(super) struct Balance {
     pub granted_count: u32,
     pub sequence: u64,
     /// Unspent rows that writes in progress rely on.
-    claimed_count: u32,
+    pub claimed_count: u32,
     /// Spent rows that the grantor has not learned of, in groups that this node still belongs to.
     refundable_counts: BTreeMap<SpentLayer, u64>,
 }
@@ -84,6 +84,10 @@ impl RowClaim {
     pub(super) fn add_row(&mut self, balance: &Rc<RefCell<Balance>>) {
         balance.borrow_mut().claimed_count += 1;
         self.0.push(Rc::clone(balance));
+    }
+
+    pub fn has_row_of(&self, grantor: Member) -> bool {
+        self.0.iter().any(|balance| balance.borrow().grant.account.grantor == grantor)
     }
 
     /// Call it in the step that stores `key`, so that a grantor that learns of it finds the key.

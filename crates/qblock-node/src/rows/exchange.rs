@@ -9,9 +9,9 @@ use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Member, NodeId};
 use qblock_quorum::RetryDelay;
 use qblock_rpc::Router;
-use qblock_store::LogSequence;
+use qblock_store::{LogSequence, SpaceClass};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Rows;
 use super::grantor::GroupCounts;
@@ -76,7 +76,9 @@ impl Rows {
         Some(replica.voter.cast_vote(LogSequence::default(), grant).await)
     }
 
-    async fn handle_request_rows(&self, RequestRows { grantee, account }: RequestRows) -> bool {
+    async fn handle_request_rows(&self, request: RequestRows) -> bool {
+        let RequestRows { grantee, account, demand } = request;
+        self.grantor.borrow_mut().handle_demand(grantee.node_id, demand, Instant::now());
         self.grantor.borrow_mut().handle_request(&self.ledger(), grantee.node_id, account);
         self.grant_rows(grantee).await
     }
@@ -100,7 +102,8 @@ impl Rows {
 
     async fn request_rows(&self, grantor_id: NodeId, account: Option<RowAccount>) -> bool {
         let Some(grantee) = self.replica.identity.get_member() else { return false };
-        let request = RequestRows { grantee, account };
+        let demand = self.grantee.borrow_mut().take_demand(grantor_id);
+        let request = RequestRows { grantee, account, demand };
         matches!(self.replica.cluster.call_node(grantor_id, &request).await, Ok(true))
     }
 
@@ -122,7 +125,13 @@ impl Rows {
     fn plan_grant(&self, grantee: Member, group_counts: &GroupCounts) -> Option<u32> {
         let store = &self.replica.store;
         let (usage, spare_count) = (store.get_usage(), store.count_spare_rows());
-        self.grantor.borrow().plan_grant(&self.ledger(), grantee, group_counts, &usage, spare_count)
+        // The table grows once its last spare row is taken, if it can take a slot.
+        let kept_count = match store.count_available_slots(SpaceClass::NewBlock) {
+            0 => self.replica.config.store.reserve_share_slots,
+            _ => 0,
+        };
+        let grantor = self.grantor.borrow();
+        grantor.plan_grant(&self.ledger(), grantee, group_counts, &usage, spare_count, kept_count)
     }
 
     async fn send_grant(&self, grantee: Member, row_count: u32) -> bool {
@@ -155,7 +164,7 @@ impl Rows {
         let Replica { store, identity, scheduler, config, .. } = &*self.replica;
         let mut renewals = PartnerTasks::new();
         loop {
-            self.grantor.borrow_mut().record_review(&store.get_usage());
+            self.grantor.borrow_mut().record_review(&store.get_usage(), Instant::now());
             let group_counts = self.review_accounts();
             for &partner in group_counts.keys() {
                 // The grantor repeats a failed grant by itself, but only after a delay.

@@ -16,6 +16,8 @@ const RENEWAL_DIVISOR: u32 = 8;
 const DEPLETION_DIVISOR: u32 = 4;
 /// The journal counts this fraction of the remaining rows as spent, so that it changes rarely.
 const JOURNAL_MARGIN_DIVISOR: u32 = 16;
+/// The blocks of the largest request, 32 MiB at any offset.
+const MAX_DEMAND: u32 = 513;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum GranteeAction {
@@ -32,6 +34,9 @@ pub(super) struct Grantee {
     balances: BTreeMap<NodeId, Rc<RefCell<Balance>>>,
     renewal_ids: BTreeSet<NodeId>,
     depleted_ids: BTreeSet<NodeId>,
+    /// The rows that the writes in progress have claimed or were refused, by grantor, if one was
+    /// refused since the latest request to it.
+    demands: BTreeMap<NodeId, u32>,
     actions: VecDeque<GranteeAction>,
 }
 
@@ -101,7 +106,12 @@ impl Grantee {
             self.actions.push_back(GranteeAction::ReportDepletion);
         }
 
-        let Some(balance) = balance.filter(|_| row_count > 0) else { return false };
+        let Some(balance) = balance else { return false };
+        if row_count == 0 {
+            let demand = self.demands.entry(grantor.node_id).or_default();
+            *demand = (balance.borrow().claimed_count.max(*demand) + 1).min(MAX_DEMAND);
+            return false;
+        }
         claim.add_row(&balance);
         let journal_total = ledger.held[&grantor.node_id].grant.spent_total;
         if journal_total < balance.borrow().get_claimed_total() {
@@ -115,6 +125,15 @@ impl Grantee {
         if self.renewal_ids.insert(grantor_id) {
             self.actions.push_back(GranteeAction::RequestRenewal);
         }
+    }
+
+    pub fn take_demand(&mut self, grantor_id: NodeId) -> u32 {
+        self.demands.remove(&grantor_id).unwrap_or(0)
+    }
+
+    /// Returns the number of keys that claim rows. Each claims one of both other members.
+    pub fn count_claims(&self) -> u32 {
+        self.balances.values().map(|balance| balance.borrow().claimed_count).sum::<u32>() / 2
     }
 
     pub fn complete_renewal(&mut self, grantor_id: NodeId) {
@@ -215,6 +234,7 @@ mod tests {
 
         assert!(fixture.claim_row().is_none());
         assert_eq!(fixture.grantee.depleted_ids().len(), 1);
+        assert_eq!(fixture.grantee.take_demand(create_member(1).node_id), 3);
         drop(claims);
         assert!(fixture.claim_row().is_some());
     }

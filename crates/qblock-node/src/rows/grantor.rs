@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::message::rows::{RowAccount, RowGrant};
+use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use qblock_store::SpaceUsage;
+use tokio::time::Instant;
 
 use super::ledger::{LedgerAction, LedgerChange, RowLedger};
 
@@ -19,6 +21,8 @@ pub(super) struct Grantor {
     /// Number of sequences since the node started.
     sequence_count: u64,
     deliveries: BTreeMap<NodeId, Delivery>,
+    /// The unspent rows that a grantee's refused writes need, and the time at which that expires.
+    demands: BTreeMap<NodeId, (u32, Instant)>,
     /// Free rows when the grants were last compared with their plan.
     planned_free_count: u32,
 }
@@ -46,7 +50,8 @@ fn count_grantable_rows(usage: &SpaceUsage, withheld_count: u32) -> u32 {
 }
 
 impl Grantor {
-    pub fn record_review(&mut self, usage: &SpaceUsage) {
+    pub fn record_review(&mut self, usage: &SpaceUsage, now: Instant) {
+        self.demands.retain(|_, &mut (_, expiry_time)| now < expiry_time);
         self.planned_free_count = usage.count_free_rows();
     }
 
@@ -89,7 +94,16 @@ impl Grantor {
             .fold(0, |row_count, (_, grant)| grant.count_unspent().saturating_add(row_count))
     }
 
+    /// Lets a grant exceed its share, which on a small node can be less than one request needs.
+    pub fn handle_demand(&mut self, grantee_id: NodeId, row_count: u32, now: Instant) {
+        if row_count > 0 {
+            let (demand, expiry_time) = self.demands.entry(grantee_id).or_insert((0, now));
+            (*demand, *expiry_time) = (row_count.max(*demand), now + MIN_SPACE_TIMEOUT);
+        }
+    }
+
     /// Returns the unspent rows that `grantee` should have, if it is a partner and a grant is due.
+    /// No demand takes the last `kept_count` of the spare rows.
     pub fn plan_grant(
         &self,
         ledger: &RowLedger,
@@ -97,6 +111,7 @@ impl Grantor {
         group_counts: &GroupCounts,
         usage: &SpaceUsage,
         spare_count: u32,
+        kept_count: u32,
     ) -> Option<u32> {
         let group_count = *group_counts.get(&grantee)?;
         let (partner_count, total_count) = (group_counts.iter())
@@ -110,11 +125,13 @@ impl Grantor {
             (grantable_count / partner_count + grantable_count * group_count / total_count) / 2;
         let unspent_count = ledger.issued.get(&grantee.node_id).map_or(0, RowGrant::count_unspent);
         // The other grants may have yet to shrink, and this node needs spare rows meanwhile.
-        let row_count =
-            (share_count as u32).min(unspent_count.saturating_add(spare_count.div_ceil(2)));
+        let get_limit = |spare_count: u32| unspent_count.saturating_add(spare_count.div_ceil(2));
+        let demand = (self.demands.get(&grantee.node_id).map_or(0, |&(demand, _)| demand))
+            .min(get_limit(spare_count.saturating_sub(kept_count)));
+        let row_count = (share_count as u32).min(get_limit(spare_count)).max(demand);
         let Delivery { is_confirmed, has_failed, .. } = self.get_delivery(grantee.node_id);
         let has_drifted = row_count.abs_diff(unspent_count) > row_count / DRIFT_DIVISOR;
-        (has_drifted || has_failed || !is_confirmed).then_some(row_count)
+        (has_drifted || unspent_count < demand || has_failed || !is_confirmed).then_some(row_count)
     }
 
     pub fn allocate_sequence(&mut self) -> u64 {
@@ -185,7 +202,10 @@ impl Grantor {
 
 #[cfg(test)]
 mod tests {
-    use super::{Grantor, GroupCounts, RowAccount, RowGrant, RowLedger, SpaceUsage};
+    use super::{
+        Grantor, GroupCounts, Instant, MIN_SPACE_TIMEOUT, RowAccount, RowGrant, RowLedger,
+        SpaceUsage,
+    };
     use crate::test_support::create_member;
 
     /// An empty node of 1,000 slots.
@@ -237,9 +257,30 @@ mod tests {
             &counts,
             &create_usage(),
             2250,
+            0,
         );
 
         assert_eq!(plan, Some(1000));
+    }
+
+    #[test]
+    fn exceeds_share_for_demand_until_it_expires() {
+        let (mut grantor, mut ledger) = (Grantor::default(), RowLedger::default());
+        let (grantee, usage, now) = (create_member(1), create_usage(), Instant::now());
+        let grant = start_grant(&mut grantor, &mut ledger, 1, 1000);
+        apply_reply(&mut grantor, &mut ledger, 1, grant);
+        let plan_grant = |grantor: &Grantor, kept_count| {
+            grantor.plan_grant(&ledger, grantee, &create_group_counts(), &usage, 250, kept_count)
+        };
+
+        grantor.handle_demand(grantee.node_id, 1050, now);
+
+        assert_eq!(
+            [0, 230, 250].map(|count| plan_grant(&grantor, count)),
+            [Some(1050), Some(1010), None]
+        );
+        grantor.record_review(&usage, now + MIN_SPACE_TIMEOUT);
+        assert_eq!(plan_grant(&grantor, 0), None);
     }
 
     #[test]

@@ -119,6 +119,10 @@ impl Rows {
         self.grantee.borrow().count_unclaimed_rows(grantor, member).unwrap_or(0)
     }
 
+    pub fn count_claims(&self) -> u32 {
+        self.grantee.borrow().count_claims()
+    }
+
     pub fn list_depleted_grantors(&self) -> BTreeSet<NodeId> {
         self.grantee.borrow().depleted_ids().clone()
     }

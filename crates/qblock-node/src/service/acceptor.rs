@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::StateUpdate;
+use qblock_protocol::{BlockKey, Member, StateUpdate};
 
 use super::admission::WriteAdmission;
 use super::key_order::KeyLocks;
@@ -12,6 +12,7 @@ use crate::missing_copies::MissingCopies;
 use crate::partners::count_shared_groups;
 use crate::pending_limits::PendingLimits;
 use crate::planner::Planning;
+use crate::purge::Purger;
 use crate::repair::HintSender;
 use crate::replica::Replica;
 use crate::rows::Rows;
@@ -26,6 +27,7 @@ pub(crate) struct Acceptor {
     pub(super) planning: Rc<Planning>,
     pub(super) hints: Rc<HintSender>,
     missing_copies: Rc<MissingCopies>,
+    purger: Rc<Purger>,
 }
 
 impl Deref for Acceptor {
@@ -44,6 +46,7 @@ impl Acceptor {
         planning: Rc<Planning>,
         hints: Rc<HintSender>,
         missing_copies: Rc<MissingCopies>,
+        purger: Rc<Purger>,
     ) -> Rc<Self> {
         let admission = WriteAdmission::new(replica.clone());
         Rc::new(Self {
@@ -55,6 +58,7 @@ impl Acceptor {
             planning,
             hints,
             missing_copies,
+            purger,
         })
     }
 
@@ -76,11 +80,16 @@ impl Acceptor {
         self.admission.count_credits()
     }
 
-    /// Starts demotion, or a review of the granted rows, if it is due. Call it after storing a copy.
+    pub fn list_claiming_keys(&self, grantor: Member) -> Vec<BlockKey> {
+        self.admission.list_claiming_keys(grantor)
+    }
+
+    /// Starts demotion, a purge, or a review of the granted rows, if it is due. Call it after storing a copy.
     pub(super) fn check_high_water(&self) {
         let usage = self.store.get_usage();
         self.rows.check_grant_drift(&usage);
         self.missing_copies.check_growth(usage.required_slots);
         self.entries.check_high_water();
+        self.purger.check_growth(usage.capacity_slots);
     }
 }

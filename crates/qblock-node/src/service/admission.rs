@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{CommitMark, CreditGrant};
-use qblock_protocol::{Ballot, BlockKey, Version};
+use qblock_protocol::{Ballot, BlockKey, Member, Version};
 use qblock_store::SpaceClass;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -131,6 +131,12 @@ impl WriteAdmission {
 
     pub(super) fn count_held_rows(&self) -> u32 {
         self.new_keys.borrow().count_claims() as u32
+    }
+
+    pub(super) fn list_claiming_keys(&self, grantor: Member) -> Vec<BlockKey> {
+        let new_keys = self.new_keys.borrow();
+        let claims = new_keys.iter_claims().filter(|(_, claim)| claim.has_row_of(grantor));
+        claims.map(|(key, _)| key).collect()
     }
 
     pub(super) fn settle_rows(&self, mark: &CommitMark) {

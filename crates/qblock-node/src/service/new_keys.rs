@@ -25,6 +25,10 @@ impl<C> NewKeys<C> {
         self.claims.len()
     }
 
+    pub fn iter_claims(&self) -> impl Iterator<Item = (BlockKey, &C)> {
+        self.claims.iter().map(|(&key, (.., claim))| (key, claim))
+    }
+
     /// Returns the claim of an earlier record that was dropped since.
     pub fn insert_claim(
         &mut self,

@@ -6,7 +6,7 @@ use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
 };
 use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, GroupId, RecordKind};
-use qblock_store::{Reservation, SpaceClass, Store, WriteError};
+use qblock_store::{Reservation, SpaceClass, SpaceUsage, Store, WriteError};
 use tokio::time::Instant;
 
 use super::Acceptor;
@@ -57,7 +57,9 @@ pub(super) fn select_class(
         proposal.committed_ballot.is_some() || matches!(proposal.content, Content::Patch { .. });
     match admission {
         _ if store.has_slot(proposal.key) => SpaceClass::Overwrite,
-        Admission::Unreserved if acceptor.entries.frees_lower_slot(proposal.key) => {
+        Admission::Unreserved | Admission::Reserved
+            if acceptor.entries.frees_lower_slot(proposal.key) =>
+        {
             SpaceClass::LayerOverwrite
         }
         // The repair of the version that this node missed would take the same slot.
@@ -117,6 +119,20 @@ pub(super) fn check_spare_row(acceptor: &Acceptor) -> Result<(), BlockError> {
     }
 }
 
+/// Leaves the last rows of a table that cannot grow to the keys that replace another one, so that
+/// overwrites and discards continue after a snapshot was deleted (R14).
+pub(super) fn check_reserve_rows(acceptor: &Acceptor, key: BlockKey) -> Result<(), BlockError> {
+    let usage = acceptor.store.get_usage();
+    if acceptor.store.count_available_slots(SpaceClass::NewBlock) > 0
+        || usage.max_row_count.saturating_sub(usage.row_count)
+            > acceptor.config.store.count_reserve_rows() + acceptor.rows.count_claims()
+        || acceptor.entries.frees_lower_slot(key)
+    {
+        return Ok(());
+    }
+    Err(create_refusal(acceptor, to_row_shortage(&usage), false))
+}
+
 pub(super) fn convert_write_error(acceptor: &Acceptor, error: WriteError) -> BlockError {
     match error {
         WriteError::OutOfSpace { is_reclamation_expected, .. } => {
@@ -131,26 +147,39 @@ pub(super) fn convert_write_error(acceptor: &Acceptor, error: WriteError) -> Blo
     }
 }
 
-/// Starts everything that can free space, and returns the refusal.
+/// Like [`create_refusal`], for whichever of the rows and slots has run out.
 pub(super) fn refuse_for_space(
     acceptor: &Acceptor,
     is_local_reclamation_expected: bool,
 ) -> BlockError {
-    acceptor.admission.reclaim_space(Instant::now());
-    let forecast = acceptor.planning.request_reclamation(is_local_reclamation_expected);
     let usage = acceptor.store.get_usage();
     let lacks_rows =
         acceptor.store.count_spare_rows() == 0 && usage.allocated_row_count >= usage.max_row_count;
     let shortage = if lacks_rows {
-        Shortage::Rows {
-            used_rows: usage.row_count,
-            granted_rows: usage.granted_row_count,
-            max_rows: usage.max_row_count,
-        }
+        to_row_shortage(&usage)
     } else {
         let used_slots = usage.required_slots + usage.reserved_slots;
         Shortage::Slots { used_slots, capacity_slots: usage.capacity_slots }
     };
+    create_refusal(acceptor, shortage, is_local_reclamation_expected)
+}
+
+fn to_row_shortage(usage: &SpaceUsage) -> Shortage {
+    Shortage::Rows {
+        used_rows: usage.row_count,
+        granted_rows: usage.granted_row_count,
+        max_rows: usage.max_row_count,
+    }
+}
+
+/// Starts everything that can free space, and returns the refusal.
+fn create_refusal(
+    acceptor: &Acceptor,
+    shortage: Shortage,
+    is_local_reclamation_expected: bool,
+) -> BlockError {
+    acceptor.admission.reclaim_space(Instant::now());
+    let forecast = acceptor.planning.request_reclamation(is_local_reclamation_expected);
     BlockError::OutOfSpace {
         shortage,
         is_reclamation_expected: forecast != ReclamationEstimate::None,

@@ -17,8 +17,8 @@ use super::Acceptor;
 use super::Session;
 use super::accept::check_ballot;
 use super::reserve::{
-    check_spare_row, claim_rows, convert_write_error, count_refusals, is_new_key, lacks_payload,
-    refuse_for_space, reserve_slot, select_class, takes_credit,
+    check_reserve_rows, check_spare_row, claim_rows, convert_write_error, count_refusals,
+    is_new_key, lacks_payload, refuse_for_space, reserve_slot, select_class, takes_credit,
 };
 use super::session::BlockSpace;
 use super::space_queue::EarlierDemand;
@@ -57,8 +57,7 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
         if !space.has_slot() && (needs_slot || takes_credit(&acceptor.store, proposal)) {
             space.slot = credit_slots.split_off(1);
         }
-        let is_overwrite = matches!(class, SpaceClass::Overwrite | SpaceClass::LayerOverwrite);
-        slots.add_slots(is_overwrite, needs_slot.into());
+        slots.add_slots(class.is_overwrite(), needs_slot.into());
         let result = context.stage_block(proposal, needs_slot.then_some(class), &mut space).await;
         // The accept can have overtaken this request.
         if result.is_ok() && !acceptor.admission.is_reservation_obsolete(key, version) {
@@ -129,6 +128,9 @@ impl StageContext<'_> {
                 // This also waits until the table has grown.
                 acceptor.log.wait_for_space(1, 0).await;
                 check_spare_row(acceptor)?;
+                if space.claim.is_none() {
+                    check_reserve_rows(acceptor, proposal.key)?;
+                }
             }
             if space.claim.is_none() {
                 space.claim = Some(claim_rows(acceptor, header.group_id, false)?);
@@ -141,9 +143,7 @@ impl StageContext<'_> {
     async fn reserve_slot(&self, class: SpaceClass) -> Result<Reservation, BlockError> {
         let (acceptor, store) = (self.acceptor, &self.acceptor.store);
         let awaited_slots = match class {
-            SpaceClass::Overwrite | SpaceClass::LayerOverwrite => {
-                self.earlier.slots.overwrite_count
-            }
+            _ if class.is_overwrite() => self.earlier.slots.overwrite_count,
             SpaceClass::NewBlock => self.earlier.slots.new_count,
             _ => 0,
         };
@@ -161,10 +161,7 @@ impl StageContext<'_> {
             _ => new_count.saturating_add(overwrite_count),
         };
         let (needed_slots, settled_slots) = (needed_slots.max(1), store.count_settled_slots(class));
-        let withheld_slots = store.count_withheld_slots(match class {
-            SpaceClass::LayerOverwrite => class,
-            _ => SpaceClass::NewBlock,
-        });
+        let withheld_slots = store.count_withheld_slots(SpaceClass::NewBlock);
         let is_in_flight = needed_slots <= settled_slots;
         let is_withheld = needed_slots <= settled_slots + withheld_slots;
         if is_withheld && !is_in_flight {

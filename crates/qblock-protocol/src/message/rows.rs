@@ -54,4 +54,6 @@ pub struct GrantRows {
 pub struct RequestRows {
     pub grantee: Member,
     pub account: Option<RowAccount>,
+    /// The unspent rows that the grantee's writes need at once, or 0 if its grant has sufficed.
+    pub demand: u32,
 }

@@ -22,6 +22,8 @@ pub(crate) fn check_rows(cluster: &Cluster) {
     for node in &nodes {
         let Some(member) = get_member(node) else { continue };
         let (mut missing_keys, mut unspent_count) = (BTreeSet::new(), 0);
+        // Each of these has one of the unspent rows.
+        let mut claiming_keys = BTreeSet::new();
         for partner in nodes.iter().filter(|partner| partner.name != node.name) {
             let Some(holder) = get_member(partner) else { continue };
             let mut shared_groups = (groups.iter())
@@ -31,13 +33,15 @@ pub(crate) fn check_rows(cluster: &Cluster) {
                 && let Some(grant) = partner.get_held_grant(member.node_id)
                 && (grant.account.grantor, grant.account.grantee) == (member, holder)
             {
-                unspent_count += partner.count_unclaimed_rows(member);
+                unspent_count += grant.count_unspent();
+                claiming_keys.extend(partner.list_claiming_keys(member));
             }
             let entries = shared_groups.flat_map(|&(group_id, _)| partner.list_entries(group_id));
             missing_keys.extend(entries.map(|(key, _)| key).filter(|&key| {
                 node.store().get_state(key).is_none() && is_reachable(cluster, key)
             }));
         }
+        missing_keys.retain(|key| !claiming_keys.contains(key));
         let usage = node.store().get_usage();
         let kept_count = usage.granted_row_count;
         assert!(

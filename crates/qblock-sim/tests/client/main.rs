@@ -5,6 +5,7 @@ mod attachment;
 mod discard_space;
 mod fencing;
 mod flatten;
+mod layer_space;
 mod model;
 mod open_volumes;
 mod pending_limits;

@@ -14,14 +14,14 @@ use qblock_sim::{Cluster, RuleAction};
 use tokio::time::{Instant, sleep};
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, assert_zeros, count_required_slots,
+    BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
     create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
     get_share_slots, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
     write_data,
 };
 
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
-async fn fill_volume(cluster: &Cluster, volume: &Volume) -> u64 {
+pub async fn fill_volume(cluster: &Cluster, volume: &Volume) -> u64 {
     let mut offset = 0;
     while volume
         .write(offset, generate_data(offset, BLOCK))
@@ -173,7 +173,7 @@ fn refuses_overwrite_after_snapshot_on_full_cluster() {
     });
 }
 
-async fn delete_snapshot(cluster: &Cluster, snapshot_name: &str) {
+pub async fn delete_snapshot(cluster: &Cluster, snapshot_name: &str) {
     let command = VolumeCommand::DeleteSnapshot { snapshot_name: snapshot_name.into() };
     cluster.administer_volume("disk", command).await.unwrap();
 }
@@ -206,7 +206,7 @@ fn overwrites_and_discards_blocks_of_deleted_snapshots_on_full_cluster() {
 
         volume.discard(0, PAGE).await.unwrap();
         assert_zeros(volume, 0, PAGE).await;
-        volume.discard(0, VOLUME_BYTES).await.unwrap();
+        volume.discard(0, end).await.unwrap();
 
         assert_zeros(volume, 0, end).await;
         cluster.wait_until_healed().await;

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::PAGES_PER_BLOCK;
@@ -39,11 +38,9 @@ fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
         let names = create_clones(&cluster, VOLUME, 200).await;
 
         let mut max_row_count = 0;
-        let mut chunk_interval = tokio::time::interval(Duration::from_secs(20) / (2 * SLOT_COUNT));
         for step in 0..20 * u64::from(SLOT_COUNT) / 200 {
             let pages = get_pages(PARENT_BLOCK_COUNT + step..PARENT_BLOCK_COUNT + step + 1);
             for names in names.chunks(20) {
-                chunk_interval.tick().await;
                 join_all(names.iter().map(async |name| {
                     cluster.write(WRITER, name, pages.start..pages.start + 1).await.unwrap();
                     cluster.discard(WRITER, name, pages.clone()).await.unwrap();
@@ -53,7 +50,6 @@ fn bounds_rows_while_200_clones_write_and_discard_20_times_capacity() {
             }
         }
 
-        // A purge starts with a heartbeat, and the clones discard about two capacities per second.
         assert!(max_row_count < 4 * SLOT_COUNT, "max_row_count={max_row_count}");
         wait_until_true(|| get_usage(&cluster, "node-0").row_count < SLOT_COUNT * 2 / 3).await;
         wait_until_true(|| get_usage(&cluster, "node-0").capacity_slots == SLOT_COUNT).await;

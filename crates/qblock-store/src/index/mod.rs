@@ -53,6 +53,8 @@ pub(crate) struct Index {
     /// The stripes of all groups, for each volume that has entries.
     stripes: BTreeMap<VolumeId, BTreeSet<StripeIndex>>,
     pending_keys: BTreeSet<(GroupId, BlockKey)>,
+    /// Pending keys whose commit frees the slot of a lower layer.
+    layer_overwrites: BTreeSet<BlockKey>,
     incomplete_keys: BTreeSet<(GroupId, BlockKey)>,
     surplus_groups: FxHashMap<GroupId, SurplusGroup>,
     /// For each group that is being recounted, the key from which the counts per layer include it.
@@ -97,6 +99,14 @@ impl Index {
         });
         self.update_totals(group_id, key, old, new);
         self.update_key_sets(group_id, key, old.counts, new.counts);
+        if new.counts.pending_count.min(new.counts.slot_count) == 0 {
+            self.totals.pending_slots -= u32::from(self.layer_overwrites.remove(&key));
+        }
+    }
+
+    /// Counts the key's slot among the pending ones until the key is committed or loses it.
+    pub fn mark_layer_overwrite(&mut self, key: BlockKey) {
+        self.totals.pending_slots += u32::from(self.layer_overwrites.insert(key));
     }
 
     /// Gives `entry`, the present value of `copy_key`, a new generation (R12).

@@ -89,7 +89,9 @@ impl State {
         });
         // The log has borrowed the reserved slot, or an abandoned write to it has not ended.
         let slot_index = slot_index.ok_or(WriteError::Busy { resource: "free slots" })?;
-        drop(reservation.split_off(1));
+        if reservation.split_off(1).is_layer_overwrite() {
+            self.index.mark_layer_overwrite(key);
+        }
         let checksums = Checksums::from_pages(PageMask::ALL, block);
         Ok(PendingPayload::Slot { slot_index, checksums, is_damaged: false })
     }

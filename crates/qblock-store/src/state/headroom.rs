@@ -9,13 +9,9 @@ impl State {
     pub fn count_settled_slots(&self, class: SpaceClass) -> u32 {
         let totals = self.index.totals();
         // The pending versions include those of surplus groups.
-        let mut transient_slots = totals.pending_slots + totals.discarded_slots;
-        if class == SpaceClass::LayerOverwrite {
-            // An upper bound: the commit of each pending key may free a slot in a lower layer.
-            transient_slots += totals.required.pending_count;
-        }
+        let transient_slots = totals.pending_slots + totals.discarded_slots;
         let settled_slots = totals.required.slot_count.saturating_sub(transient_slots);
-        if class != SpaceClass::Overwrite {
+        if !class.is_overwrite() {
             return self.get_slot_limit(class).saturating_sub(
                 settled_slots + self.count_withheld_slots(class) + self.count_repair_slots(class),
             );

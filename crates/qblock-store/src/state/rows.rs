@@ -84,8 +84,10 @@ impl State {
         // A partner that is down keeps its grant, which leaves one partner to provide for.
         let free_count =
             (free_slots / 4 * 9).max(withheld_count.saturating_add(free_slots / 4 * 5));
+        let free_count = (free_count.saturating_add(self.config.reserve_share_slots))
+            .max(self.config.count_reserve_rows());
         // Reservations and unconfirmed rows can take the rest before the grants are lowered.
-        ((required.entry_count + self.config.reserve_share_slots).saturating_add(free_count))
+        (required.entry_count.saturating_add(free_count))
             .max(self.count_admitted_rows().saturating_add(1))
     }
 

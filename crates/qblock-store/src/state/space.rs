@@ -112,7 +112,7 @@ impl State {
     /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
     pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
         let excess_slots = self.count_excess_retained_slots();
-        if excess_slots == 0 || matches!(class, SpaceClass::Overwrite | SpaceClass::WriteBack) {
+        if excess_slots == 0 || class.is_overwrite() || class == SpaceClass::WriteBack {
             return 0;
         }
         (self.get_slot_limit(class) + excess_slots)
@@ -127,8 +127,9 @@ impl State {
     }
 
     pub(super) fn count_used_overwrite_share(&self) -> u32 {
-        let slot_count =
-            self.space.totals.overwrite_slots.get() + self.index.totals().pending_slots;
+        let totals = &self.space.totals;
+        let reserved_slots = totals.overwrite_slots.get() + totals.layer_overwrite_slots.get();
+        let slot_count = reserved_slots + self.index.totals().pending_slots;
         slot_count.min(self.get_share_slots(self.get_capacity_slots()))
     }
 
@@ -282,10 +283,8 @@ impl State {
             }
             SpaceClass::NewBlock | SpaceClass::Relocation => settings.write_limit,
             SpaceClass::Repair | SpaceClass::MissedOverwrite => settings.repair_limit,
-            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite | SpaceClass::LayerOverwrite => {
-                1.0
-            }
-            SpaceClass::Overwrite => {
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 1.0,
+            SpaceClass::Overwrite | SpaceClass::LayerOverwrite => {
                 let share_limit = self.count_admitted_slots() + unused_overwrite_slots;
                 let write_back_slots = share_slots + self.count_excess_retained_slots();
                 return total_slots
@@ -314,10 +313,10 @@ impl State {
         match class {
             SpaceClass::Cached | SpaceClass::NewBlock | SpaceClass::Relocation => 3 * share_slots,
             SpaceClass::Repair | SpaceClass::MissedOverwrite => 2 * share_slots + share_slots / 2,
-            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite | SpaceClass::LayerOverwrite => {
-                2 * share_slots
+            SpaceClass::LastCopyRepair | SpaceClass::AdmittedWrite => 2 * share_slots,
+            SpaceClass::Overwrite | SpaceClass::LayerOverwrite | SpaceClass::WriteBack => {
+                share_slots
             }
-            SpaceClass::Overwrite | SpaceClass::WriteBack => share_slots,
         }
     }
 

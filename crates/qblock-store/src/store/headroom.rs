@@ -1,6 +1,6 @@
 //! The counts from which a node sets and obeys pending limits (R15), and forecasts free space.
 
-use qblock_protocol::GroupId;
+use qblock_protocol::{BlockKey, GroupId};
 
 use crate::{SpaceClass, Store};
 
@@ -36,6 +36,12 @@ impl Store {
     /// Returns the slots that write-backs could take even if the filesystem filled up now.
     pub fn count_retainable_slots(&self) -> u32 {
         self.engine.state().count_retainable_slots()
+    }
+
+    /// Counts the slot of the pending `key` as one that was reserved as `LayerOverwrite`. This is not
+    /// stored: the node repeats it after each open.
+    pub fn mark_layer_overwrite(&self, key: BlockKey) {
+        self.engine.update_state(|state| state.index.mark_layer_overwrite(key));
     }
 
     /// Counts staged blocks whose accept never came.

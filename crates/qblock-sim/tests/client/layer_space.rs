@@ -1,0 +1,136 @@
+//! Overwrites and discards that create keys, on nodes without free slots or rows (R14, R16).
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use qblock_client::{ErrorKind, Volume};
+use qblock_protocol::message::block::Commit;
+use qblock_protocol::message::control::NodeCommand;
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_store::SpaceClass;
+use tokio::time::{sleep, timeout};
+
+use crate::space::{delete_snapshot, fill_volume, run_on_full_cluster};
+use crate::support::{
+    BLOCK, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots, create_clone,
+    create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
+    get_share_slots, open_as, run_scenario, write_data,
+};
+
+/// Leaves the blocks of `disk` in a sealed layer that no snapshot shares.
+async fn seal_head_layer(cluster: &Cluster) {
+    let head_layer_id = cluster.borrow_state().find_volume("disk").unwrap().head_layer_id;
+    let snapshot_name = format!("backup-{head_layer_id}");
+    create_snapshot(cluster, "disk", &snapshot_name).await;
+    delete_snapshot(cluster, &snapshot_name).await;
+}
+
+async fn set_slot_counts(cluster: &Cluster, slot_count: u32) {
+    let quota_bytes = cluster.compute_quota_bytes(slot_count);
+    for name in ["node-0", "node-1", "node-2"] {
+        cluster.administer_node(name, NodeCommand::SetQuota { quota_bytes }).await.unwrap();
+    }
+    sleep(TIMEOUT).await;
+}
+
+/// Overwrites and then discards the first `end` bytes, each time after a snapshot was deleted.
+async fn overwrite_and_discard(cluster: &Rc<Cluster>, volume: &Volume, end: u64) {
+    let share_bytes = u64::from(get_share_slots()) * BLOCK;
+    let slot_count = count_required_slots(cluster);
+    seal_head_layer(cluster).await;
+    let writes = (0..end / share_bytes).map(async |index| {
+        let data = write_data(volume, index * share_bytes, share_bytes, index + 1).await;
+        assert_content(volume, index * share_bytes, &data).await;
+    });
+    join_all(writes).await;
+    sleep(TIMEOUT).await;
+    // A node above its repair limit does not fetch the third copies that it has missed.
+    let nodes = cluster.list_running_nodes();
+    let needed_counts =
+        nodes.iter().map(|node| node.store().get_required_counts().count_needed_slots());
+    assert_eq!(needed_counts.sum::<u32>(), slot_count);
+
+    seal_head_layer(cluster).await;
+    volume.discard(0, end).await.unwrap();
+    assert_zeros(volume, 0, end).await;
+    cluster.wait_until_healed().await;
+    assert_eq!(u64::from(slot_count - count_required_slots(cluster)), 3 * end / BLOCK);
+}
+
+#[test]
+fn overwrites_and_discards_blocks_of_deleted_snapshot_above_lowered_quota() {
+    for slot_count in [190, 170, 100, 40] {
+        let options = create_options(&[200; 3]);
+        run_scenario(options, create_config("first"), async |cluster, _, volume| {
+            let end = fill_volume(cluster, &volume).await;
+            set_slot_counts(cluster, slot_count).await;
+
+            overwrite_and_discard(cluster, &volume, end).await;
+        });
+    }
+}
+
+#[test]
+fn overwrites_and_discards_blocks_of_deleted_snapshot_after_clones_have_filled_table() {
+    run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
+        create_volume(cluster, "golden", false).await;
+        write_data(&open_as(cluster, "second", "golden").await, 0, STRIPE, 1).await;
+        let end = fill_volume(cluster, &volume).await;
+        for index in 0.. {
+            let name = format!("clone-{index}");
+            create_clone(cluster, "golden", &name).await;
+            let clone = open_as(cluster, &name, &name).await;
+            let discards = (0..STRIPE / BLOCK).map(|index| clone.discard(index * BLOCK, BLOCK));
+            let mut kinds = join_all(discards).await.into_iter().filter_map(get_error_kind);
+            if let Some(kind) = kinds.next() {
+                assert_eq!(kind, ErrorKind::OutOfSpace);
+                break;
+            }
+        }
+
+        overwrite_and_discard(cluster, &volume, end).await;
+    });
+}
+
+#[test]
+fn keeps_write_back_share_from_uncommitted_overwrites_of_deleted_snapshot_across_restart() {
+    run_on_full_cluster(async |cluster, _, volume, end| {
+        set_slot_counts(cluster, 44).await;
+        seal_head_layer(cluster).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<Commit>());
+        let count_write_back_slots = || {
+            let store = cluster.get_node("node-0").unwrap().store().clone();
+            store.count_available_slots(SpaceClass::WriteBack)
+        };
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
+        write_data(volume, 0, share_bytes, 1).await;
+        cluster.cut_power("node-0");
+        cluster.start_process("node-0");
+
+        let writes = (share_bytes..end).step_by(BLOCK as usize).map(async |offset| {
+            volume.write(offset, generate_data(offset, BLOCK)).await.unwrap();
+        });
+        let mut writes = Box::pin(join_all(writes));
+        while timeout(TIMEOUT / 60_000, &mut writes).await.is_err() {
+            if cluster.get_node("node-0").is_some() {
+                assert!(count_write_back_slots() >= get_share_slots());
+            }
+        }
+    });
+}
+
+#[test]
+fn serves_requests_that_exceed_planned_grants_of_small_nodes_with_free_space() {
+    let options = create_options(&[100; 24]);
+    let options = ClusterOptions { group_count: 256, ..options };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        for index in 0..12 {
+            write_data(&volume, 2 * index * STRIPE, 2 * STRIPE, index).await;
+        }
+        create_snapshot(cluster, "disk", "backup").await;
+
+        volume.discard(0, 24 * STRIPE).await.unwrap();
+
+        assert_zeros(&volume, 0, 24 * STRIPE).await;
+    });
+}
