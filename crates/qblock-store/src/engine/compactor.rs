@@ -17,8 +17,11 @@ use tokio::time::Instant;
 use super::Engine;
 use super::files::group_adjacent_extents;
 use crate::StoreFailed;
-use crate::format::{Layout, LogBoundary, Row, RowIndex};
+use crate::format::{Layout, LogBoundary, Row};
 use crate::state::{PatchWrite, State, TablePageWrite};
+
+/// Slots or table pages that one step plans, which bounds the delay of foreground requests.
+const PLANNING_BATCH_SIZE: usize = 192;
 
 impl Engine {
     pub(super) async fn run_compactor(self: Rc<Self>) -> Result<(), StoreFailed> {
@@ -89,10 +92,9 @@ impl Engine {
     }
 
     async fn write_patches(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
-        let mut cursor = Some(RowIndex(0));
-        while let Some(writes) =
-            self.update_state(|state| state.plan_patch_writes(tail, &mut cursor))
-        {
+        let row_indexes = self.state().list_expiring_slots(tail);
+        for row_indexes in row_indexes.chunks(PLANNING_BATCH_SIZE) {
+            let writes = self.state().plan_patch_writes(tail, row_indexes);
             self.write_patch_batch(&writes).await?;
             yield_now().await;
         }
@@ -133,11 +135,9 @@ impl Engine {
     }
 
     async fn write_rows(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
-        let start_sequence = self.state().log.get_last_sequence();
-        let mut cursor = Some(RowIndex(0));
-        while let Some(writes) =
-            self.update_state(|state| state.plan_table_writes(tail, start_sequence, &mut cursor))
-        {
+        let page_indexes = self.state().list_expiring_table_pages(tail);
+        for page_indexes in page_indexes.chunks(PLANNING_BATCH_SIZE) {
+            let writes = self.update_state(|state| state.plan_table_writes(tail, page_indexes));
             let rows = writes.iter().flat_map(|write| &write.rows);
             let sequence = rows.map(|(_, row)| row.sequence).max().unwrap_or_default();
             self.wait_until_proven(sequence).await?;

@@ -4,6 +4,7 @@
 //! on the newer patch, so a frequently written page never reaches its slot.
 
 use qblock_protocol::{PAGE_BYTES, PAGES_PER_BLOCK, PageMask, Pages};
+use smallvec::SmallVec;
 
 use super::overlay::ResidentEntry;
 use super::{State, estimate_log_bytes};
@@ -14,8 +15,6 @@ use crate::format::{LogBoundary, LogEntry, ROWS_PER_PAGE, Row, RowIndex, SlotInd
 const MIN_TRUNCATION_BYTES: u64 = 96 << 10;
 const MIN_BATCH_WRITES: usize = 2;
 const MAX_BATCH_WRITES: usize = 96;
-/// Dirty rows or slots that one batch examines, which bounds the delay of foreground requests.
-const BATCH_SCAN_COUNT: usize = 1024;
 /// A table page with fewer dirty rows is not worth a write while they can be logged again.
 const MIN_DIRTY_ROWS_PER_WRITE: usize = ROWS_PER_PAGE as usize / 2;
 
@@ -65,6 +64,7 @@ impl State {
 
     /// Chooses the new tail, and appends the resident entries before it again.
     pub fn start_compaction(&mut self) -> LogBoundary {
+        self.log.overlay.release_capacity();
         // A pass has a fixed cost in syncs, so one that starts late truncates more.
         let shortage_bytes =
             self.get_max_grant_bytes().saturating_sub(self.log.count_available_bytes());
@@ -89,19 +89,27 @@ impl State {
         tail
     }
 
-    /// Returns the next committed pages that are logged before `tail`, and advances `cursor`. Later
-    /// pages that adjoin them are included, because they need no request of their own.
+    /// Returns the rows with committed pages that are logged before `tail`, in the order of their
+    /// slots. After [`Self::start_compaction`], no further row gets such pages.
+    pub fn list_expiring_slots(&self, tail: LogBoundary) -> Vec<RowIndex> {
+        let mut slots: Vec<_> = (self.log.overlay.slots.iter())
+            .filter(|(_, slot)| slot.get_oldest_position() < tail.position)
+            .map(|(&row_index, slot)| (slot.slot_index, row_index))
+            .collect();
+        slots.sort_unstable();
+        slots.into_iter().map(|(_, row_index)| row_index).collect()
+    }
+
+    /// Returns the committed pages of `row_indexes` that are logged before `tail`. Later pages that
+    /// adjoin them are included, because they need no request of their own.
     pub fn plan_patch_writes(
         &self,
         tail: LogBoundary,
-        cursor: &mut Option<RowIndex>,
-    ) -> Option<Vec<PatchWrite>> {
-        let mut slots = self.log.overlay.slots.range((*cursor)?..);
+        row_indexes: &[RowIndex],
+    ) -> Vec<PatchWrite> {
         let mut writes = Vec::new();
-        for (&row_index, slot) in slots.by_ref().take(BATCH_SCAN_COUNT) {
-            if slot.get_oldest_position() >= tail.position {
-                continue;
-            }
+        for &row_index in row_indexes {
+            let Some(slot) = self.log.overlay.slots.get(&row_index) else { continue };
             let collect_pages = |before_position| {
                 let fragments = slot.fragments.iter().filter(|old| old.position < before_position);
                 fragments.fold(PageMask::EMPTY, |mask, fragment| mask | fragment.current)
@@ -116,8 +124,7 @@ impl State {
                 sequence: fragment.sequence,
             }));
         }
-        *cursor = slots.next().map(|(&row_index, _)| row_index);
-        Some(writes)
+        writes
     }
 
     pub fn complete_patch_write(&mut self, write: &PatchWrite) {
@@ -129,50 +136,54 @@ impl State {
         );
     }
 
-    /// Returns the next table pages to write, and advances `cursor`. Rows that depend on the log
-    /// before `tail` but would fill little of a page write are logged again instead.
+    /// Returns the indexes of the table pages with a row that depends on the log before `tail`.
     ///
-    /// With too many dirty rows it also writes those up to `start_sequence`, the end of the log when
-    /// the pass began. Later ones would delay the truncation, and so increase recovery's memory.
+    /// With too many dirty rows it returns all their pages. Rows that become dirty during the pass
+    /// would delay the truncation, and so increase recovery's memory.
+    pub fn list_expiring_table_pages(&self, tail: LogBoundary) -> Vec<u32> {
+        let is_far_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget() * 3 / 2;
+        let mut page_indexes: Vec<_> = (self.log.overlay.rows.iter())
+            .filter(|(_, dirty)| is_far_over_budget || dirty.position < tail.position)
+            .map(|(row_index, _)| row_index.to_page_index())
+            .collect();
+        page_indexes.sort_unstable();
+        page_indexes.dedup();
+        page_indexes
+    }
+
+    /// Returns those of `page_indexes` that must be written. Rows that depend on the log before `tail`
+    /// but would fill little of a page write are logged again instead.
     pub fn plan_table_writes(
         &mut self,
         tail: LogBoundary,
-        start_sequence: LogSequence,
-        cursor: &mut Option<RowIndex>,
-    ) -> Option<Vec<TablePageWrite>> {
-        let mut next_row = (*cursor)?;
+        page_indexes: &[u32],
+    ) -> Vec<TablePageWrite> {
         let is_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget();
         let is_far_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget() * 3 / 2;
         let mut writes = Vec::new();
-        let mut scanned_count = 0;
-        while scanned_count < BATCH_SCAN_COUNT {
-            let Some((&first_row, _)) = self.log.overlay.rows.range(next_row..).next() else {
-                *cursor = None;
-                return Some(writes);
-            };
-            let page_index = first_row.to_page_index();
-            next_row = RowIndex((page_index + 1) * ROWS_PER_PAGE);
-            let page_rows = self.log.overlay.rows.range(first_row..next_row);
+        for &page_index in page_indexes {
+            let page_rows: SmallVec<[_; ROWS_PER_PAGE as usize]> = (page_index * ROWS_PER_PAGE
+                ..(page_index + 1) * ROWS_PER_PAGE)
+                .filter_map(|index| self.log.overlay.rows.get_key_value(&RowIndex(index)))
+                .collect();
             let copy_rows = |before_position: u64| -> Vec<_> {
-                (page_rows.clone().filter(|(_, dirty)| dirty.position < before_position))
-                    .map(|(&row_index, dirty)| (row_index, *dirty.row))
+                (page_rows.iter().filter(|(_, dirty)| dirty.position < before_position))
+                    .map(|&(&row_index, dirty)| (row_index, *dirty.row))
                     .collect()
             };
-            let (dirty_count, expiring) = (page_rows.clone().count(), copy_rows(tail.position));
-            scanned_count += dirty_count;
-            let is_written_early = is_far_over_budget
-                && page_rows.clone().any(|(_, dirty)| dirty.row.sequence <= start_sequence);
-            if expiring.is_empty() && !is_written_early {
+            let expiring = copy_rows(tail.position);
+            if page_rows.is_empty() || (expiring.is_empty() && !is_far_over_budget) {
                 continue;
             }
             if is_over_budget
-                || dirty_count >= MIN_DIRTY_ROWS_PER_WRITE
+                || page_rows.len() >= MIN_DIRTY_ROWS_PER_WRITE
                 || !self.can_log_rows_again(expiring.len())
             {
                 let position = self.log.get_head().position;
                 writes.push(TablePageWrite { page_index, rows: copy_rows(u64::MAX), position });
                 continue;
             }
+            drop(page_rows);
             for (row_index, Row { header, checksums, .. }) in expiring {
                 self.log.append(match header {
                     Some(header) => LogEntry::PutRow { row_index, header, checksums },
@@ -180,8 +191,7 @@ impl State {
                 });
             }
         }
-        *cursor = Some(next_row);
-        Some(writes)
+        writes
     }
 
     pub fn complete_table_write(&mut self, write: &TablePageWrite) {

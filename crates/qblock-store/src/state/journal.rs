@@ -79,8 +79,8 @@ impl State {
     }
 
     pub fn list_journal_records(&self) -> Vec<Bytes> {
-        (self.log.overlay.resident.range(ResidentKey::JournalRecord(0)..))
-            .filter_map(|(_, resident)| match &*resident.entry {
+        (self.log.overlay.list_resident_entries().into_iter())
+            .filter_map(|entry| match entry {
                 LogEntry::AppendJournal { record, .. } => Some(record.clone()),
                 _ => None,
             })

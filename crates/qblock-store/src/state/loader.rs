@@ -6,6 +6,7 @@ use std::mem;
 use std::ops::Range;
 
 use qblock_protocol::{PAGE_BYTES, PageMask};
+use rustc_hash::FxHashSet;
 
 use super::cache::{PayloadCache, create_table_cache};
 use super::{Allocator, Log, Overlay, Slots, Space, State};
@@ -76,11 +77,12 @@ impl StateLoader {
     /// Returns the rows to load after the map: those of each sector that may have one in use.
     pub fn list_row_ranges(&self) -> Vec<Range<u32>> {
         let row_count = self.superblock.row_count;
+        let dirty_sectors: FxHashSet<_> =
+            self.overlay.rows.keys().map(|row_index| row_index.0 / ROWS_PER_MAP_SECTOR).collect();
         ((0..row_count).step_by(ROWS_PER_MAP_SECTOR as usize).zip(&self.map_sectors))
             .filter_map(|(start, sector)| {
                 let end = row_count.min(start + ROWS_PER_MAP_SECTOR);
-                let is_dirty =
-                    self.overlay.rows.range(RowIndex(start)..RowIndex(end)).next().is_some();
+                let is_dirty = dirty_sectors.contains(&(start / ROWS_PER_MAP_SECTOR));
                 (is_dirty || sector.as_ref().is_none_or(MapSector::has_used_rows))
                     .then_some(start..end)
             })
@@ -114,8 +116,9 @@ impl StateLoader {
         boundaries: VecDeque<LogBoundary>,
         is_log_incomplete: bool,
     ) -> LoadedState {
-        let dirty_rows: Vec<_> =
+        let mut dirty_rows: Vec<_> =
             self.overlay.rows.iter().map(|(&index, dirty)| (index, *dirty.row)).collect();
+        dirty_rows.sort_unstable_by_key(|&(row_index, _)| row_index);
         for (row_index, Row { header, checksums, .. }) in dirty_rows {
             let Some(header) = header else { continue };
             // Checksums of a later version in the table would pass its pages off as this one's.
@@ -189,8 +192,8 @@ impl StateLoader {
 /// Adds the pending versions to their entries, and returns removals for those that fit none.
 fn load_pending_versions(state: &mut State) -> Vec<LogEntry> {
     let mut removals = Vec::new();
-    for resident in state.log.overlay.resident.values() {
-        let LogEntry::PutPending { key, ref pending } = *resident.entry else { continue };
+    for entry in state.log.overlay.list_resident_entries() {
+        let LogEntry::PutPending { key, ref pending } = *entry else { continue };
         if let Some(old) = state.index.get_entry(key)
             && can_follow_base(pending, &old)
             && (pending.payload.get_slot_index())

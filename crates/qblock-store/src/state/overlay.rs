@@ -2,10 +2,10 @@
 //!
 //! Appending and recovery both go through [`Overlay::apply_entry`], and nothing else reads the log.
 
-use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use qblock_protocol::{BlockKey, PageMask, Pages, Version};
+use rustc_hash::FxHashMap;
 
 use crate::LogSequence;
 use crate::format::{Checksums, LogEntry, PendingPayload, Row, RowHeader, RowIndex, SlotIndex};
@@ -55,7 +55,7 @@ impl DirtySlot {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum ResidentKey {
     Pending(BlockKey, Version),
     JournalSnapshot,
@@ -71,9 +71,9 @@ pub(crate) struct ResidentEntry {
 
 #[derive(Default)]
 pub(crate) struct Overlay {
-    pub rows: BTreeMap<RowIndex, DirtyRow>,
-    pub slots: BTreeMap<RowIndex, DirtySlot>,
-    pub resident: BTreeMap<ResidentKey, ResidentEntry>,
+    pub rows: FxHashMap<RowIndex, DirtyRow>,
+    pub slots: FxHashMap<RowIndex, DirtySlot>,
+    pub resident: FxHashMap<ResidentKey, ResidentEntry>,
     /// Encoded length of the resident pending versions.
     pub pending_bytes: u64,
     /// Encoded length of the resident journal entries.
@@ -83,6 +83,20 @@ pub(crate) struct Overlay {
 impl Overlay {
     pub fn count_resident_bytes(&self) -> u64 {
         self.pending_bytes + self.journal_bytes
+    }
+
+    /// Returns the resident entries in the order of their keys.
+    pub fn list_resident_entries(&self) -> Vec<&LogEntry> {
+        let mut entries = Vec::from_iter(&self.resident);
+        entries.sort_unstable_by_key(|&(key, _)| key);
+        entries.into_iter().map(|(_, resident)| &*resident.entry).collect()
+    }
+
+    /// Frees the capacity that a burst left behind, which every scan would visit.
+    pub fn release_capacity(&mut self) {
+        self.rows.shrink_to(4 * self.rows.len());
+        self.slots.shrink_to(4 * self.slots.len());
+        self.resident.shrink_to(4 * self.resident.len());
     }
 
     /// Applies `entry`, which has `sequence` and is in the frame at `position`.
@@ -193,11 +207,10 @@ impl Overlay {
     }
 
     fn remove_journal_records(&mut self, record_indexes: Range<u64>) {
-        let Range { start, end } = record_indexes;
-        let keys = ResidentKey::JournalRecord(start)..ResidentKey::JournalRecord(end);
-        while let Some((&key, _)) = self.resident.range(keys.clone()).next() {
-            self.set_resident(key, None);
-        }
+        let removed = self.resident.extract_if(|key, _| {
+            matches!(key, ResidentKey::JournalRecord(index) if record_indexes.contains(index))
+        });
+        self.journal_bytes -= removed.map(|(_, resident)| resident.encoded_bytes).sum::<u64>();
     }
 
     fn set_resident(&mut self, key: ResidentKey, new: Option<ResidentEntry>) {
