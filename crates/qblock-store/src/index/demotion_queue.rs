@@ -22,6 +22,8 @@ pub(super) enum QueueItem {
 pub(super) struct DemotionQueue {
     last_generation: u32,
     items: BTreeSet<(u32, QueueItem)>,
+    /// Number of [`QueueItem::Entry`] items. Without one, a write needs no search.
+    entry_count: usize,
 }
 
 impl DemotionQueue {
@@ -36,7 +38,8 @@ impl DemotionQueue {
     }
 
     pub fn insert(&mut self, generation: u32, item: QueueItem) {
-        self.items.insert((generation, item));
+        let is_new = self.items.insert((generation, item));
+        self.entry_count += usize::from(is_new && matches!(item, QueueItem::Entry(_)));
     }
 
     pub fn contains(&self, generation: u32, item: QueueItem) -> bool {
@@ -45,7 +48,11 @@ impl DemotionQueue {
 
     /// Returns whether `item` was queued under `generation`.
     pub fn remove(&mut self, generation: u32, item: QueueItem) -> bool {
-        self.items.remove(&(generation, item))
+        let is_entry = matches!(item, QueueItem::Entry(_));
+        let is_removed =
+            (!is_entry || self.entry_count > 0) && self.items.remove(&(generation, item));
+        self.entry_count -= usize::from(is_removed && is_entry);
+        is_removed
     }
 
     /// Iterates over the items with their ages.

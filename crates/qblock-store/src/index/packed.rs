@@ -1,10 +1,9 @@
 //! The 20-byte form in which the index keeps an entry. One byte here is 60 MB on a full node.
 
-use std::collections::BTreeMap;
-
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, PayloadStatus, Record, RecordKind, Version,
 };
+use rustc_hash::FxHashMap;
 
 use super::entry::{Entry, PendingChain};
 use crate::format::{RowIndex, SlotIndex};
@@ -23,6 +22,10 @@ const HAS_EXTENSION: u8 = 0x80;
 /// A version that exceeds these widths is kept in an extension.
 const SEQUENCE_BITS: u32 = 38;
 const ATTACH_EPOCH_BITS: u32 = u64::BITS - SEQUENCE_BITS - u8::BITS;
+
+const SHARD_COUNT: usize = 32;
+/// A table of this capacity does not shrink.
+const MIN_SHARD_CAPACITY: usize = 32;
 
 /// The part of an entry that the record table stores.
 #[derive(Clone, Copy)]
@@ -62,8 +65,12 @@ struct Extension {
 /// Converts entries to and from their packed form, and keeps the fields that do not fit it.
 #[derive(Default)]
 pub(super) struct EntryPacker {
-    /// A hash table would stall the node while it grows.
-    extensions: BTreeMap<RowIndex, Box<Extension>>,
+    /// One table would stall the node while it grows, and a tree misses the cache at every level.
+    extensions: [FxHashMap<RowIndex, Box<Extension>>; SHARD_COUNT],
+}
+
+fn select_shard(row_index: RowIndex) -> usize {
+    row_index.0 as usize % SHARD_COUNT
 }
 
 fn pack_version(Version { attach_epoch, sequence }: Version) -> Option<u64> {
@@ -105,7 +112,8 @@ impl EntryPacker {
                 is_replicated,
                 pending: entry.pending.clone(),
             };
-            self.extensions.insert(entry.row_index, Box::new(extension));
+            self.extensions[select_shard(entry.row_index)]
+                .insert(entry.row_index, extension.into());
         } else {
             self.remove_extension(entry.row_index);
         }
@@ -138,7 +146,7 @@ impl EntryPacker {
         };
         let mut entry = Entry { generation, slot_index, ..Entry::new(row_index, base) };
         if flags & HAS_EXTENSION != 0 {
-            let extension = &self.extensions[&row_index];
+            let extension = &self.extensions[select_shard(row_index)][&row_index];
             entry.base.prepared = extension.prepared;
             entry.base.ballot = extension.ballot;
             entry.base.record.version = extension.version;
@@ -149,6 +157,12 @@ impl EntryPacker {
     }
 
     pub fn remove_extension(&mut self, row_index: RowIndex) {
-        self.extensions.remove(&row_index);
+        let shard = &mut self.extensions[select_shard(row_index)];
+        if !shard.is_empty()
+            && shard.remove(&row_index).is_some()
+            && shard.capacity() > MIN_SHARD_CAPACITY.max(4 * shard.len())
+        {
+            shard.shrink_to(2 * shard.len());
+        }
     }
 }

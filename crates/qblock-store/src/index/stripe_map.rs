@@ -132,5 +132,9 @@ impl StripeMap {
 
 fn search_block(entries: &[PackedEntry], key: BlockKey) -> Result<usize, usize> {
     let stripe_offset = key.block_index.to_stripe_offset();
+    // In a full stripe, this loads one cache line instead of three.
+    if entries.len() == BLOCKS_PER_STRIPE {
+        return Ok(stripe_offset);
+    }
     entries.binary_search_by_key(&stripe_offset, |entry| entry.row.get_stripe_offset())
 }

@@ -118,8 +118,12 @@ impl Totals {
             }
         }
         let group = self.groups.entry(group_id).or_insert_with(|| Box::new(EMPTY_GROUP));
-        let bucket_index = compute_bucket_index(key.volume_id, key.block_index.to_stripe_index());
-        group.bucket_digests[bucket_index] ^= old.digest ^ new.digest;
+        // A commit mark leaves the digest unchanged, and then need not load its cache line.
+        if old.digest != new.digest {
+            let stripe_index = key.block_index.to_stripe_index();
+            group.bucket_digests[compute_bucket_index(key.volume_id, stripe_index)] ^=
+                old.digest ^ new.digest;
+        }
         group.counts = group.counts + new.counts - old.counts;
         if group.counts.entry_count == 0 {
             self.groups.remove(&group_id);
