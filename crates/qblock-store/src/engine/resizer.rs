@@ -74,9 +74,10 @@ impl Engine {
             let target_slots = self.state().get_shrink_target();
             if target_slots < self.state().slots.allocator.find_used_end() {
                 self.move_blocks_below(SlotIndex(target_slots)).await;
-                self.flush().await?;
             }
-            while self.truncate_free_slots().await? {
+            // Recovery must find the state for which `target_slots` suffices (R15).
+            self.flush().await?;
+            while self.truncate_free_slots(target_slots).await? {
                 sleep(TRUNCATION_INTERVAL).await;
             }
             if self.state().is_above_quota() {
@@ -174,11 +175,12 @@ impl Engine {
     }
 
     /// Performs one step of truncation. Returns `false` if none is needed or possible.
-    async fn truncate_free_slots(&self) -> Result<bool, StoreFailed> {
+    async fn truncate_free_slots(&self, target_slots: u32) -> Result<bool, StoreFailed> {
         let _guard = self.resize_lock.lock().await;
         let slot_count = {
             let mut state = self.state.borrow_mut();
-            let slot_count = state.get_shrink_target().max(state.slots.allocator.find_used_end());
+            let slot_count = (state.get_shrink_target().max(target_slots))
+                .max(state.slots.allocator.find_used_end());
             let allocator = &state.slots.allocator;
             // Released slots are not free yet, so they cannot serve the existing reservations.
             let slot_count =

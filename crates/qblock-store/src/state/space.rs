@@ -218,8 +218,11 @@ impl State {
     /// Returns the number of slots to which the data file can shrink at present.
     pub fn get_shrink_target(&self) -> u32 {
         let quota_slots = self.space.quota_slots;
+        // A crash can undo the release of a slot.
+        let released_slots = self.slots.allocator.used_count() - self.count_copy_slots();
         let mut needed_slots = self.count_admitted_slots()
             + self.count_excess_retained_slots()
+            + released_slots
             + self.count_reserve_slots(SpaceClass::AdmittedWrite, quota_slots);
         if needed_slots > quota_slots {
             // Until relocation catches up, overwrites get as much space as on a full node.

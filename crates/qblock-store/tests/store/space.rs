@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use qblock_disk::MemoryDisk;
-use qblock_protocol::{BLOCK_BYTES, BlockState, ClusterId, PageMask, Settings};
+use qblock_protocol::{BLOCK_BYTES, BlockState, ClusterId, Content, PageMask, Settings};
 use qblock_store::{
     DropEvidence, RecoveryOutcome, Reservation, SpaceClass, Store, StoreConfig, WriteError,
 };
@@ -185,6 +185,34 @@ fn shrinks_files_below_lowered_quota() {
         for key in (70..100).map(create_key) {
             assert_eq!(read_block(&store, key, 2).await, Some(create_block(key, 2)));
         }
+    });
+}
+
+#[test]
+fn keeps_write_back_share_if_crash_follows_shrinking_that_relied_on_commit_marks() {
+    run_test(async {
+        let (store, disk) = create_store(112).await;
+        overwrite_blocks(&store, 12, 1).await;
+        for key in (3..12).map(create_key) {
+            accept_content(&store, key, 2, Some(Content::Block(create_block(key, 2))))
+                .await
+                .unwrap();
+        }
+        store.set_quota(create_config(23).quota_bytes);
+        sleep(Duration::from_secs(5)).await;
+        let allocated_bytes = disk.get_allocated_bytes();
+
+        // A commit mark starts no sync, and no block has to move below the new end of the file.
+        for key in (3..12).map(create_key) {
+            assert!(store.commit(key, create_version(2).to_ballot()).unwrap());
+        }
+        wait_until(|| disk.get_allocated_bytes() < allocated_bytes).await;
+        disk.crash();
+        drop(store);
+        let (store, _) = open_store(&disk, create_config(23)).await;
+
+        let available_slots = store.count_available_slots(SpaceClass::WriteBack);
+        assert!(available_slots >= 4, "available_slots={available_slots} {:?}", store.get_usage());
     });
 }
 
