@@ -13,7 +13,7 @@ use qblock_protocol::{
     AttachEpoch, ClusterState, GroupId, Member, NodeId, Revision, StateUpdate, StateUpdateV1,
     VolumeId,
 };
-use qblock_store::{JournalError, LogSequence, Recovery, Store};
+use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -141,15 +141,21 @@ pub(crate) struct Journal {
     /// Covers all logged changes.
     sequence: Cell<LogSequence>,
     changed: Notify,
+    /// Set while the logged records are those that a damaged store has recovered.
+    needs_snapshot: Cell<bool>,
 }
 
 impl Journal {
     /// Replays the recovered journal and passes its cluster state to `merge_state`.
+    ///
+    /// An update omits the entries that earlier records have. After damage, the state therefore
+    /// counts as complete up to no revision, and the next write replaces the records.
     pub fn recover(
         recovery: &Recovery,
         mut merge_state: impl FnMut(StateUpdate),
     ) -> Result<Self, NodeError> {
         let mut contents = Contents::default();
+        let is_damaged = recovery.outcome == RecoveryOutcome::Damaged;
         for record in recovery.journal_snapshot.iter().chain(&recovery.journal_records) {
             let (stored_version, mut remainder) = postcard::take_from_bytes(record)?;
             if !(1..=JOURNAL_FORMAT_VERSION).contains(&stored_version) {
@@ -165,14 +171,19 @@ impl Journal {
                 match item {
                     Item::State(update) => {
                         contents.apply_state(&update);
-                        merge_state(update);
+                        let revision = if is_damaged { Revision::ZERO } else { update.revision };
+                        merge_state(StateUpdate { revision, ..update });
                     }
                     Item::Contents(snapshot) => contents = snapshot,
                     Item::Change(change) => contents.apply_change(change),
                 }
             }
         }
-        Ok(Self { contents: RefCell::new(contents), ..Self::default() })
+        Ok(Self {
+            contents: RefCell::new(contents),
+            needs_snapshot: Cell::new(is_damaged),
+            ..Self::default()
+        })
     }
 
     pub fn metadata(&self) -> Ref<'_, Metadata> {
@@ -234,12 +245,14 @@ impl Journal {
         if queue.is_empty() {
             return Ok(());
         }
-        self.sequence.set(match store.append_journal(Bytes::copy_from_slice(&queue)) {
-            Err(JournalError::SnapshotRequired { .. }) => {
+        let append_record = || store.append_journal(Bytes::copy_from_slice(&queue));
+        self.sequence.set(match (!self.needs_snapshot.get()).then(append_record) {
+            None | Some(Err(JournalError::SnapshotRequired { .. })) => {
                 store.replace_journal(self.encode_snapshot(state))?
             }
-            result => result?,
+            Some(result) => result?,
         });
+        self.needs_snapshot.set(false);
         // The first update holds the whole cluster map, so the allocation is not kept.
         *queue = Vec::new();
         Ok(())
@@ -286,11 +299,16 @@ fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
 
 #[cfg(test)]
 mod tests {
+    use std::rc::Rc;
+
+    use qblock_disk::MemoryDisk;
     use qblock_protocol::message::pending_limit::PendingLimit;
     use qblock_protocol::message::rows::{RowAccount, RowGrant};
     use qblock_protocol::message::session::LogPosition;
-    use qblock_protocol::{Incarnation, Member};
-    use qblock_store::RecoveryOutcome;
+    use qblock_protocol::{ClusterId, Incarnation, Member};
+    use qblock_store::RecoveryOutcome::{Damaged, Empty, Intact};
+    use qblock_store::{Store, StoreConfig};
+    use tokio::task::LocalSet;
 
     use super::{
         AttachEpoch, Bytes, Change, ClusterState, GroupId, Journal, LedgerChange, LimitChange,
@@ -338,7 +356,7 @@ mod tests {
 
     fn recover_journal(record: &[u8]) -> Result<Journal, NodeError> {
         let recovery = Recovery {
-            outcome: RecoveryOutcome::Intact,
+            outcome: Intact,
             sequence: LogSequence::default(),
             journal_snapshot: None,
             journal_records: vec![Bytes::copy_from_slice(record)],
@@ -412,6 +430,41 @@ mod tests {
         assert_eq!(journal.get_floor(VOLUME_ID, GroupId::ZERO), FLOOR.next());
         assert_eq!(journal.get_swept_layer_count(VOLUME_ID), 3);
         assert_eq!(journal.limit_ledger().inherited_slots, 40);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn recovers_no_complete_revision_after_damage_also_in_later_starts() {
+        let disk = MemoryDisk::new(1);
+        let open_store = async || {
+            let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 20, 1);
+            Store::open(Rc::new(disk.clone()), config).await.unwrap()
+        };
+        let recover_state = |recovery: Recovery| {
+            let mut state = ClusterState::default();
+            (Journal::recover(&recovery, |update| drop(state.merge(update))).unwrap(), state)
+        };
+        let start_node = async |outcome| {
+            let (store, recovery) = open_store().await;
+            let (journal, state) = recover_state(Recovery { outcome, ..recovery });
+            match outcome {
+                Empty => journal.append_state(&StateUpdate {
+                    revision: Revision::new(5),
+                    ..Default::default()
+                }),
+                _ => journal.append(Change::InheritedSlots(0)),
+            }
+            journal.write_queue(&store, &state).unwrap();
+            store.flush().await.unwrap();
+            state.revision().get()
+        };
+
+        let mut revisions = Vec::new();
+        for outcome in [Empty, Intact, Damaged, Intact] {
+            revisions.push(LocalSet::new().run_until(start_node(outcome)).await);
+            disk.close_files();
+        }
+
+        assert_eq!(revisions, [0, 5, 0, 0]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::changes::Changes;
 use crate::membership::check_incarnation;
 use crate::planner::Planning;
-use crate::release::{release_groups, schedule_release};
+use crate::release::{is_group_required, release_groups, schedule_release};
 use crate::replica::Replica;
 use crate::rows::Rows;
 
@@ -69,7 +69,9 @@ impl MapObserver {
         let previous = replica.groups.borrow_mut().remove(group_id);
         if group.involves_node(member.node_id) {
             replica.groups.borrow_mut().insert(group_id, group);
-            replica.store.set_group_surplus(group_id, false);
+            if is_group_required(replica, member, group_id, &group) {
+                replica.store.set_group_surplus(group_id, false);
+            }
             if group.change.is_some() {
                 self.changes.restart_abort_timer((group_id, group.epoch));
             }

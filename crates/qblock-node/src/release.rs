@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::GroupId;
+use qblock_protocol::{GroupEntry, GroupId, Member};
 
 use crate::floor_votes::drop_floors;
 use crate::replica::Replica;
@@ -10,6 +10,25 @@ use crate::replica::Replica;
 pub(crate) fn schedule_release(replica: &Replica, group_ids: impl IntoIterator<Item = GroupId>) {
     replica.groups.borrow_mut().queue_releases(group_ids);
     replica.events.release_needed.notify_one();
+}
+
+/// Returns whether the node's copies of `group` are required, apart from a join in progress.
+///
+/// A change can begin after its join has ended, by a crash or a lost reply. The node stores a
+/// decision before it proposes the activation, so a change without one can only be aborted. Its
+/// copies stay surplus, because the space that was admitted for them may be gone (R15).
+pub(crate) fn is_group_required(
+    replica: &Replica,
+    member: Member,
+    group_id: GroupId,
+    group: &GroupEntry,
+) -> bool {
+    let is_join_abandoned = group.change.is_some_and(|change| change.joining == member)
+        && group.members.iter().all(|other| other.node_id != member.node_id)
+        && (replica.journal.metadata().decisions.get(&group_id))
+            .is_none_or(|decision| decision.group.epoch != group.epoch)
+        && !replica.cluster.state().is_majority_lost(group);
+    group.involves_node(member.node_id) && !is_join_abandoned
 }
 
 /// Releases each scheduled group whose replica set excludes this node.
@@ -25,7 +44,9 @@ pub(crate) async fn release_groups(replica: &Replica) {
     let Some(member) = replica.identity.get_member() else { return };
     let state = replica.cluster.state();
     for group_id in group_ids {
-        if state.get_group(group_id).is_some_and(|group| !group.involves_node(member.node_id))
+        if state
+            .get_group(group_id)
+            .is_some_and(|group| !is_group_required(replica, member, group_id, group))
             && !replica.groups.borrow().is_joining(group_id)
         {
             replica.store.set_group_surplus(group_id, true);

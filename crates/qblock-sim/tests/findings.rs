@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use qblock_protocol::message::block::{Accept, Commit};
-use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
+use qblock_protocol::message::change::VoteOnChanges;
+use qblock_protocol::message::control::{BeginChanges, Heartbeat, NodeCommand, VolumeCommand};
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{GroupId, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
-use qblock_store::DropEvidence;
+use qblock_store::{DropEvidence, SpaceUsage};
 use tokio::time::{sleep, timeout};
 
 const GROUP_ID: GroupId = GroupId::ZERO;
@@ -211,6 +212,48 @@ fn scrubs_damaged_payload_after_heartbeat_was_lost() {
 
         cluster.wait_until_healed().await;
     });
+}
+
+/// Returns the usage of a joining node that restarts when `is_trigger` matches, while its change
+/// stays undecided.
+fn get_usage_after_interrupted_join(is_trigger: fn(&Message) -> bool) -> SpaceUsage {
+    let mut usage = SpaceUsage::default();
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..4 * 16).await.unwrap();
+        let members = cluster.list_member_names(GROUP_ID);
+        let name =
+            cluster.list_node_names().into_iter().find(|name| !members.contains(name)).unwrap();
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<VoteOnChanges>);
+        let trigger = cluster.network().wait_for_message(is_trigger);
+        let crash = async {
+            trigger.await;
+            cluster.cut_power(&name);
+        };
+        join(crash, cluster.administer_node(&members[0], NodeCommand::Drain)).await.1.unwrap();
+
+        cluster.start_process(&name);
+        sleep(Duration::from_secs(3)).await;
+
+        let node = cluster.get_node(&name).unwrap();
+        assert!(node.cluster().state().get_group(GROUP_ID).unwrap().change.is_some());
+        usage = node.store().get_usage();
+    });
+    usage
+}
+
+#[test]
+fn keeps_copies_surplus_if_change_begins_after_joining_node_has_crashed() {
+    let usage = get_usage_after_interrupted_join(Message::is_request::<BeginChanges>);
+
+    assert_eq!((usage.required_slots, usage.surplus_slots), (0, 4));
+}
+
+#[test]
+fn keeps_copies_required_if_joining_node_crashes_after_proposing_activation() {
+    let usage = get_usage_after_interrupted_join(Message::is_request::<VoteOnChanges>);
+
+    assert_eq!((usage.required_slots, usage.surplus_slots), (4, 0));
 }
 
 /// Returns the failure that `violate` causes after one block has reached all three nodes.
