@@ -1,13 +1,13 @@
 //! A model of the replicated log for tests and the simulator.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
-use qblock_protocol::ClusterState;
 use qblock_protocol::message::control::{ControllerInfo, ControllerList};
-use qblock_protocol::message::session::{LeaderReply, NotLeader};
+use qblock_protocol::message::session::{LeaderReply, NotLeader, Witness};
+use qblock_protocol::{ClusterState, Member};
 use qblock_rpc::Listener;
 use tokio::time::sleep;
 
@@ -28,6 +28,8 @@ struct Shared {
     addresses: Vec<String>,
     /// Number of `serve` futures for each address.
     server_counts: Vec<Cell<usize>>,
+    /// The latest service at each address.
+    services: Vec<RefCell<Weak<Service>>>,
     leader_index: Cell<Option<usize>>,
     term: Cell<u64>,
     commit_delay: Cell<Duration>,
@@ -44,6 +46,7 @@ impl MemoryLog {
         Self(Rc::new(Shared {
             config,
             server_counts: vec![Cell::new(0); addresses.len()],
+            services: vec![RefCell::default(); addresses.len()],
             addresses,
             leader_index: Cell::default(),
             term: Cell::default(),
@@ -60,7 +63,16 @@ impl MemoryLog {
         let index = index.unwrap_or_else(|| panic!("address={address} is not a controller's"));
         let _running = RunningGuard::new(&self, index);
         let view = Rc::new(ControllerView { shared: self.0.clone(), index });
-        Service::new(self.0.config.clone(), view).serve(listener).await;
+        let service = Service::new(self.0.config.clone(), view);
+        self.0.services[index].replace(Rc::downgrade(&service));
+        service.serve(listener).await;
+    }
+
+    /// Returns the log positions of `member` that a running controller at `address` knows.
+    pub fn list_witnesses(&self, address: &str, member: Member) -> Vec<Witness> {
+        (self.0.addresses.iter().position(|candidate| candidate == address))
+            .and_then(|index| self.0.services[index].borrow().upgrade())
+            .map_or_else(Vec::new, |service| service.list_witnesses(member))
     }
 
     /// Sets the time that a commit takes before it is applied, and again before it is reported.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use qblock_disk::{Disk, WatchedDisk};
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::rows::RowGrant;
+use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{AttachEpoch, BlockKey, GroupEntry, GroupId, Member, NodeId, VolumeId};
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{Listener, Network, RelayNetwork};
@@ -97,8 +98,8 @@ impl Node {
     }
 
     /// Returns the end of the log as this start found it, before the node appended to it.
-    pub fn get_recovered_sequence(&self) -> u64 {
-        self.replica.identity.boot.get().sequence
+    pub fn get_boot_position(&self) -> LogPosition {
+        self.replica.identity.boot.get()
     }
 
     pub fn is_voting(&self, group_id: GroupId) -> bool {

@@ -8,6 +8,10 @@ use std::time::Duration;
 pub const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Longest delay between two attempts of a write whose space is held by work in flight.
 pub const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Longest delay between two attempts to connect to a node.
+pub const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// Time for which a restarted node abstains, so that its witnesses can reconnect (R9).
+pub const WITNESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// Time after which a node assumes that a write which waited for space has ended.
 pub const REPETITION_TIMEOUT: Duration = Duration::from_millis(500);
 /// Time for which a write waits for space that no node expects to free.
@@ -55,6 +59,8 @@ const _: () = assert!(is_ascending(&[
     MAX_REPLICA_LAG,
     CREDIT_TIMEOUT
 ]));
+// A reachable witness has connected to a restarted node before that node votes.
+const _: () = assert!(is_ascending(&[MAX_RECONNECT_DELAY.saturating_mul(2), WITNESS_TIMEOUT]));
 // A write that waits for a silent member keeps what it has staged on the others.
 const _: () = assert!(is_ascending(&[CALL_TIMEOUT, STAGE_TIMEOUT]));
 // The space of a failed client is free again before a write that waits for it gives up.

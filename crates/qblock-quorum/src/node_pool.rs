@@ -7,15 +7,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::session::{ReportWitnesses, Witness};
+use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
 use qblock_protocol::{GroupEntry, Method, NodeId, Role, VolumeId};
 use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{CallError, Cluster, NodeConnection};
 
 const RECONNECT_DELAY_STEP: Duration = Duration::from_millis(10);
-const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// Time for which reads avoid a node after it was slow to answer one.
 const SLOW_PERIOD: Duration = Duration::from_secs(1);
 
@@ -178,6 +178,18 @@ impl Peer {
     }
 }
 
+/// Connects again if this process is a witness of the node, which cannot call a client itself. A
+/// restarted node waits for this `Hello` before it votes (R9).
+async fn reconnect_as_witness(cluster: Weak<Cluster>, node_id: NodeId) -> Option<NodeConnection> {
+    sleep(MAX_RECONNECT_DELAY).await;
+    let cluster = cluster.upgrade()?;
+    cluster
+        .get_witness(node_id)
+        .filter(|witness| !cluster.state().is_member_lost(witness.member))?;
+    // This fails only after a later connection has ended, which causes its own attempt.
+    cluster.connect_node(node_id).ok()
+}
+
 /// Performs the handshake, waits for the connection to end, and reports the node's last position
 /// to every controller, because the node may return with a rolled-back disk.
 async fn monitor_connection(
@@ -200,6 +212,7 @@ async fn monitor_connection(
     cluster
         .upgrade()?
         .update_peer(node_id, |peer| peer.record_failure(connection.connection_id(), error));
+    spawn_local(reconnect_as_witness(cluster.clone(), node_id));
     let witness = cluster
         .upgrade()?
         .get_witness(node_id)

@@ -46,7 +46,7 @@ enum Event {
 struct Summary {
     start_times: BTreeMap<u64, Instant>,
     passed_count: u64,
-    /// Schedules that ended early at a rollback whose witnesses may all have been unreachable.
+    /// Schedules that ended early at a rollback whose witnesses were all unreachable.
     rollback_limit_counts: BTreeMap<RollbackKind, u64>,
     failed_seeds: BTreeMap<String, Vec<u64>>,
     counters: BTreeMap<String, u64>,

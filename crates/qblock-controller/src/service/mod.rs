@@ -21,13 +21,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join3;
-use qblock_protocol::Method;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
 };
 use qblock_protocol::message::session::{
-    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses,
+    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
 };
+use qblock_protocol::{Member, Method};
 use qblock_rpc::{Listener, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
@@ -69,6 +69,10 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(config: ServiceConfig, log: Rc<dyn ReplicatedLog>) -> Rc<Self> {
         Rc::new(Self { replica: Rc::new(Replica::new(config, log)), leader: RefCell::default() })
+    }
+
+    pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
+        self.replica.list_witnesses(member)
     }
 
     /// Serves `listener` and runs the timers until the future is dropped.

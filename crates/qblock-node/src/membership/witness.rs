@@ -8,6 +8,7 @@ use std::rc::Rc;
 use futures::future::{join, join_all};
 use qblock_protocol::message::change::CompareWitnesses;
 use qblock_protocol::message::control::FetchWitnesses;
+use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use tokio::time::{sleep, timeout};
 
@@ -23,13 +24,19 @@ use crate::replica::Replica;
 /// calls this node when it starts.
 const IDLE_RETRY_INTERVAL_COUNT: u32 = 16;
 
-/// Compares this node's log with the witnesses of all reachable controllers and partners, and then
-/// with those of the other partners as they become reachable.
+/// A pause of the process ends only one part of the wait for witnesses.
+const WITNESS_WAIT_PART_COUNT: u32 = 10;
+
+/// Compares this node's log with all reachable witnesses, and then with those of the other partners
+/// as they become reachable.
 pub(crate) async fn run_rollback_check(replica: &Replica, member: Member) -> Infallible {
     if !replica.identity.needs_rollback_check() {
         return pending().await;
     }
-    join(compare_with_controllers(replica, member), compare_with_partners(replica)).await;
+    // In the meantime, a gateway that cannot reach this node passes its witness to the others.
+    wait_for_witnesses(replica, member).await;
+    let comparisons = compare_with_partners(replica, list_current_partners(replica));
+    join(compare_with_controllers(replica, member), comparisons).await;
     replica.identity.handle_event(IdentityEvent::CheckEnded(member));
     loop {
         let partners_changed = replica.events.partners_changed.notified();
@@ -41,7 +48,19 @@ pub(crate) async fn run_rollback_check(replica: &Replica, member: Member) -> Inf
             let delay = replica.config.membership.heartbeat_interval * interval_count;
             timeout(delay, partners_changed).await.ok();
         }
-        compare_with_partners(replica).await;
+        compare_with_partners(replica, list_uncompared_partners(replica)).await;
+    }
+}
+
+/// Waits until each reachable process that had a connection to this node has sent a new `Hello`.
+async fn wait_for_witnesses(replica: &Replica, member: Member) {
+    let config = &replica.config;
+    // The previous machine may have failed without closing its connections.
+    let has_moved = (replica.cluster.state().get_node(member.node_id))
+        .is_some_and(|entry| entry.host != config.description.host);
+    let duration = config.membership.witness_timeout + DEAD_PEER_TIMEOUT * u32::from(has_moved);
+    for _ in 0..WITNESS_WAIT_PART_COUNT {
+        sleep(duration / WITNESS_WAIT_PART_COUNT).await;
     }
 }
 
@@ -54,18 +73,21 @@ async fn compare_with_controllers(replica: &Replica, member: Member) {
     .await;
 }
 
-async fn compare_with_partners(replica: &Replica) {
-    let node_ids = list_uncompared_partners(replica);
+async fn compare_with_partners(replica: &Replica, partners: Vec<Member>) {
+    let node_ids = BTreeSet::from_iter(partners.iter().map(|partner| partner.node_id));
     join_all(node_ids.into_iter().map(|node_id| compare_with_partner(replica, node_id))).await;
 }
 
-fn list_uncompared_partners(replica: &Replica) -> BTreeSet<NodeId> {
+fn list_current_partners(replica: &Replica) -> Vec<Member> {
     let state = replica.cluster.state();
     (list_partners(replica).into_iter())
-        .filter(|&partner| !replica.identity.is_compared(partner))
         .filter(|&partner| get_member_health(&state, partner) != MemberHealth::Lost)
-        .map(|partner| partner.node_id)
         .collect()
+}
+
+fn list_uncompared_partners(replica: &Replica) -> Vec<Member> {
+    let partners = list_current_partners(replica).into_iter();
+    partners.filter(|&partner| !replica.identity.is_compared(partner)).collect()
 }
 
 /// Returns the member that replied, after which each side counts the other as compared.

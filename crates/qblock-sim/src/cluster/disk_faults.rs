@@ -24,28 +24,6 @@ pub(super) struct DiskDamage {
     /// The durable end of a log that an injected rollback left shorter than `last_position`. Set until
     /// the node stops with an incarnation, which updates `last_position`.
     pub(super) rolled_back_sequence: Option<LogSequence>,
-    /// Set until the node votes or has a new incarnation.
-    pub(super) rollback: Option<Rollback>,
-}
-
-/// An incarnation that recovered less than it had made durable, without seeing any damage.
-#[derive(Clone, Copy)]
-pub(super) struct Rollback {
-    /// The highest position that had been durable.
-    pub(super) lost_position: (Member, LogSequence),
-    pub(super) kind: RollbackKind,
-}
-
-/// A disk that was restored from an earlier state, by the running processes that had witnessed a
-/// lost position when its node started. Damage never counts as a rollback.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RollbackKind {
-    /// None had: the witnesses were down, or had lost the position in a crash of their own.
-    NoWitness,
-    /// Only a gateway had, which reports it to the controllers after its connection has ended.
-    GatewayWitness,
-    /// A partner had.
-    PartnerWitness,
 }
 
 impl Cluster {

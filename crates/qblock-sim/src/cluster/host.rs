@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::disk_faults::DiskDamage;
 use super::gateway::Gateway;
 use super::{Cluster, RunningNode};
-use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, draw_duration};
+use crate::network::{DEAD_PEER_TIMEOUT, Endpoint, MIN_OUTAGE_DURATION, draw_duration};
 use crate::process::Process;
 
 /// A machine that runs one process. Its disk outlives the process.
@@ -30,6 +30,9 @@ pub(super) struct Host {
     pub(super) has_exited: Cell<bool>,
     /// The time by which every peer has noticed the earlier stops of the process.
     pub(super) close_time: Cell<Instant>,
+    /// The latest time at which the process became able to answer, after a start or a long pause.
+    pub(super) stall_end_time: Cell<Instant>,
+    pause_time: Cell<Option<Instant>>,
     process: RefCell<Option<(Process, Endpoint)>>,
     /// The process's own tasks hold the strong references, so that a crash drops everything.
     pub(super) node: RefCell<Weak<RunningNode>>,
@@ -60,7 +63,17 @@ impl Host {
         }
     }
 
+    /// Returns whether the running process has been starting or paused at some time since `time`.
+    pub(super) fn is_stalled_since(&self, time: Instant) -> bool {
+        self.pause_time.get().is_some() || self.stall_end_time.get() >= time
+    }
+
     fn set_paused(&self, is_paused: bool) {
+        let pause_time = self.pause_time.take().unwrap_or_else(Instant::now);
+        self.pause_time.set(is_paused.then_some(pause_time));
+        if pause_time.elapsed() >= MIN_OUTAGE_DURATION {
+            self.stall_end_time.set(Instant::now());
+        }
         self.process.borrow().iter().for_each(|(process, _)| process.set_paused(is_paused));
     }
 }
@@ -120,6 +133,8 @@ impl Cluster {
             may_exit: Cell::new(false),
             has_exited: Cell::new(false),
             close_time: Cell::new(Instant::now()),
+            stall_end_time: Cell::new(Instant::now()),
+            pause_time: Cell::new(None),
             process: RefCell::default(),
             node: RefCell::default(),
             gateway: RefCell::default(),
@@ -136,6 +151,8 @@ impl Cluster {
             return;
         }
         tracing::info!("starting {name}");
+        host.stall_end_time.set(Instant::now());
+        host.pause_time.set(None);
         let endpoint = Endpoint::new(&self.network, host.role, name);
         let network: Rc<dyn Network> = Rc::new(endpoint.clone());
         let listen = || network.listen(&format_address(name)).expect("a simulated address is free");
@@ -168,6 +185,7 @@ impl Cluster {
     fn stop_process(&self, name: &str, close_delay: Duration) {
         let host = self.get_host(name);
         tracing::info!(?close_delay, "stopping {name}");
+        self.record_witness_stop(&host);
         if let Some(node) = self.get_node(name) {
             self.record_node_stop(&host, &node);
         }

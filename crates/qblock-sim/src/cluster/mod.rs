@@ -7,6 +7,7 @@ mod gateway;
 mod host;
 mod node;
 mod options;
+mod rollback;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
@@ -20,11 +21,12 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-pub use self::disk_faults::RollbackKind;
 pub use self::gateway::RequestError;
 use self::host::Host;
 pub use self::node::RunningNode;
 pub use self::options::ClusterOptions;
+pub use self::rollback::RollbackKind;
+use self::rollback::RollbackMonitor;
 use crate::check::copies::CopyMonitor;
 use crate::check::groups::GroupLog;
 use crate::check::history::Recorder;
@@ -45,8 +47,8 @@ pub struct Report {
     pub digest: u64,
     /// Faults, results of requests, and the production code's own counters.
     pub counters: BTreeMap<String, u64>,
-    /// Set if the run ended early because a node voted with an undetected rollback while
-    /// `are_witnesses_reachable` was false. The promises do not cover what follows.
+    /// Set if the run ended early because a node voted after a rollback whose witnesses were all
+    /// unreachable. The promises do not cover what follows.
     pub undetected_rollback: Option<RollbackKind>,
 }
 
@@ -61,6 +63,7 @@ pub struct Cluster {
     counters: RefCell<BTreeMap<String, u64>>,
     /// Each unfinished operator command holds a clone.
     command_token: Rc<()>,
+    rollbacks: RefCell<RollbackMonitor>,
     undetected_rollback: Cell<Option<RollbackKind>>,
     rollback_limit_reached: Notify,
     pub(crate) groups: Rc<RefCell<GroupLog>>,
@@ -124,6 +127,7 @@ impl Cluster {
             hosts: RefCell::default(),
             counters: RefCell::default(),
             command_token: Rc::new(()),
+            rollbacks: RefCell::default(),
             undetected_rollback: Cell::new(None),
             rollback_limit_reached: Notify::new(),
             groups: Rc::default(),

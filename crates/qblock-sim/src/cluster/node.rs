@@ -8,23 +8,18 @@ use std::time::Duration;
 use qblock_disk::MemoryDisk;
 use qblock_node::{Node, NodeConfig, NodeError};
 use qblock_protocol::message::control::NodeDescription;
-use qblock_protocol::{
-    BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Member, NodeMode, Role,
-};
+use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, NodeMode};
 use qblock_rpc::{Listener, Network};
 use qblock_store::{RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
-use tokio::time::sleep_until;
+use tokio::time::Instant;
 
 use super::Cluster;
-use super::disk_faults::{DiskDamage, Rollback, RollbackKind};
+use super::disk_faults::DiskDamage;
 use super::host::{Host, format_address};
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Time in which a report reaches the controllers on a network without faults.
-const WITNESS_REPORT_DELAY: Duration = Duration::from_millis(50);
 
 /// A node that has recovered from its disk. Drop it before the next `await` or fault.
 pub struct RunningNode {
@@ -106,6 +101,9 @@ impl Cluster {
         };
         let mut config = NodeConfig::new(description, store, self.create_cluster_config(host));
         config.maintenance_interval = MAINTENANCE_INTERVAL;
+        // The binary derives an upper bound of this from the machine's uptime.
+        config.membership.witness_timeout +=
+            host.close_time.get().saturating_duration_since(Instant::now());
         (self.options.configure_node)(&mut config, &mut self.rng.borrow_mut());
         config
     }
@@ -137,6 +135,8 @@ impl Cluster {
                         disk: host.disk.clone(),
                     });
                     host.node.replace(Rc::downgrade(&running_node));
+                    host.stall_end_time.set(Instant::now());
+                    self.record_node_start(&host, &running_node);
                     running_node.run(listener).await
                 }
                 Err(error) => error,
@@ -159,32 +159,20 @@ impl Cluster {
         let (_, recovery) =
             Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
-        if let Some(position @ (member, sequence)) = damage.last_position
+        if let Some((member, sequence)) = damage.last_position
             && damage.is_replaced
             && recovery.outcome == RecoveryOutcome::Intact
             && recovery.sequence < sequence
         {
             tracing::info!(?sequence, recovered = ?recovery.sequence, "the log was rolled back");
             self.increment_counter("node.rollback_count");
-            let kind = match self.list_witness_roles(member, recovery.sequence.get()) {
-                roles if roles.contains(&Role::Node) => RollbackKind::PartnerWitness,
-                roles if roles.is_empty() => RollbackKind::NoWitness,
-                _ => RollbackKind::GatewayWitness,
-            };
-            let lost_position =
-                damage.rollback.map_or(position, |earlier| earlier.lost_position.max(position));
-            host.damage.set(DiskDamage {
-                rollback: Some(Rollback { lost_position, kind }),
-                rolled_back_sequence: Some(recovery.sequence),
-                ..damage
-            });
-            if self.options.are_witnesses_reachable && kind == RollbackKind::GatewayWitness {
-                sleep_until(host.close_time.get() + WITNESS_REPORT_DELAY).await;
-            }
+            self.record_rollback(host, member, recovery.sequence.get());
+            host.damage.set(DiskDamage { rolled_back_sequence: Some(recovery.sequence), ..damage });
         }
     }
 
     pub(super) fn check_node_step(self: &Rc<Self>, host: &Rc<Host>) {
+        self.observe_witnesses(host);
         if let Some(node) = host.node.borrow().upgrade() {
             self.check_rollback(host, &node);
             if self.undetected_rollback.get().is_none() {
@@ -195,56 +183,6 @@ impl Cluster {
             let (cluster, name) = (self.clone(), host.name.clone());
             spawn_local(async move { cluster.kill_process(&name) });
         }
-    }
-
-    /// Checks that an incarnation does not vote after a rollback that has a witness (R9).
-    fn check_rollback(&self, host: &Host, node: &RunningNode) {
-        let damage = host.damage.get();
-        let Some(Rollback { lost_position: (member, _), kind }) = damage.rollback else {
-            return;
-        };
-        let is_replaced = node.get_member() > Some(member);
-        if !is_replaced
-            && !(0..self.options.group_count).any(|index| node.is_voting(GroupId::new(index)))
-        {
-            return;
-        }
-        host.damage.set(DiskDamage { rollback: None, ..damage });
-        if is_replaced {
-            return;
-        }
-        if self.options.are_witnesses_reachable {
-            assert!(
-                kind == RollbackKind::NoWitness,
-                "R9: {} votes after a rollback that has a witness",
-                host.name
-            );
-            self.copies.borrow_mut().remove_obligations(&host.name);
-        } else {
-            self.undetected_rollback.set(Some(kind));
-            self.rollback_limit_reached.notify_one();
-        }
-    }
-
-    /// Returns the role of each gateway and partner that has seen a position of `member` after `sequence`.
-    fn list_witness_roles(&self, member: Member, sequence: u64) -> Vec<Role> {
-        let hosts = self.hosts.borrow();
-        let state = self.borrow_state();
-        let is_partner = |node: &RunningNode| {
-            node.get_member().is_some_and(|other| {
-                state.iter_groups().any(|(_, group)| {
-                    group.involves_node(member.node_id) && group.involves_node(other.node_id)
-                })
-            })
-        };
-        let roles = hosts.iter().filter_map(|host| {
-            let node_view = (host.node.borrow().upgrade().filter(|node| is_partner(node)))
-                .map(|node| node.cluster().clone());
-            let view = node_view.or_else(|| Some(host.gateway.borrow().upgrade()?.view.clone()))?;
-            let witness = view.get_witness(member.node_id)?;
-            (witness.member == member && witness.position.sequence > sequence).then_some(host.role)
-        });
-        roles.collect()
     }
 
     pub(super) fn record_node_stop(&self, host: &Host, node: &RunningNode) {
@@ -271,7 +209,7 @@ impl Cluster {
 /// Checks that an incarnation continues with less than it made durable only in the first start after
 /// its disk was replaced. Later starts must recover all that was durable in the rolled-back log.
 fn check_recovered_sequence(host: &Host, node: &Node) {
-    let (damage, recovered) = (host.damage.get(), node.get_recovered_sequence());
+    let (damage, recovered) = (host.damage.get(), node.get_boot_position().sequence);
     host.damage.set(DiskDamage { is_replaced: false, ..damage });
     if let (false, Some((member, sequence))) = (damage.is_replaced, damage.last_position) {
         let sequence = damage.rolled_back_sequence.map_or(sequence, |end| end.min(sequence));

@@ -29,8 +29,8 @@ pub struct ClusterOptions {
     pub client_config: ClientConfig,
     /// Adjusts a node's configuration at each start.
     pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
-    /// Whether a node that starts with a rolled-back disk can reach every process. If so, it must
-    /// detect each rollback that a process has witnessed. If not, an undetected one ends the run.
+    /// Whether a node must detect each rollback that a running process has witnessed. Otherwise one
+    /// whose witnesses were all unreachable may stay undetected, which ends the run.
     pub are_witnesses_reachable: bool,
 }
 

@@ -70,6 +70,8 @@ impl Endpoint {
         let handshake = [create_message(&self.host, server), create_message(server, &self.host)]
             .map(|message| Message { is_handshake: true, ..message });
         if handshake.iter().any(|message| self.network.find_action(message).is_some()) {
+            let retry_time = Instant::now() + CONNECT_RETRY_INTERVAL;
+            self.network.outages.borrow_mut().record_message(&handshake[0], retry_time);
             return Ok(None);
         }
         if accept_queue.is_closed() {

@@ -3,6 +3,7 @@
 mod bandwidth;
 mod endpoint;
 mod message;
+mod outages;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use self::bandwidth::{LinkDirection, Links};
 use self::endpoint::Binding;
 pub(crate) use self::endpoint::Endpoint;
 pub use self::message::Message;
+pub(crate) use self::outages::MIN_OUTAGE_DURATION;
+use self::outages::Outages;
 
 /// Page checksums precede the pages, so a prefix of a body identifies it well enough.
 const DIGESTED_BODY_BYTES: usize = 240;
@@ -93,6 +96,7 @@ pub struct SimulatedNetwork {
     /// Keyed by delivery time, then send order.
     packets: RefCell<BTreeMap<(Instant, u64), Packet>>,
     held_packets: RefCell<Vec<Packet>>,
+    outages: RefCell<Outages>,
     first_packet_changed: Notify,
     last_id: Cell<u64>,
     digest: Cell<u64>,
@@ -109,6 +113,7 @@ impl SimulatedNetwork {
             observers: RefCell::default(),
             packets: RefCell::default(),
             held_packets: RefCell::default(),
+            outages: RefCell::default(),
             first_packet_changed: Notify::new(),
             last_id: Cell::new(0),
             digest: Cell::new(0),
@@ -150,6 +155,7 @@ impl SimulatedNetwork {
     /// Removes the rule, and releases the messages that no other rule holds.
     pub fn remove_rule(&self, rule_id: RuleId) {
         self.rules.borrow_mut().remove(&rule_id);
+        self.record_held_packets();
         self.held_packets.take().into_iter().for_each(|packet| self.route_packet(packet));
     }
 
@@ -185,6 +191,25 @@ impl SimulatedNetwork {
     /// Returns a hash of all frames so far and their order.
     pub fn get_digest(&self) -> u64 {
         self.digest.get()
+    }
+
+    /// Returns whether a fault has blocked a connection or a comparison of witnesses between the two
+    /// processes at some time since `time`.
+    pub(crate) fn has_outage_since(&self, names: [&Rc<str>; 2], time: Instant) -> bool {
+        self.record_held_packets();
+        self.outages.borrow().get_end_time(names) >= Some(time)
+    }
+
+    fn record_held_packets(&self) {
+        self.held_packets
+            .borrow()
+            .iter()
+            .for_each(|packet| self.record_fault(packet, Duration::ZERO));
+    }
+
+    /// Records that a fault has lost `packet`, or keeps it for `delay` from now.
+    fn record_fault(&self, packet: &Packet, delay: Duration) {
+        self.outages.borrow_mut().record_message(&packet.message, Instant::now() + delay);
     }
 
     /// Drops the callbacks, which may hold references to the network.
@@ -227,8 +252,11 @@ impl SimulatedNetwork {
     fn route_packet(&self, packet: Packet) {
         match self.find_action(&packet.message) {
             Some(RuleAction::Hold) => self.held_packets.borrow_mut().push(packet),
-            Some(RuleAction::Drop) if packet.message.frame.is_some() => {}
+            Some(RuleAction::Drop) if packet.message.frame.is_some() => {
+                self.record_fault(&packet, Duration::ZERO)
+            }
             Some(RuleAction::Drop) => {
+                self.record_fault(&packet, DEAD_PEER_TIMEOUT);
                 self.schedule_packet(Instant::now() + DEAD_PEER_TIMEOUT, packet)
             }
             None => self.apply_conditions(packet),
@@ -251,7 +279,7 @@ impl SimulatedNetwork {
         if packet.message.frame.is_some() {
             let (conditions, rng) = (self.conditions.borrow(), &mut *self.rng.borrow_mut());
             if rng.random_bool(conditions.loss_probability) {
-                return;
+                return self.record_fault(&packet, Duration::ZERO);
             }
             if rng.random_bool(conditions.duplication_probability) {
                 self.schedule_packet(
@@ -260,7 +288,11 @@ impl SimulatedNetwork {
                 );
             }
             if rng.random_bool(conditions.delay_probability) {
-                time += draw_duration(rng, conditions.max_delay);
+                let delay = draw_duration(rng, conditions.max_delay);
+                time += delay;
+                if delay >= MIN_OUTAGE_DURATION {
+                    self.record_fault(&packet, delay);
+                }
             }
         }
         self.schedule_packet(time, packet);

@@ -226,6 +226,9 @@ impl Driver {
                     return;
                 }
                 self.disk_replacement_count.set(replacement_count + 1);
+                if self.draw_bool(0.3) {
+                    cluster.cut_power(name);
+                }
                 cluster.roll_back_disk(name, &snapshot);
                 self.stop_processes(&[name.into()], false).await;
             }

@@ -11,6 +11,7 @@ mod planner;
 mod priority;
 mod purge;
 mod rejoin;
+mod rollback;
 mod row_grants;
 mod slow_member;
 mod spread;

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -11,6 +12,7 @@ use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::Role;
 use qblock_protocol::message::control::NodeDescription;
+use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_quorum::ClusterConfig;
 use qblock_store::StoreConfig;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -62,6 +64,9 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let listener = network.listen(&arguments.listen)?;
     let mut config = create_config(&directory, &arguments, listener.local_address())?;
     config.filesystem_id = read_filesystem_id(&arguments.data);
+    // Peers can take this long to notice the connections that a reboot has ended.
+    let uptime = Duration::from_secs(rustix::system::sysinfo().uptime as u64);
+    config.membership.witness_timeout += DEAD_PEER_TIMEOUT.saturating_sub(uptime);
     tracing::info!(name = directory.name(), description = ?config.description, "starting the node");
     let open_node = async {
         let disk = open_disk(&arguments.data, arguments.disk_backend)?;

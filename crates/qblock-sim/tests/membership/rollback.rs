@@ -1,0 +1,115 @@
+//! A rollback whose only witness is a gateway, and the limit of its detection (R9).
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use qblock_protocol::message::block::Commit;
+use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
+use tokio::time::sleep;
+
+use crate::support::{
+    OBSERVATION_PERIOD, READER, WRITER, create_volume_and_assign_roles, kill_controllers,
+    read_block, sum_counters, wait_until_true, write_block,
+};
+
+/// Receives the name of the rolled-back node.
+type Fault = fn(&Cluster, &str);
+
+/// Fails the run only if the checker finds that the witness was reachable.
+fn create_options(seed: u64) -> ClusterOptions {
+    ClusterOptions { seed, are_witnesses_reachable: false, ..ClusterOptions::default() }
+}
+
+/// Rolls a member back over a write that one other member has, and only the writer has witnessed.
+/// Returns the stopped member's name and the written value.
+async fn lose_write(cluster: &Rc<Cluster>, stop: Fault) -> (String, u64) {
+    let roles = create_volume_and_assign_roles(cluster).await;
+    write_block(cluster, 0).await;
+    cluster.wait_until_healed().await;
+    sleep(Duration::from_secs(3)).await;
+    let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+    kill_controllers(cluster);
+    cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+    cluster.network().add_partition(&[WRITER], &[&roles.leaving]);
+    let value = write_block(cluster, 0).await;
+    stop(cluster, &roles.first);
+    cluster.roll_back_disk(&roles.first, &snapshot);
+    (roles.first, value)
+}
+
+async fn wait_for_detection(cluster: &Cluster) {
+    wait_until_true(|| sum_counters(cluster, "detected_rollbacks") == 1).await;
+}
+
+#[test]
+fn detects_rollback_whose_only_witness_is_idle_gateway() {
+    // Each seed draws another time in which the gateway notices a power loss.
+    let power_losses = (1..20).map(|seed| (seed, Cluster::cut_power as Fault));
+    for (seed, stop) in power_losses.chain([(0, Cluster::kill_process as _)]) {
+        let report = Cluster::run(create_options(seed), async |cluster| {
+            let (name, value) = lose_write(&cluster, stop).await;
+
+            cluster.start_process(&name);
+
+            wait_for_detection(&cluster).await;
+            assert_eq!(read_block(&cluster, READER, 0).await, value);
+        });
+        assert_eq!(report.undetected_rollback, None, "seed={seed}");
+    }
+}
+
+#[test]
+fn waits_for_witnesses_after_its_own_pause() {
+    let report = Cluster::run(create_options(0), async |cluster| {
+        let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
+        cluster.pause_process(WRITER);
+        cluster.start_process(&name);
+        wait_until_true(|| cluster.get_node(&name).is_some()).await;
+
+        cluster.pause_process(&name);
+        sleep(Duration::from_secs(1)).await;
+        [&name, WRITER].iter().for_each(|name| cluster.resume_process(name));
+
+        wait_for_detection(&cluster).await;
+    });
+    assert_eq!(report.undetected_rollback, None);
+}
+
+#[test]
+fn ends_at_limit_if_only_witness_is_stopped_paused_or_partitioned() {
+    let cases: [(Fault, _); 3] = [
+        (|cluster, _| cluster.kill_process(WRITER), RollbackKind::WitnessesStopped),
+        (|cluster, _| cluster.pause_process(WRITER), RollbackKind::WitnessesCutOff),
+        (
+            |cluster, name| _ = cluster.network().add_partition(&[WRITER], &[name]),
+            RollbackKind::WitnessesCutOff,
+        ),
+    ];
+    for (hide_witness, expected_kind) in cases {
+        let report = Cluster::run(create_options(0), async |cluster| {
+            let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
+
+            hide_witness(&cluster, &name);
+            cluster.start_process(&name);
+
+            sleep(OBSERVATION_PERIOD).await;
+        });
+        assert_eq!(report.undetected_rollback, Some(expected_kind));
+    }
+}
+
+#[test]
+fn reports_vote_after_rollback_whose_witness_is_reachable() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.membership.witness_timeout = Duration::ZERO,
+        ..create_options(0)
+    };
+    let result = Cluster::try_run(options, async |cluster| {
+        let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
+        cluster.start_process(&name);
+        sleep(OBSERVATION_PERIOD).await;
+    });
+
+    let message = result.unwrap_err().message;
+    assert!(message.ends_with("its witness gateway-0 is reachable"), "message={message}");
+}
