@@ -9,6 +9,7 @@ use qblock_quorum::{Backoff, Cluster, QuorumError};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::completion::WriteRunner;
 use crate::read::ReadCache;
 use crate::write::{NodeSpaces, VersionCache};
 use crate::{ClientConfig, ClientCounters};
@@ -19,6 +20,7 @@ pub(crate) struct ClientContext {
     pub holder: Holder,
     /// Notified when the controllers' record of the open volumes may be outdated.
     pub open_volumes_changed: Notify,
+    pub write_runner: WriteRunner,
     pub spaces: Rc<NodeSpaces>,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
@@ -30,6 +32,7 @@ impl ClientContext {
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             open_volumes_changed: Notify::new(),
+            write_runner: WriteRunner::new(),
             spaces: NodeSpaces::new(Rc::clone(&cluster), &config),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),

@@ -22,6 +22,7 @@ mod admission;
 mod attachment;
 mod block_range;
 mod client;
+mod completion;
 mod config;
 mod context;
 mod counters;

@@ -25,8 +25,8 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 ///
 /// Requests take any byte offset and length, and can run concurrently. Each is atomic within a
 /// 64 KiB block. Writes and discards of up to [`MAX_REQUEST_BYTES`] that touch the same block apply
-/// in the order in which they were first polled, and continue if their future is dropped. A request
-/// that lacks a quorum is retried for the cluster's `quorum_timeout`.
+/// in the order in which they were first polled, and continue if their future is dropped. One that
+/// is kept must be polled. A request that lacks a quorum is retried for the cluster's `quorum_timeout`.
 ///
 /// The first write attaches the volume. Other clients' writes then fail with
 /// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
@@ -118,7 +118,7 @@ impl Volume {
             check_length(length)?;
             let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
             let cost = RequestCost::from_transfer(true, length);
-            self.state.admit_write(cost, self.open_epoch, range, Some(data)).await
+            self.state.submit_request(cost, self.open_epoch, range, Some(data)).await
         }
         .await;
         self.record_request(RequestKind::Write, length as u64, start_time, result)
@@ -133,7 +133,7 @@ impl Volume {
             let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
             if length <= MAX_REQUEST_BYTES as u64 {
                 let cost = RequestCost::from_discard(1, length);
-                self.state.admit_write(cost, self.open_epoch, range, None).await
+                self.state.submit_request(cost, self.open_epoch, range, None).await
             } else {
                 Box::pin(self.state.discard_stored_blocks(self.open_epoch, range)).await
             }

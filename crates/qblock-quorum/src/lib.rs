@@ -4,6 +4,7 @@
 
 mod backoff;
 mod cluster;
+mod collector;
 mod commit;
 mod controller_pool;
 mod error;
@@ -19,8 +20,9 @@ mod vote;
 
 pub use backoff::{Backoff, RetryDelay};
 pub use cluster::{Cluster, ClusterConfig};
+pub use collector::{VoteCondition, VoteSubscription, Votes};
 pub use error::{CallError, ControllersUnavailable, QuorumError};
 pub use node_connection::NodeConnection;
 pub use read::{BlockValue, ReadTarget, StripeValue};
 pub use resolve::Resolution;
-pub use vote::{VoteContext, Votes};
+pub use vote::VoteContext;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::session::{Hello, Witness};
 use qblock_protocol::{Method, NodeId};
-use qblock_rpc::{Connection, RpcError};
+use qblock_rpc::{CallId, Connection, RpcError};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -31,11 +31,18 @@ struct Shared {
 }
 
 /// Counts one pending call until it is dropped.
-struct PendingCall<'a>(&'a Cell<usize>);
+struct PendingCall(NodeConnection);
 
-impl Drop for PendingCall<'_> {
+impl PendingCall {
+    fn new(connection: &NodeConnection) -> Self {
+        connection.0.pending_call_count.update(|count| count + 1);
+        Self(connection.clone())
+    }
+}
+
+impl Drop for PendingCall {
     fn drop(&mut self) {
-        self.0.update(|count| count - 1);
+        self.0.0.pending_call_count.update(|count| count - 1);
     }
 }
 
@@ -86,26 +93,47 @@ impl NodeConnection {
         request: &M,
         call_timeout: Duration,
     ) -> Result<M::Reply, CallError> {
-        self.0.pending_call_count.update(|count| count + 1);
-        let _pending_call = PendingCall(&self.0.pending_call_count);
-        loop {
-            match self.0.handshake_result.get() {
-                Some(result) => break result.clone()?,
-                // It waits in its volume's queue, which limits the lag and keeps the order.
-                None if request.get_demand().is_some() => break,
-                None if self.pending_call_count() > MAX_CALLS_DURING_HANDSHAKE => {
-                    return Err(RpcError::QueueFull.into());
-                }
-                None => self.0.handshake_ended.notified().await,
+        let _pending_call = PendingCall::new(self);
+        while !self.can_start_call(request) {
+            if self.pending_call_count() > MAX_CALLS_DURING_HANDSHAKE {
+                return Err(RpcError::QueueFull.into());
             }
+            self.0.handshake_ended.notified().await;
         }
-        self.rpc().call_with_timeout(request, call_timeout).await.map_err(|error| {
-            match (error, self.0.handshake_result.get()) {
-                (_, Some(Err(error))) => error.clone(),
-                (RpcError::TimedOut, _) => CallError::TimedOut(call_timeout),
-                (error, _) => error.into(),
-            }
-        })
+        let reply = self.rpc().call_with_timeout(request, call_timeout).await;
+        reply.map_err(|error| self.convert_error(error, call_timeout))
+    }
+
+    /// During the handshake, a request with a demand waits in its volume's queue, which limits the
+    /// lag and keeps the order. Any other has to wait for the end of the handshake.
+    pub(crate) fn can_start_call(&self, request: &impl Method) -> bool {
+        self.0.handshake_result.get().is_some() || request.get_demand().is_some()
+    }
+
+    /// Like [`Self::call`], through [`Connection::start_call`]. Requires [`Self::can_start_call`].
+    pub(crate) fn start_call<M: Method>(
+        &self,
+        request: &M,
+        call_timeout: Duration,
+        on_reply: impl FnOnce(Self, Result<M::Reply, CallError>) + 'static,
+    ) -> Result<CallId, CallError> {
+        let pending_call = PendingCall::new(self);
+        let call_id = self.rpc().start_call(request, call_timeout, move |reply| {
+            let connection = pending_call.0.clone();
+            drop(pending_call);
+            let reply = reply.map_err(|error| connection.convert_error(error, call_timeout));
+            on_reply(connection, reply);
+        });
+        call_id.map_err(|error| self.convert_error(error, call_timeout))
+    }
+
+    /// A failed handshake closes the connection, and is the cause of every later error.
+    fn convert_error(&self, error: RpcError, call_timeout: Duration) -> CallError {
+        match (error, self.0.handshake_result.get()) {
+            (_, Some(Err(error))) => error.clone(),
+            (RpcError::TimedOut, _) => CallError::TimedOut(call_timeout),
+            (error, _) => error.into(),
+        }
     }
 
     /// Checks the node's name and gives it `witness` to compare with its log (R9).

@@ -142,7 +142,7 @@ impl Cluster {
         self.update_peer(witness.member.node_id, |peer| peer.record_witness(witness));
     }
 
-    pub(crate) fn record_vote(&self, witness: Witness) {
+    pub(crate) fn record_voter_position(&self, witness: Witness) {
         self.update_peer(witness.member.node_id, |peer| {
             peer.record_witness(witness);
             peer.slow_until = None;

@@ -1,5 +1,6 @@
 //! Quorum reads of the blocks of one stripe (R4, R5).
 
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -201,15 +202,17 @@ impl ReadRound<'_> {
         let hedge_delay = cluster.get_hedge_delay();
         let mut hedge_time = start_time + hedge_delay;
         while self.replies.len() < QUORUM_SIZE {
+            let vote_count = QUORUM_SIZE - self.replies.len();
+            let vote = poll_fn(|context| votes.poll_vote(context.waker(), vote_count));
             let vote = match third_voter {
-                Some(third) => match timeout_at(hedge_time, votes.receive_vote()).await {
+                Some(third) => match timeout_at(hedge_time, vote).await {
                     Err(_) if !cluster.is_hedge_useful(&voters[..QUORUM_SIZE], third) => {
                         hedge_time = Instant::now() + MAX_HEDGE_DELAY;
                         continue;
                     }
                     result => result.unwrap_or(None),
                 },
-                None => votes.receive_vote().await,
+                None => vote.await,
             };
             if !self.add_reply(vote)? {
                 if let Some(voter) = third_voter.take() {

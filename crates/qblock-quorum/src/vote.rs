@@ -1,16 +1,11 @@
-//! Vote requests under one group epoch and attach epoch, and collection of the replies (R6).
+//! Vote requests under one group epoch and attach epoch (R6).
 
-use std::rc::Rc;
 use std::sync::Arc;
 
-use futures::StreamExt;
-use futures::future::LocalBoxFuture;
-use futures::stream::FuturesUnordered;
-use qblock_protocol::message::block::{BlockError, VoteError, VoteHeader, VoteRequest};
+use qblock_protocol::message::block::{Vote, VoteError, VoteHeader, VoteRequest};
 use qblock_protocol::message::session::{PushState, Witness};
 use qblock_protocol::{
-    BlockKey, GroupEntry, GroupId, Member, Method, QUORUM_SIZE, StripeIndex, VolumeEntry, VolumeId,
-    compute_group_id,
+    GroupEntry, GroupId, Member, Method, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
 
 use crate::{CallError, Cluster, NodeConnection, QuorumError};
@@ -74,17 +69,31 @@ impl Cluster {
     where
         M: Method<Reply = Result<T, VoteError>>,
     {
-        let call_timeout = self.config.call_timeout;
-        let mut reply = connection.call(request, call_timeout).await?;
+        match connection.call(request, self.config.call_timeout).await? {
+            Ok(value) => Ok(value),
+            Err(refusal) => {
+                self.handle_refusal(connection, request, refusal, group_ids, volume_ids).await
+            }
+        }
+    }
+
+    async fn handle_refusal<M, T>(
+        &self,
+        connection: &NodeConnection,
+        request: &M,
+        refusal: VoteError,
+        group_ids: &[GroupId],
+        volume_ids: &[VolumeId],
+    ) -> Result<T, CallError>
+    where
+        M: Method<Reply = Result<T, VoteError>>,
+    {
+        let (call_timeout, mut reply) = (self.config.call_timeout, Err(refusal));
         if let Err(VoteError::NodeBehind) = reply {
             let update =
                 self.state().select_entries(group_ids.iter().copied(), volume_ids.iter().copied());
-            // Boxed to keep the future of the common case small.
-            reply = Box::pin(async move {
-                connection.call(&PushState { update }, call_timeout).await?;
-                connection.call(request, call_timeout).await
-            })
-            .await?;
+            connection.call(&PushState { update }, call_timeout).await?;
+            reply = connection.call(request, call_timeout).await?;
         }
         if let Err(VoteError::SenderBehind(update)) = &mut reply {
             self.merge_state(std::mem::take(update));
@@ -102,90 +111,25 @@ impl Cluster {
         let VoteHeader { group_id, volume_id, .. } = request.header();
         self.send_node_marks(connection);
         let vote = self.call_with_state(connection, request, &[group_id], &[volume_id]).await?;
-        self.record_vote(Witness { member, position: vote.position });
-        Ok(vote.value)
-    }
-}
-
-/// The outstanding vote requests of one phase. They are sent when a reply is first awaited.
-pub struct Votes<'a, T> {
-    cluster: &'a Rc<Cluster>,
-    header: VoteHeader,
-    calls: FuturesUnordered<LocalBoxFuture<'a, Result<(Member, T), CallError>>>,
-    last_error: Option<CallError>,
-}
-
-impl<'a, T> Votes<'a, T> {
-    pub fn new(cluster: &'a Rc<Cluster>, header: VoteHeader) -> Self {
-        Self { cluster, header, calls: FuturesUnordered::new(), last_error: None }
+        Ok(self.record_vote(member, vote))
     }
 
-    pub fn add_request<M: VoteRequest<Value = T>>(&mut self, member: Member, request: M) {
-        assert_eq!(request.header(), self.header, "one quorum uses one group epoch");
-        let cluster = self.cluster;
-        self.calls.push(Box::pin(async move {
-            let connection = cluster.connect_node(member.node_id)?;
-            Ok((member, cluster.request_vote(&connection, member, &request).await?))
-        }));
+    /// Continues [`Self::request_vote`] after the member's first reply.
+    pub(crate) async fn handle_vote_refusal<M: VoteRequest>(
+        &self,
+        connection: &NodeConnection,
+        member: Member,
+        request: &M,
+        refusal: VoteError,
+    ) -> Result<M::Value, CallError> {
+        let VoteHeader { group_id, volume_id, .. } = request.header();
+        let vote =
+            self.handle_refusal(connection, request, refusal, &[group_id], &[volume_id]).await?;
+        Ok(self.record_vote(member, vote))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.calls.is_empty()
-    }
-
-    /// Waits for one request to end. Returns `None` if it failed or none is outstanding.
-    pub async fn receive_vote(&mut self) -> Option<(Member, T)> {
-        let result = self.calls.next().await?;
-        // The caller acts on this refusal, so another member's failure must not replace it.
-        if matches!(self.last_error, Some(CallError::Refused(VoteError::FloorOutOfSpace))) {
-            return result.ok();
-        }
-        result.map_err(|error| self.last_error = Some(error)).ok()
-    }
-
-    /// Fails if `vote_count` and the outstanding requests cannot form a majority, or if a failure
-    /// coincides with newer epochs, under which a new attempt need not wait for a silent member.
-    pub fn check_quorum_possible(&self, vote_count: usize) -> Result<(), QuorumError> {
-        match &self.last_error {
-            Some(_) if !self.cluster.is_header_current(self.header) => {
-                Err(QuorumError::StateChanged)
-            }
-            Some(error) if vote_count + self.calls.len() < QUORUM_SIZE => {
-                self.cluster.start_group_refresh(self.header.group_id);
-                Err(QuorumError::NoQuorum { group_id: self.header.group_id, source: error.clone() })
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Returns the first majority of votes on `key` that `get_result` maps to `Ok`.
-    ///
-    /// A rejected ballot or an unreachable key ends the phase without waiting for a silent member.
-    pub(crate) async fn collect_majority<U>(
-        &mut self,
-        key: BlockKey,
-        get_result: impl Fn(T) -> Result<U, BlockError>,
-    ) -> Result<Vec<(Member, U)>, QuorumError> {
-        let (mut granted, mut refusal) = (Vec::new(), None);
-        while granted.len() < QUORUM_SIZE {
-            match self.receive_vote().await.map(|(member, vote)| (member, get_result(vote))) {
-                Some((member, Ok(value))) => granted.push((member, value)),
-                Some((_, Err(source))) => {
-                    if matches!(source, BlockError::Rejected(_) | BlockError::Unreachable)
-                        || granted.len() + self.calls.len() < QUORUM_SIZE
-                    {
-                        return Err(QuorumError::Refused { key, source });
-                    }
-                    refusal = Some(source);
-                }
-                None => match (self.check_quorum_possible(granted.len()), refusal) {
-                    (Err(QuorumError::NoQuorum { .. }), Some(source)) => {
-                        return Err(QuorumError::Refused { key, source });
-                    }
-                    (result, _) => result?,
-                },
-            }
-        }
-        Ok(granted)
+    pub(crate) fn record_vote<T>(&self, member: Member, vote: Vote<T>) -> T {
+        self.record_voter_position(Witness { member, position: vote.position });
+        vote.value
     }
 }

@@ -17,8 +17,9 @@ use super::flow::split_stripes;
 use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::retry_loop::PlannedWrite;
-use super::third_member::LateCalls;
+use super::third_member::CommittedWrite;
 use crate::VolumeError;
+use crate::admission::RequestCost;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
 
@@ -28,33 +29,80 @@ pub(crate) struct WriteRequest {
     range: Range<u64>,
     /// `None` for zeros.
     data: Option<Bytes>,
-    pending_id: u64,
-    result_sender: oneshot::Sender<Result<(), VolumeError>>,
+    /// Set while the request waits for its blocks, or runs in a batch that has waited.
+    result_sender: Option<oneshot::Sender<Result<(), VolumeError>>>,
+}
+
+impl WriteRequest {
+    fn send_result(self, result: Result<(), VolumeError>) {
+        // The receiver is dropped only with its runtime.
+        self.result_sender.expect("the request has waited").send(result).ok();
+    }
 }
 
 impl VolumeState {
-    /// Queues a write of `data`, or of zeros, to a nonempty range. It runs in a task of its own, so
-    /// dropping this future cannot abandon a write between its phases.
+    /// Writes `data`, or zeros, to a nonempty range. Dropping this future cannot abandon the write
+    /// between its phases.
     pub async fn submit_request(
         self: &Rc<Self>,
+        cost: RequestCost,
         open_epoch: AttachEpoch,
         range: Range<u64>,
         data: Option<Bytes>,
     ) -> Result<(), VolumeError> {
-        let (result_sender, result_receiver) = oneshot::channel();
-        let block_indexes = get_touched_indexes(&range, BLOCK_BYTES);
-        let pending_id = self.pending_requests.begin_operation();
-        let request = WriteRequest { open_epoch, range, data, pending_id, result_sender };
-        if let Some(batch) = self.queue.borrow_mut().submit_request(block_indexes, request) {
-            spawn_local(Rc::clone(self).run_batch(batch));
-        }
-        result_receiver.await.expect("a batch answers each of its requests")
+        let request = WriteRequest { open_epoch, range, data, result_sender: None };
+        let write = Box::pin(Rc::clone(self).run_request(cost, request));
+        self.context.write_runner.run_to_completion(write).await
     }
 
+    async fn run_request(
+        self: Rc<Self>,
+        cost: RequestCost,
+        request: WriteRequest,
+    ) -> Result<(), VolumeError> {
+        let pending_id = self.pending_requests.begin_operation();
+        let position = match self.try_admit_request(cost) {
+            Ok(_permit) => return self.run_admitted_request(request, pending_id).await,
+            Err(position) => position,
+        };
+        // All later requests wait for this one, so it must not depend on its caller's polls.
+        let volume = Rc::clone(&self);
+        let task = spawn_local(async move {
+            let _permit = volume.wait_for_admission(position).await;
+            volume.run_admitted_request(request, pending_id).await
+        });
+        task.await.expect("a write is never aborted")
+    }
+
+    async fn run_admitted_request(
+        self: &Rc<Self>,
+        mut request: WriteRequest,
+        pending_id: u64,
+    ) -> Result<(), VolumeError> {
+        let block_indexes = get_touched_indexes(&request.range, BLOCK_BYTES);
+        let result = if self.queue.borrow_mut().try_lock_blocks(block_indexes.clone()) {
+            let result = self.apply_requests(slice::from_ref(&request), false).await;
+            self.release_blocks(block_indexes);
+            self.finish_attempt(result).await
+        } else {
+            let (result_sender, result_receiver) = oneshot::channel();
+            request.result_sender = Some(result_sender);
+            self.queue.borrow_mut().add_waiting_request(block_indexes, request);
+            result_receiver.await.expect("a batch answers each of its requests")
+        };
+        self.pending_requests.end_operation(pending_id);
+        result
+    }
+
+    fn release_blocks(self: &Rc<Self>, block_indexes: Range<u32>) {
+        for batch in self.queue.borrow_mut().release_blocks(block_indexes) {
+            spawn_local(Rc::clone(self).run_batch(batch));
+        }
+    }
+
+    /// Runs requests that have waited for their blocks.
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
-        let mut late_calls = None;
         let result = self.apply_requests(&batch.requests, false).await;
-        let result = result.map(|calls| late_calls = Some(calls));
         // Some of the merged requests may fit by themselves, or come from a newer handle.
         let needs_separate_attempts = batch.requests.len() > 1
             && matches!(
@@ -63,28 +111,25 @@ impl VolumeState {
                     | VolumeError::PoolFull { .. }
                     | VolumeError::StaleHandle)
             );
-        if !needs_separate_attempts {
-            self.context.counters.borrow_mut().merged_request_count +=
-                batch.requests.len() as u64 - 1;
+        if needs_separate_attempts {
+            for request in batch.requests {
+                let result = self.apply_requests(slice::from_ref(&request), true).await;
+                request.send_result(self.finish_attempt(result).await);
+            }
+            return self.release_blocks(batch.block_indexes);
         }
-        for request in batch.requests {
-            let result = if needs_separate_attempts {
-                Box::pin(self.apply_requests(slice::from_ref(&request), true))
-                    .await
-                    .map(LateCalls::complete_in_background)
-            } else {
-                result.clone()
-            };
-            // The submitter may have dropped its future.
-            request.result_sender.send(result).ok();
-            self.pending_requests.end_operation(request.pending_id);
-        }
-        for next_batch in self.queue.borrow_mut().release_blocks(batch.block_indexes) {
-            spawn_local(Rc::clone(&self).run_batch(next_batch));
-        }
-        if let Some(late_calls) = &mut late_calls {
-            late_calls.complete().await;
-        }
+        self.context.counters.borrow_mut().merged_request_count += batch.requests.len() as u64 - 1;
+        self.release_blocks(batch.block_indexes);
+        let result = self.finish_attempt(result).await;
+        batch.requests.into_iter().for_each(|request| request.send_result(result.clone()));
+    }
+
+    async fn finish_attempt(
+        self: &Rc<Self>,
+        result: Result<CommittedWrite, VolumeError>,
+    ) -> Result<(), VolumeError> {
+        self.finish_write(result?).await;
+        Ok(())
     }
 
     /// Applies `requests` as one write. If it `has_waited` in a batch, it expects no reclamation.
@@ -92,7 +137,7 @@ impl VolumeState {
         self: &Rc<Self>,
         requests: &[WriteRequest],
         has_waited: bool,
-    ) -> Result<LateCalls, VolumeError> {
+    ) -> Result<CommittedWrite, VolumeError> {
         if !self.unresolved_writes.borrow().is_empty() {
             for request in requests {
                 // Boxed to keep the future of the common case small.
@@ -108,13 +153,13 @@ impl VolumeState {
         let (parts, mut is_changed) = (RefCell::default(), false);
         loop {
             let result = self.apply_edits(open_epoch, &edits, space_timeout, &parts).await;
-            let late_calls = result
+            let write = result
                 .map_err(|error| if is_changed { error.into_indeterminate() } else { error })?;
             let block_indexes = parts.borrow_mut().take_deferred_indexes();
             if block_indexes.is_empty() {
-                return Ok(late_calls);
+                return Ok(write);
             }
-            late_calls.complete_in_background();
+            Box::pin(self.finish_write(write)).await;
             edits.retain(|edit| block_indexes.binary_search(&edit.block_index).is_ok());
             is_changed = true;
         }
@@ -127,7 +172,7 @@ impl VolumeState {
         edits: &[BlockEdit],
         space_timeout: Duration,
         parts: &RefCell<DiscardParts>,
-    ) -> Result<LateCalls, VolumeError> {
+    ) -> Result<CommittedWrite, VolumeError> {
         let plan_write = async |needs_all_bases| {
             let (attachment, drain_guard) =
                 self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?;

@@ -58,7 +58,7 @@ impl VolumeState {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
                     requests.extend(next_parts.map(|part| {
                         let cost = RequestCost::from_discard(0, part.end - part.start);
-                        self.admit_write(cost, open_epoch, part, None)
+                        self.submit_request(cost, open_epoch, part, None)
                     }));
                 }
                 let Some(part_result) = requests.next().await else { break };

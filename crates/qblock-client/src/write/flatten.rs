@@ -49,9 +49,8 @@ impl VolumeState {
             }
             Ok(PlannedWrite { attachment, drain_guard: None, stripes })
         };
-        self.run_write(self.context.config.space_timeout, plan_write)
-            .await?
-            .complete_in_background();
+        self.finish_write(self.run_write(self.context.config.space_timeout, plan_write).await?)
+            .await;
         Ok(copied_count.get())
     }
 

@@ -1,46 +1,14 @@
-//! The steps of a write that belong to flow control: admission, the size of its messages and the
-//! lag of its third member.
+//! The steps of a write that belong to flow control: the size of its messages and the lag of its
+//! third member.
 
-use std::ops::Range;
-use std::rc::Rc;
-
-use bytes::Bytes;
+use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::block::CommitMark;
 use qblock_protocol::message::demand::MIN_PART_BYTES;
-use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
 use qblock_quorum::Cluster;
 use smallvec::SmallVec;
-use tokio::task::spawn_local;
 
 use super::plan::StripeWrite;
 use super::round::Round;
-use crate::VolumeError;
-use crate::admission::RequestCost;
-use crate::volume_state::VolumeState;
-
-impl VolumeState {
-    /// Runs [`Self::submit_request`] once the request is admitted, also if this future is dropped.
-    pub async fn admit_write(
-        self: &Rc<Self>,
-        cost: RequestCost,
-        open_epoch: AttachEpoch,
-        range: Range<u64>,
-        data: Option<Bytes>,
-    ) -> Result<(), VolumeError> {
-        let position = match self.try_admit_request(cost) {
-            Ok(_permit) => return self.submit_request(open_epoch, range, data).await,
-            Err(position) => position,
-        };
-        let (volume, pending_id) = (Rc::clone(self), self.pending_requests.begin_operation());
-        let task = spawn_local(async move {
-            let _permit = volume.wait_for_admission(position).await;
-            let result = volume.submit_request(open_epoch, range, data).await;
-            volume.pending_requests.end_operation(pending_id);
-            result
-        });
-        task.await.expect("a write is never aborted")
-    }
-}
 
 /// Splits each stripe whose payload exceeds a member's window, because a message occupies the
 /// node's thread and disk as a whole, and the small requests behind it wait that long.

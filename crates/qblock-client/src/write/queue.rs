@@ -41,20 +41,22 @@ impl<T> WriteQueue<T> {
         self.blocks.get(&block_index).is_some_and(|block| block.is_locked)
     }
 
-    /// Returns the request as a batch if it can start now. `block_indexes` must not be empty.
-    pub fn submit_request(&mut self, block_indexes: Range<u32>, request: T) -> Option<Batch<T>> {
-        if !block_indexes.clone().any(|index| self.blocks.contains_key(&index)) {
-            for index in block_indexes.clone() {
-                self.blocks.entry(index).or_default().is_locked = true;
-            }
-            return Some(Batch { block_indexes, requests: smallvec![request] });
+    /// Locks the blocks, unless one is locked or awaited. `block_indexes` must not be empty.
+    pub fn try_lock_blocks(&mut self, block_indexes: Range<u32>) -> bool {
+        let is_free = !block_indexes.clone().any(|index| self.blocks.contains_key(&index));
+        if is_free {
+            block_indexes.for_each(|index| self.blocks.entry(index).or_default().is_locked = true);
         }
+        is_free
+    }
+
+    /// Queues a request for which [`Self::try_lock_blocks`] has just failed.
+    pub fn add_waiting_request(&mut self, block_indexes: Range<u32>, request: T) {
         self.last_request_id += 1;
         for index in block_indexes.clone() {
             self.blocks.entry(index).or_default().request_ids.push_back(self.last_request_id);
         }
         self.waiting_requests.insert(self.last_request_id, (block_indexes, request));
-        None
     }
 
     /// Unlocks the blocks of a finished batch, and returns the batches that can start now.
@@ -112,7 +114,17 @@ mod tests {
     use proptest::collection::vec;
     use proptest::proptest;
 
-    use super::{Batch, Range, WriteQueue};
+    use super::{Batch, Range, WriteQueue, smallvec};
+
+    impl WriteQueue<usize> {
+        fn submit_request(&mut self, indexes: Range<u32>, request: usize) -> Option<Batch<usize>> {
+            if self.try_lock_blocks(indexes.clone()) {
+                return Some(Batch { block_indexes: indexes, requests: smallvec![request] });
+            }
+            self.add_waiting_request(indexes, request);
+            None
+        }
+    }
 
     /// Submits the ranges in order, and returns the batches that follow the first one.
     fn list_second_batches(ranges: &[Range<u32>]) -> Vec<Vec<usize>> {

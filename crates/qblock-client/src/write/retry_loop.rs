@@ -6,7 +6,6 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::future::join_all;
 use qblock_protocol::NodeId;
 use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
 use qblock_quorum::{Backoff, QuorumError};
@@ -18,7 +17,7 @@ use super::plan::StripeWrite;
 use super::reserve::{count_slot_demand, wait_for_space_checks};
 use super::round::{Health, Round};
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
-use super::third_member::LateCalls;
+use super::third_member::CommittedWrite;
 use super::voter_call::StageRequest;
 use crate::attachment::Attachment;
 use crate::context::ClientContext;
@@ -90,13 +89,13 @@ impl VolumeState {
         self: &'a Rc<Self>,
         space_timeout: Duration,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
-    ) -> Result<LateCalls, VolumeError> {
+    ) -> Result<CommittedWrite, VolumeError> {
         let (attachment, rounds, retries) = Default::default();
         let mut write =
             Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
         loop {
             let Err(failure) = write.advance(&plan_write).await else {
-                return Ok(LateCalls::new(self, write.rounds));
+                return Ok(CommittedWrite { rounds: write.rounds });
             };
             // Boxed to keep the future of the common case small.
             if let Err(error) = Box::pin(write.prepare_retry(failure)).await {
@@ -120,13 +119,7 @@ impl<'a> Write<'a> {
         if !self.is_admitted {
             Box::pin(self.finish_staging()).await?;
         }
-        self.collect_votes(Health::Waiting).await.map_err(Failure::Rounds)?;
-        match &self.rounds[..] {
-            [round] => round.limit_replica_lag().await,
-            // Boxed to keep the future of the common case small.
-            rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
-        }
-        Ok(())
+        self.collect_votes(Health::Waiting).await.map_err(Failure::Rounds)
     }
 
     fn get_wait_start_time(&self) -> Option<Instant> {
@@ -263,8 +256,9 @@ impl<'a> Write<'a> {
         if health == Health::Failed {
             self.report_error();
         }
-        if !delay.is_zero() {
-            timeout(delay, self.collect_votes(health)).await.ok();
+        if !delay.is_zero() && timeout(delay, self.collect_votes(health)).await.is_ok() {
+            // A worse health has a delay of its own, without which refusals would repeat at once.
+            return Ok(());
         }
         let attachment = Rc::clone(self.get_attachment());
         for round in self.rounds.iter_mut().filter(|round| !round.is_complete()) {
@@ -309,8 +303,8 @@ impl<'a> Write<'a> {
             let blocks = round.iter_blocks().filter(|&(index, _)| !round.has_quorum(index));
             self.volume.record_indeterminate_writes(blocks.map(|(_, block)| block));
         }
-        self.rounds.retain(|round| round.is_complete());
-        LateCalls::new(self.volume, self.rounds).complete_in_background();
+        let complete_rounds = self.rounds.into_iter().filter(Round::is_complete);
+        complete_rounds.for_each(|round| self.volume.add_late_round(round));
         error.into_indeterminate()
     }
 }

@@ -2,12 +2,13 @@
 
 use std::mem;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::Context;
 
-use futures::future::LocalBoxFuture;
 use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, VoteHeader, WriteReply};
 use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE};
-use qblock_quorum::{CallError, NodeConnection, QuorumError};
+use qblock_quorum::{
+    CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
+};
 
 use super::credits::{CreditUse, Fullness};
 use super::plan::{BlockWrite, StripeWrite};
@@ -22,6 +23,7 @@ pub(super) struct Round {
     pub group: GroupEntry,
     pub blocks: StripeWrite,
     pub voters: Vec<Voter>,
+    votes: Votes<WriteReply>,
     /// `None` once the round sends accepts.
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
@@ -45,7 +47,8 @@ pub(super) struct Voter {
 
 pub(super) enum VoterStatus {
     Idle,
-    Waiting(LocalBoxFuture<'static, Result<WriteReply, CallError>>),
+    /// Holds the call until its first reply.
+    Waiting(Option<VoterCall>),
     Replied(WriteReply),
     Failed(CallError),
 }
@@ -149,9 +152,9 @@ impl Round {
             |block: &&BlockWrite| block.needs_space() && !(relies_on_bases && block.is_patch());
         let credit_count = blocks.iter().filter(needs_credit).count();
         voters.iter_mut().for_each(|voter| voter.spend_credits(context, credit_count));
-        let context = Rc::clone(context);
         Ok(Self {
-            context,
+            context: Rc::clone(context),
+            votes: Votes::new(&context.cluster, header),
             header,
             group,
             blocks,
@@ -194,7 +197,7 @@ impl Round {
             == self.get_full_mask()
     }
 
-    /// Starts staging or, for `None`, accepting. The requests are sent by [`Self::poll_calls`].
+    /// Starts staging or, for `None`, accepting.
     pub fn start_phase(&mut self, stage: Option<StageRequest>) {
         self.stage = stage;
         (0..self.voters.len()).for_each(|voter_index| self.start_call(voter_index));
@@ -241,28 +244,53 @@ impl Round {
             blocks: Rc::clone(&self.blocks),
             stored_mask: voter.stored_mask,
         };
+        call.send_request(&mut self.votes);
         let voter = &mut self.voters[voter_index];
         voter.credit_use.update.attached_count = 0;
-        voter.status = VoterStatus::Waiting(Box::pin(call.request_votes()));
+        voter.status = VoterStatus::Waiting(Some(call));
     }
 
     /// Records the calls that have ended, and returns whether there were any. While the quorum is
     /// missing, it sends the second phase to the members that have only persisted the blocks.
-    pub fn poll_calls(&mut self, task_context: &mut Context) -> bool {
+    pub fn record_results(&mut self) -> bool {
         let mut has_result = false;
-        // Every call is polled, so that all requests are sent even if the first one fails.
-        for voter in &mut self.voters {
-            if let VoterStatus::Waiting(call) = &mut voter.status
-                && let Poll::Ready(result) = call.as_mut().poll(task_context)
-            {
+        while let Some((member, result)) = self.votes.take_result() {
+            let voter = self.voters.iter_mut().find(|voter| voter.member == member);
+            let voter = voter.expect("only voters are asked");
+            let result = match mem::replace(&mut voter.status, VoterStatus::Waiting(None)) {
+                VoterStatus::Waiting(Some(call)) => call.handle_result(&mut self.votes, result),
+                _ => Some(result),
+            };
+            if let Some(result) = result {
                 voter.record_result(result, self.stage.is_some());
                 has_result = true;
             }
         }
         if has_result && self.start_second_phase() {
-            self.poll_calls(task_context);
+            self.record_results();
         }
         has_result
+    }
+
+    /// Like [`Self::record_results`], and wakes the task when further results can matter.
+    pub fn poll_calls(&mut self, task_context: &mut Context) -> bool {
+        let has_result = self.record_results();
+        if self.voters.iter().any(Voter::is_waiting) {
+            self.subscribe().set_waker(task_context.waker());
+        }
+        has_result
+    }
+
+    /// The first vote for all blocks changes nothing by itself, so no listener runs for it.
+    pub fn subscribe(&self) -> VoteSubscription<WriteReply> {
+        let has_no_vote = self.stage.is_none()
+            && self.voters.iter().all(|voter| voter.is_waiting() && voter.stored_mask == 0);
+        self.votes.subscribe(VoteCondition {
+            result_count: if has_no_vote { QUORUM_SIZE } else { 1 },
+            is_expected: |reply: &WriteReply| {
+                !reply.is_persisted_only && reply.results.iter().all(Result::is_ok)
+            },
+        })
     }
 
     fn start_second_phase(&mut self) -> bool {

@@ -1,51 +1,44 @@
 //! The work that remains after a majority has accepted a write.
 
-use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
 
+use futures::future::join_all;
 use smallvec::SmallVec;
-use tokio::task::spawn_local;
 
 use super::round::{Round, Voter, VoterStatus};
 use crate::volume_state::VolumeState;
 
-/// The committed rounds of one write, with the calls that are still outstanding.
+/// A write whose blocks all have their quorum. Their next versions can start.
 #[must_use]
-pub(super) struct LateCalls {
-    volume: Rc<VolumeState>,
-    rounds: SmallVec<[Round; 1]>,
-    pending_id: u64,
+pub(super) struct CommittedWrite {
+    pub rounds: SmallVec<[Round; 1]>,
 }
 
-impl LateCalls {
-    pub fn new(volume: &Rc<VolumeState>, rounds: SmallVec<[Round; 1]>) -> Self {
-        Self {
-            volume: Rc::clone(volume),
-            rounds,
-            pending_id: volume.pending_replicas.begin_operation(),
+impl VolumeState {
+    /// Returns when `write` may be acknowledged. Call it before this task next yields, so that the
+    /// third copies are marked as such before a later version is queued behind them.
+    pub(super) async fn finish_write(self: &Rc<Self>, write: CommittedWrite) {
+        match &write.rounds[..] {
+            [round] => round.limit_replica_lag().await,
+            // Boxed to keep the future of the common case small.
+            rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
         }
+        write.rounds.into_iter().for_each(|round| self.add_late_round(round));
     }
 
-    /// Waits for the calls. The write can be acknowledged first.
-    pub async fn complete(&mut self) {
-        poll_fn(|task_context| {
-            self.rounds.retain(|round| {
-                round.poll_calls(task_context);
-                let is_waiting = round.voters.iter().any(Voter::is_waiting);
-                if !is_waiting {
-                    round.settle_late_voters();
-                }
-                is_waiting
-            });
-            if self.rounds.is_empty() { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
-        self.volume.pending_replicas.end_operation(self.pending_id);
+    /// Leaves a committed round to its last replies. The write can be acknowledged first.
+    pub(super) fn add_late_round(self: &Rc<Self>, round: Round) {
+        Rc::clone(self).advance_late_round(self.pending_replicas.begin_operation(), round);
     }
 
-    pub fn complete_in_background(mut self) {
-        spawn_local(async move { self.complete().await });
+    fn advance_late_round(self: Rc<Self>, pending_id: u64, mut round: Round) {
+        round.record_results();
+        if round.voters.iter().any(Voter::is_waiting) {
+            round.subscribe().set_callback(move || self.advance_late_round(pending_id, round));
+        } else {
+            round.settle_late_voters();
+            self.pending_replicas.end_operation(pending_id);
+        }
     }
 }
 

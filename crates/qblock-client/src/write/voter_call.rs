@@ -10,7 +10,7 @@ use qblock_protocol::message::block::{
     UpdateCredits, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Content, Member, Pages, REPLICA_COUNT};
-use qblock_quorum::{CallError, NodeConnection};
+use qblock_quorum::{CallError, NodeConnection, Votes};
 use qblock_rpc::RpcError;
 use tokio::time::{Instant, sleep};
 
@@ -49,45 +49,65 @@ pub(super) struct VoterCall {
 }
 
 impl VoterCall {
-    pub async fn request_votes(self) -> Result<WriteReply, CallError> {
+    /// Sends the request. Its result must be passed to [`Self::handle_result`].
+    pub fn send_request(&self, votes: &mut Votes<WriteReply>) {
         let proposals = self.blocks.iter().enumerate().map(|(index, block)| match self.request {
             Request::Stage(_) => block.proposal.without_pages(),
             _ if self.stored_mask & (1 << index) == 0 => block.proposal.clone(),
             _ => Proposal { content: Content::Omitted, ..block.proposal },
         });
-        let mut reply = self.send_proposals(proposals.collect(), self.credit_use.update).await?;
-        if reply.results.contains(&Err(BlockError::BlockRequired)) {
-            // Boxed to keep the future of the common case small.
-            Box::pin(self.resend_whole_blocks(&mut reply)).await?;
-        }
-        Ok(reply)
+        self.send_proposals(votes, proposals.collect(), self.credit_use.update);
     }
 
-    async fn send_proposals(
+    fn send_proposals(
         &self,
+        votes: &mut Votes<WriteReply>,
         proposals: Vec<Proposal>,
         credits: UpdateCredits,
-    ) -> Result<WriteReply, CallError> {
-        let Self { ref context, ref connection, header, member, credit_use, .. } = *self;
-        let proposal_count = proposals.len();
-        let reply = match self.request {
+    ) {
+        let (connection, header, member) = (self.connection.clone(), self.header, self.member);
+        match self.request {
             Request::Stage(StageRequest { demands, wait_start_time }) => {
                 let index = self.members.iter().position(|&other| other == member);
                 let demand = demands[index.expect("a voter is a member")];
                 let age = wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
                 let request = Stage { header, credits, demand, age, proposals };
-                // Boxed to keep the future of the common case small.
-                Box::pin(context.cluster.request_vote(connection, member, &request)).await?
+                votes.send_request(connection, member, request);
             }
             Request::Accept(admission, mode) => {
                 let request = Accept { header, admission, mode, credits: Some(credits), proposals };
-                let result = context.cluster.request_vote(connection, member, &request).await;
-                if let Err(CallError::Rpc(RpcError::Skipped)) = result {
-                    context.spaces.return_unsent_credits(connection, credits.attached_count);
-                }
-                result?
+                votes.send_request(connection, member, request);
             }
-        };
+        }
+    }
+
+    /// Returns the final result, or `None` if `votes` will have it after whole blocks were sent.
+    pub fn handle_result(
+        mut self,
+        votes: &mut Votes<WriteReply>,
+        result: Result<WriteReply, CallError>,
+    ) -> Option<Result<WriteReply, CallError>> {
+        match self.apply_credits(result, self.blocks.len()) {
+            Ok(reply) if reply.results.contains(&Err(BlockError::BlockRequired)) => {
+                self.credit_use.update.attached_count = 0;
+                votes.add_task(self.member, self.resend_whole_blocks(reply));
+                None
+            }
+            result => Some(result),
+        }
+    }
+
+    /// Passes the result to the connection's credit account, and checks the length of the reply.
+    fn apply_credits(
+        &self,
+        result: Result<WriteReply, CallError>,
+        proposal_count: usize,
+    ) -> Result<WriteReply, CallError> {
+        let Self { ref context, ref connection, credit_use, .. } = *self;
+        if let Err(CallError::Rpc(RpcError::Skipped)) = result {
+            context.spaces.return_unsent_credits(connection, credit_use.update.attached_count);
+        }
+        let reply = result?;
         let is_out_of_space = reply.results.iter().any(|result| {
             matches!(
                 result,
@@ -105,7 +125,7 @@ impl VoterCall {
     }
 
     /// Uses the original header, because a finished write must not reach a newer group epoch.
-    async fn resend_whole_blocks(&self, reply: &mut WriteReply) -> Result<(), CallError> {
+    async fn resend_whole_blocks(self, mut reply: WriteReply) -> Result<WriteReply, CallError> {
         let rebuilds = (reply.results.iter_mut().zip(self.blocks.iter()))
             .filter(|(result, _)| **result == Err(BlockError::BlockRequired))
             .map(async |(result, block)| {
@@ -116,12 +136,14 @@ impl VoterCall {
             join_all(rebuilds).await.into_iter().flatten().unzip();
         if !proposals.is_empty() {
             self.context.counters.borrow_mut().resent_block_count += proposals.len() as u64;
-            let credits = UpdateCredits { attached_count: 0, ..self.credit_use.update };
-            let new_reply = self.send_proposals(proposals, credits).await?;
+            let (mut votes, proposal_count) =
+                (Votes::new(&self.context.cluster, self.header), proposals.len());
+            self.send_proposals(&mut votes, proposals, self.credit_use.update);
+            let new_reply = self.apply_credits(votes.receive_result().await.1, proposal_count)?;
             results.into_iter().zip(new_reply.results).for_each(|(result, new)| *result = new);
             reply.is_persisted_only |= new_reply.is_persisted_only;
         }
-        Ok(())
+        Ok(reply)
     }
 
     /// Returns `None` if no member supplies the unchanged pages of a patch.

@@ -219,7 +219,7 @@ fn repeats_no_write_that_is_queued_longer_than_call_timeout() {
         let reports = testbed.run_loads(&[create_writes(MIB, 8); 8], SECOND / 100).await;
         sleep(CALL_TIMEOUT).await;
 
-        assert!(reports[0].get_percentile(100) > 2 * CALL_TIMEOUT);
+        assert!(reports.iter().any(|report| report.get_percentile(100) > 2 * CALL_TIMEOUT));
     });
 }
 
