@@ -11,8 +11,8 @@ use tokio::time::Instant;
 
 /// Longest time from a reply to the next request, and from that to its reply, that is polled.
 const MAX_CLIENT_TIME: Duration = Duration::from_micros(200);
-/// Polling for slower requests, such as most writes, gained 7% for 60% more CPU time.
-const MAX_SERVICE_TIME: Duration = Duration::from_micros(400);
+/// The write of a block on a fast disk fits. The wake-ups are a small part of a slower request.
+const MAX_SERVICE_TIME: Duration = Duration::from_micros(2500);
 /// Polling starts at half of this score. It rises by 1 for each wait within its limit.
 const MAX_SCORE: u32 = 64;
 /// More than one long wait or concurrent request in this many ends the polling.
@@ -90,7 +90,7 @@ mod tests {
         let (predictor, now) = (&mut WaitPredictor::default(), &mut Instant::now());
         let synchronous = [(80, 1), (250, -1)];
         let slow_client = [(300, 1), (100, -1)];
-        let slow_cluster = [(80, 1), (600, -1)];
+        let slow_cluster = [(80, 1), (3000, -1)];
         let concurrent = [(10, 1), (10, 1), (10, -1), (10, -1)];
 
         for events in [&slow_client[..], &slow_cluster, &concurrent] {

@@ -37,7 +37,7 @@ fn decode_reply<M: Method>(frame: Frame<Segments>) -> Result<M::Reply, RpcError>
     let outcome = match frame.kind {
         FrameKind::Reply => decode_body(&frame.body).map(Ok),
         FrameKind::Refusal => decode_body(&frame.body).map(RpcError::Refused).map(Err),
-        FrameKind::Request | FrameKind::Notification | FrameKind::Segment => None,
+        _ => None,
     };
     outcome.unwrap_or(Err(RpcError::MalformedReply { method: M::NAME }))
 }

@@ -32,6 +32,8 @@ pub enum FrameKind {
     Refusal = 4,
     /// On a byte stream only: the body continues in the next frame.
     Segment = 5,
+    /// On a byte stream only, without a body: the sender polls for the reply to the next request.
+    PollHint = 6,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -113,6 +115,7 @@ impl FrameDecoder {
             3 => FrameKind::Reply,
             4 => FrameKind::Refusal,
             5 => FrameKind::Segment,
+            6 => FrameKind::PollHint,
             kind => return Err(FrameError::UnknownKind { kind }),
         };
         let missing_bytes = body_bytes - self.body.len();

@@ -12,18 +12,19 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 use std::{io, mem, net};
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, spawn_local, yield_now};
+use tokio::time::Instant;
 
 use super::handshake::describe_error;
-use super::poller::Poller;
+use super::poller::{HintPredictor, PollReason, Poller, is_polling_for_client};
 use super::receive_queue::ReceiveQueue;
 use super::record::{RecordDecrypter, RecordEncrypter};
 use super::send_queue::SendQueue;
 use super::stream::{TlsReader, TlsWriter};
-use crate::{Frame, RpcError, Segments};
+use crate::{Frame, FrameKind, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -40,6 +41,9 @@ pub(super) struct LinkResources {
     /// lower the p99 of the main workload, and raises the latency on a machine without spare cores.
     /// See `journal/copies-and-polling.md`.
     poll_duration: Duration,
+    /// `None` on a network thread, whose CPU time decides whether the links stay there.
+    hint_poller: Option<Poller>,
+    hint_predictor: RefCell<HintPredictor>,
 }
 
 struct SendScheduler {
@@ -83,7 +87,8 @@ struct LinkState {
 }
 
 impl LinkResources {
-    pub(super) fn new(poll_duration: Duration) -> Self {
+    /// Without a `poll_duration`, the thread does not even poll for hints.
+    pub(super) fn new(poll_duration: Option<Duration>) -> Self {
         let scheduler = Rc::new(SendScheduler {
             scheduled_links: RefCell::default(),
             waker: RefCell::new(Waker::noop().clone()),
@@ -93,8 +98,21 @@ impl LinkResources {
         Self {
             scheduler,
             is_task_started: Cell::new(false),
-            poller: Poller::default(),
-            poll_duration,
+            poller: Poller::new(PollReason::Configuration),
+            poll_duration: poll_duration.unwrap_or_default(),
+            hint_poller: poll_duration.map(|_| Poller::new(PollReason::Hint)),
+            hint_predictor: RefCell::default(),
+        }
+    }
+
+    fn record_frame(&self, kind: FrameKind) {
+        let mut predictor = self.hint_predictor.borrow_mut();
+        match (kind, &self.hint_poller) {
+            (FrameKind::PollHint, _) => predictor.is_hinted = true,
+            (FrameKind::Request, Some(poller)) => {
+                poller.set_poll_duration(predictor.handle_request(Instant::now));
+            }
+            _ => {}
         }
     }
 }
@@ -236,6 +254,10 @@ impl LocalLink {
 
     pub fn send_frame(&self, frame: Frame<Segments>) {
         if !self.state.borrow().is_closed {
+            if frame.kind == FrameKind::Request && is_polling_for_client() {
+                let (kind, body) = (FrameKind::PollHint, Bytes::new());
+                self.send_frame(Frame { kind, method_id: 0, call_id: 0, body }.into_segments());
+            }
             self.state.borrow_mut().send_queue.push_frame(frame);
             self.resources.scheduler.schedule_link(&self.state);
         }
@@ -244,8 +266,11 @@ impl LocalLink {
     pub fn poll_frame(&self, context: &mut Context<'_>) -> Poll<Result<Frame<Segments>, RpcError>> {
         let state = &mut *self.state.borrow_mut();
         loop {
-            if let Some(frame) = state.receive_queue.pop_frame() {
-                return Poll::Ready(Ok(frame));
+            while let Some(frame) = state.receive_queue.pop_frame() {
+                self.resources.record_frame(frame.kind);
+                if frame.kind != FrameKind::PollHint {
+                    return Poll::Ready(Ok(frame));
+                }
             }
             if let Some(error) = &state.error {
                 return Poll::Ready(Err(error.clone()));

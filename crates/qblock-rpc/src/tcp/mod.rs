@@ -71,7 +71,7 @@ impl TcpNetwork {
         poll_duration: Duration,
     ) -> Result<Rc<dyn Network>, CredentialsError> {
         let tls = Rc::new(RefCell::new(TlsConfigurations::load(credentials_directory)?));
-        let resources = Rc::new(LinkResources::new(poll_duration));
+        let resources = Rc::new(LinkResources::new(Some(poll_duration)));
         let network_thread = Rc::new(NetworkThread::new(
             thread::available_parallelism().is_ok_and(|count| count.get() > 1),
         ));

@@ -179,7 +179,7 @@ mod tests {
         let run_test = async {
             let links =
                 [(client, client_session), (server, server_session)].map(|(socket, session)| {
-                    let resources = Rc::new(LinkResources::new(Duration::ZERO));
+                    let resources = Rc::new(LinkResources::new(None));
                     MovableLink::start(socket, session, resources, NetworkThread::new(false).into())
                 });
             timeout(Duration::from_secs(60), test(links.map(Result::unwrap))).await.unwrap();

@@ -97,7 +97,7 @@ fn start_thread(cpu_nanoseconds: Arc<AtomicU64>) -> io::Result<LinkSender> {
 
 /// Returns once the sender is dropped and the last link has sent what its socket takes.
 async fn serve_links(mut links: UnboundedReceiver<MovedLink>, cpu_nanoseconds: Arc<AtomicU64>) {
-    let resources = Rc::new(LinkResources::new(Duration::ZERO));
+    let resources = Rc::new(LinkResources::new(None));
     let (mut tasks, poll_count) = (JoinSet::new(), Rc::new(Cell::new(0)));
     while let Some((link, channel)) = links.recv().await {
         while tasks.try_join_next().is_some() {}
@@ -119,6 +119,6 @@ fn count_event(event_count: &Cell<u32>) -> bool {
     event_count.get() == 0
 }
 
-fn read_thread_cpu_time() -> Duration {
+pub(super) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
