@@ -43,8 +43,8 @@ impl DurableLog {
         }
     }
 
-    /// Like [`Self::wait_for_space`], but callers continue in the order of their calls, so that a
-    /// large request cannot starve.
+    /// Like [`Self::wait_for_space`], but callers continue in the order of their calls. They thus
+    /// take their key locks in order, and no backlog of accepts overtakes the marks between them.
     pub async fn queue_for_space(&self, mutation_count: usize, data_bytes: usize) {
         let _guard = self.queue.lock().await;
         self.wait_for_space(mutation_count, data_bytes).await;

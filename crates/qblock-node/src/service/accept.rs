@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use futures::future::{join, join_all};
+use futures::future::join_all;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
     VoteHeader, VoteResult, WriteReply,
@@ -22,6 +22,9 @@ use super::validation::{validate_ballot, validate_blocks};
 use super::{Acceptor, Session};
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
 use crate::replica::Replica;
+
+/// Upper bound on what a pending version takes of the log without its pages.
+const MAX_PENDING_ENTRY_BYTES: usize = 512;
 
 /// Checks a prepare or proposal against reachability and the promise, and returns the state.
 pub(super) fn check_ballot(
@@ -88,11 +91,14 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     let acceptance = Acceptance { session: &session, header, admission, mode, arrival_time };
     let (_, mut credit_slots) =
         session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
-    let key_guard =
-        acceptor.key_locks.lock_keys(proposals.iter().map(|proposal| proposal.key)).await;
     let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(acceptor, proposal)).sum();
     let mutation_count = proposals.len() * (1 + MUTATIONS_PER_COMMIT);
     acceptor.log.queue_for_space(mutation_count, data_bytes).await;
+    let key_guard =
+        acceptor.key_locks.lock_keys(proposals.iter().map(|proposal| proposal.key)).await;
+    if key_guard.has_waited {
+        acceptor.log.wait_for_space(mutation_count, data_bytes).await;
+    }
     acceptor.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
     // These marks can free the slots that the proposals need.
     for proposal in &proposals {
@@ -115,7 +121,8 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
     drop(credit_slots);
     let written_blocks = write_blocks_ahead(acceptor, &proposals, &spaces).await;
     acceptor.log.wait_for_space(proposals.len(), patch_bytes).await;
-    if patch_bytes > 0 && !acceptor.store.can_hold_pending_patches(patch_bytes) {
+    let entry_bytes = (proposals.len() - 1) * MAX_PENDING_ENTRY_BYTES;
+    if patch_bytes > 0 && !acceptor.store.can_hold_pending_patches(patch_bytes + entry_bytes) {
         // Other requests have taken the log's share of patches meanwhile. A refusal would also cost
         // the patches behind these their bases.
         Box::pin(acceptance.expand_patches(&mut proposals, &mut spaces)).await;
@@ -179,26 +186,32 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             acceptor.cluster.record_witness(witness);
         }
     }
-    let mut marks = request.marks;
-    let locked_marks = marks.extract_if(.., |mark| acceptor.key_locks.is_locked(mark.key));
-    let late_commits = join_all(Vec::from_iter(locked_marks).into_iter().map(async |mark| {
-        let _key_guard = acceptor.key_locks.lock_keys([mark.key]).await;
-        apply_commit_marks(acceptor, &[mark]).await;
-    }));
-    join(late_commits, apply_commit_marks(acceptor, &marks)).await;
-}
-
-async fn apply_commit_marks(acceptor: &Acceptor, marks: &[CommitMark]) {
-    for marks in marks.chunks(MUTATION_BATCH_SIZE) {
+    for marks in request.marks.chunks(MUTATION_BATCH_SIZE) {
         acceptor.log.queue_for_space(marks.len() * MUTATIONS_PER_COMMIT, 0).await;
+        let mut late_marks = Vec::new();
         for mark in marks {
-            acceptor.admission.settle_rows(mark);
-            if acceptor.entries.apply_commit_mark(mark.key, mark.ballot)
-                && let Some(partner_id) = mark.missed_by
-            {
-                acceptor.hints.queue_hint(partner_id, mark.key);
+            if acceptor.key_locks.is_locked(mark.key) {
+                late_marks.push(apply_mark_after_accept(acceptor, mark));
+            } else {
+                apply_mark(acceptor, mark);
             }
         }
+        join_all(late_marks).await;
+    }
+}
+
+async fn apply_mark_after_accept(acceptor: &Acceptor, mark: &CommitMark) {
+    let _key_guard = acceptor.key_locks.lock_keys([mark.key]).await;
+    acceptor.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
+    apply_mark(acceptor, mark);
+}
+
+fn apply_mark(acceptor: &Acceptor, mark: &CommitMark) {
+    acceptor.admission.settle_rows(mark);
+    if acceptor.entries.apply_commit_mark(mark.key, mark.ballot)
+        && let Some(partner_id) = mark.missed_by
+    {
+        acceptor.hints.queue_hint(partner_id, mark.key);
     }
 }
 

@@ -21,6 +21,7 @@ pub(super) struct KeyLocks {
 pub(super) struct KeyGuard<'a> {
     locks: &'a KeyLocks,
     keys: SmallVec<[BlockKey; 2]>,
+    pub has_waited: bool,
 }
 
 impl KeyLocks {
@@ -44,10 +45,11 @@ impl KeyLocks {
                 }
             }
         }
+        let has_waited = !receivers.is_empty();
         for receiver in receivers {
             receiver.await.ok();
         }
-        KeyGuard { locks: self, keys }
+        KeyGuard { locks: self, keys, has_waited }
     }
 }
 
