@@ -3,20 +3,25 @@
 //! A node compares a group only if its own digest or the epoch changed since the two were last
 //! equal, or the partner reported a difference. Idle nodes therefore exchange nothing.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use futures::future::join_all;
-use qblock_protocol::NodeId;
 use qblock_protocol::message::block::VoteError;
-use qblock_protocol::message::repair::{CompareDigests, DigestComparison, GroupHeader, Selection};
+use qblock_protocol::message::repair::{
+    CompareDigests, DigestComparison, Entry, GroupHeader, Selection,
+};
+use qblock_protocol::timeouts::MAX_REPLICA_LAG;
+use qblock_protocol::{BlockKey, GroupId, NodeId, RecordKind, Version};
 use qblock_quorum::CallError;
 use qblock_rpc::RpcError;
 use qblock_store::{DIGEST_BUCKET_COUNT, Scope};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use super::{RepairError, apply_partner_listing};
+use super::{RepairError, apply_partner_listing, synchronize_keys};
+use crate::entries::LISTING_PAGE_SIZE;
 use crate::reclamation::drop_unreachable_entries;
 use crate::replica::Replica;
 
@@ -26,6 +31,17 @@ const MAX_INTERVALS_PER_ROUND: usize = 4;
 
 /// Number of groups that are examined between two yields, and compared in one request.
 const GROUP_BATCH_SIZE: usize = 512;
+
+/// A node that lacks more versions than this has missed writes, and repairs the others at once.
+const MAX_NEWER_ENTRIES: usize = 1 << 14;
+
+/// A version that a partner has listed and this node lacks.
+struct NewerEntry {
+    group_id: GroupId,
+    partner_id: NodeId,
+    key: BlockKey,
+    version: Version,
+}
 
 /// A set of digest buckets in each of some groups.
 type BucketMasks = Vec<(GroupHeader, u64)>;
@@ -103,13 +119,17 @@ pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
             let buckets = headers.into_iter().map(|header| (header, u64::MAX)).collect();
             (partner_id, retain_different_buckets(&replica, partner_id, buckets).await)
         });
+        let mut newer_entries = Vec::new();
         // One partner at a time, because the first one's records usually end both differences.
         for (partner_id, buckets) in join_all(comparisons).await {
-            if let Err(error) = repair_buckets(&replica, partner_id, buckets).await {
+            if let Err(error) =
+                repair_buckets(&replica, partner_id, buckets, &mut newer_entries).await
+            {
                 tracing::debug!(%partner_id, %error, "cannot list a partner's entries");
             }
         }
         replica.events.may_have_missed_discards.set(false);
+        repair_overdue_entries(&replica, newer_entries).await;
         replica
             .scheduler
             .wait_for_interval(replica.config.maintenance_interval * interval_count as u32)
@@ -164,16 +184,35 @@ async fn retain_different_buckets(
 }
 
 /// Lists those of `buckets` that differ a second time. A write in flight makes one differ once.
+///
+/// A newer payload can still wait in a gateway as a third copy. Its record alone would replace the
+/// base of that patch, so it is only added to `newer_entries`.
 async fn repair_buckets(
     replica: &Replica,
     partner_id: NodeId,
-    buckets: BucketMasks,
+    mut buckets: BucketMasks,
+    newer_entries: &mut Vec<NewerEntry>,
 ) -> Result<(), RepairError> {
+    // A committed version that this node lacks is on both partners, so one listing finds it.
+    let listed_ids = BTreeSet::from_iter(newer_entries.iter().map(|entry| entry.group_id));
+    buckets.retain(|(header, _)| !listed_ids.contains(&header.group_id));
+    let newer_entries = RefCell::new(newer_entries);
     for (header, bucket_mask) in retain_different_buckets(replica, partner_id, buckets).await {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
-        let apply = |entry: &_, may_be_purged: bool| {
-            if !may_be_purged {
+        let apply = |entry: &Entry, may_be_purged: bool| {
+            let (key, version) = (entry.key, entry.state.record.version);
+            if entry.state.record.kind == RecordKind::Payload
+                && is_behind(replica, key, version)
+                && newer_entries.borrow().len() < MAX_NEWER_ENTRIES
+            {
+                newer_entries.borrow_mut().push(NewerEntry {
+                    group_id: header.group_id,
+                    partner_id,
+                    key,
+                    version,
+                });
+            } else if !may_be_purged {
                 replica.entries.repair_entry(entry);
             }
             Ok(())
@@ -186,4 +225,28 @@ async fn repair_buckets(
         drop_unreachable_entries(replica, &Scope::GroupBuckets(header.group_id, bucket_mask)).await;
     }
     Ok(())
+}
+
+fn is_behind(replica: &Replica, key: BlockKey, version: Version) -> bool {
+    replica.store.get_state(key).is_none_or(|state| state.record.version < version)
+}
+
+/// Repairs those of `entries` that no third copy delivers within `MAX_REPLICA_LAG`.
+async fn repair_overdue_entries(replica: &Replica, entries: Vec<NewerEntry>) {
+    if entries.is_empty() {
+        return;
+    }
+    sleep(MAX_REPLICA_LAG).await;
+    for entries in entries.chunk_by(|left, right| left.partner_id == right.partner_id) {
+        for entries in entries.chunks(LISTING_PAGE_SIZE) {
+            let overdue =
+                entries.iter().filter(|entry| is_behind(replica, entry.key, entry.version));
+            let keys = Vec::from_iter(overdue.map(|entry| entry.key));
+            // After a failure, the next comparison finds the difference again.
+            if synchronize_keys(replica, entries[0].partner_id, &keys).await.is_err() {
+                break;
+            }
+            yield_now().await;
+        }
+    }
 }

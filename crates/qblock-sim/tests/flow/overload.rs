@@ -80,6 +80,21 @@ fn slows_writers_instead_of_skipping_member_that_is_somewhat_slower() {
 }
 
 #[test]
+fn repairs_no_patch_that_is_queued_for_lagging_member() {
+    run_testbed(3, 2, 2, async |testbed| {
+        testbed.cluster.get_disk("node-0").set_bandwidth(Some(DISK_BYTES_PER_SECOND / 2));
+
+        testbed.run_loads(&[create_writes(32 * KIB, 32); 2], 4 * SECOND).await;
+
+        testbed.cluster.wait_until_healed().await;
+        let counters = testbed.cluster.get_node("node-0").unwrap().get_counters();
+        assert!(counters.listed_entry_count > 0, "no digest has differed");
+        assert_eq!((counters.repaired_record_count, counters.block_required_count), (0, 0));
+        assert_eq!(testbed.sum_counter(|counters| counters.missed_block_count), 0);
+    });
+}
+
+#[test]
 fn bounds_queue_of_saturated_link() {
     run_testbed(3, 4, 5, async |testbed| {
         for name in testbed.cluster.list_node_names() {
