@@ -122,8 +122,16 @@ impl Cluster {
         let (first, last) = (marks[0].key, marks[marks.len() - 1].key);
         let (volume_id, block_indexes) =
             (first.volume_id, first.block_index.get()..last.block_index.get() + 1);
-        let commit = Commit { marks, witnesses: Vec::new() };
-        let mut release = connection.rpc().handle_quorum(volume_id, &block_indexes, &commit);
+        let mut release = None;
+        if connection.rpc().is_write_queued(volume_id, &block_indexes) {
+            let commit = Commit { marks, witnesses: Vec::new() };
+            release = connection.rpc().handle_quorum(volume_id, &block_indexes, &commit);
+        } else {
+            // The accept has been sent, and the marks share the packet of the next request.
+            marks
+                .into_iter()
+                .for_each(|mark| self.queue_write_mark(group, connection.node_id(), mark, 0));
+        }
         loop {
             let (status, now) = (connection.rpc().get_flow_status(), Instant::now());
             let is_slow = self.is_member_slow(connection.node_id(), status, group);

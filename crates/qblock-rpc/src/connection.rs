@@ -155,6 +155,11 @@ impl Connection {
         self.update_scheduler(|scheduler| scheduler.set_suspended(is_suspended, Instant::now()));
     }
 
+    /// Returns whether a write to `block_indexes` that a quorum needs waits for its windows.
+    pub fn is_write_queued(&self, volume_id: VolumeId, block_indexes: &Range<u32>) -> bool {
+        self.borrow_state().scheduler.is_write_queued(volume_id, block_indexes)
+    }
+
     /// Makes the queued writes to `block_indexes` third copies, and notifies the server of
     /// `follower` after them. If their volume now lags too much, returns a receiver that completes
     /// when that has ended or the connection has closed.
@@ -164,14 +169,10 @@ impl Connection {
         block_indexes: &Range<u32>,
         follower: &impl Method,
     ) -> Option<oneshot::Receiver<()>> {
-        let frame = self.borrow_state().encode_request(FrameKind::Notification, follower);
-        let mut frame = frame.ok();
+        let frame = self.borrow_state().encode_request(FrameKind::Notification, follower).ok();
         let ticket = self.update_scheduler(|scheduler| {
-            scheduler.handle_quorum(volume_id, block_indexes, &mut frame, Instant::now())
+            scheduler.handle_quorum(volume_id, block_indexes, frame, Instant::now())
         });
-        if let Some(frame) = frame {
-            self.borrow_state().phase.send_frame(frame);
-        }
         let ticket = ticket?;
         let (sender, receiver) = oneshot::channel();
         self.borrow_state().waiting_writes.insert(ticket, sender);

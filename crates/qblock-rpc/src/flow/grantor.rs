@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use qblock_protocol::message::demand::{Demand, DemandKind, MAX_SMALL_COST_BYTES};
 use qblock_protocol::{PAGE_BYTES, VolumeId};
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::Feedback;
+use super::heavy_volume::{HeavyVolumeLimiter, LIGHT_TARGET_DELAY};
 use super::speed::SpeedMonitor;
-use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES};
+use super::window::{AdaptiveWindow, INITIAL_WINDOW_BYTES, MIN_ADJUSTMENT_INTERVAL};
 
 /// A lower target costs throughput on machines whose scheduling adds delay. See
 /// `journal/flow-control.md`.
@@ -32,22 +32,16 @@ const SERVICE_TIME_FACTOR: u32 = 3;
 const MAX_BASE_TIME: Duration = Duration::from_millis(100);
 /// Time constant with which the base time rises.
 const BASE_TIME_PERIOD: Duration = Duration::from_millis(500);
-/// A volume is light while the heaviest one causes this multiple of its cost.
-const HEAVY_COST_FACTOR: usize = 8;
-/// Queueing delay that the small requests of light volumes should rarely exceed.
-const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
-/// The window that light volumes leave to a heavy one. It keeps about half of its throughput.
-const MIN_SHARED_WINDOW_BYTES: usize = 512 << 10;
 
 pub struct WindowGrantor {
-    /// Keeps the mean delay of all requests at its target.
+    /// Keeps the median delay of all requests at its target.
     window: AdaptiveWindow,
-    /// Keeps the delay of light volumes at their lower target.
-    shared_window_bytes: usize,
+    round: Option<Round>,
+    /// The latest time at which the delay lowered `window`.
+    decrease_time: Option<Instant>,
+    heavy_volume: HeavyVolumeLimiter,
     /// Indexed by [`DemandKind`].
     service_times: [ServiceTime; 2],
-    volumes: FxHashMap<VolumeId, VolumeCost>,
-    max_recent_cost: usize,
     /// Cost of the requests that have no reply yet.
     running_cost: usize,
     interval: Interval,
@@ -63,11 +57,12 @@ struct ServiceTime {
     running_count: usize,
 }
 
-#[derive(Default)]
-struct VolumeCost {
-    interval_cost: usize,
-    /// Loses an eighth in each interval.
-    recent_cost: usize,
+/// The replies between two adjustments of the window.
+struct Round {
+    start_time: Instant,
+    /// Each request's delay and cost.
+    delays: Vec<(Duration, usize)>,
+    peak_running_cost: usize,
 }
 
 #[derive(Default)]
@@ -76,8 +71,6 @@ struct Interval {
     weighted_delay: u128,
     total_cost: usize,
     peak_running_cost: usize,
-    light_count: u32,
-    delayed_light_count: u32,
 }
 
 /// A request between its arrival and its reply.
@@ -96,10 +89,10 @@ impl Default for WindowGrantor {
     fn default() -> Self {
         Self {
             window: AdaptiveWindow::new(MIN_WINDOW_BYTES, TARGET_DELAY),
-            shared_window_bytes: MAX_WINDOW_BYTES,
+            round: None,
+            decrease_time: None,
+            heavy_volume: HeavyVolumeLimiter::default(),
             service_times: Default::default(),
-            volumes: FxHashMap::default(),
-            max_recent_cost: 0,
             running_cost: 0,
             interval: Interval::default(),
             interval_start_time: None,
@@ -111,7 +104,7 @@ impl Default for WindowGrantor {
 
 impl WindowGrantor {
     pub fn get_window_bytes(&self) -> usize {
-        self.window.bytes().min(self.shared_window_bytes)
+        self.window.bytes().min(self.heavy_volume.get_window_bytes())
     }
 
     /// Returns the mean queueing delay of the latest requests, or zero if the node is idle.
@@ -148,20 +141,21 @@ impl WindowGrantor {
         self.interval.weighted_delay += delay.as_micros() * cost as u128;
         self.interval.total_cost += cost;
         self.interval.peak_running_cost = self.interval.peak_running_cost.max(self.running_cost);
+        let round = self.round.get_or_insert_with(|| Round::new(now));
+        round.delays.push((delay, cost));
+        round.peak_running_cost = round.peak_running_cost.max(self.running_cost);
         self.running_cost -= cost;
         if let Some(volume_id) = volume_id {
-            let volume = self.volumes.entry(volume_id).or_default();
-            volume.interval_cost += cost;
-            let volume_cost = volume.recent_cost + volume.interval_cost;
-            if cost <= MAX_SMALL_COST_BYTES
-                && volume_cost * HEAVY_COST_FACTOR < self.max_recent_cost
-            {
-                self.interval.light_count += 1;
-                self.interval.delayed_light_count += u32::from(delay > LIGHT_TARGET_DELAY);
-            }
+            self.heavy_volume.record_reply(volume_id, cost, delay);
         }
         if now >= *self.interval_start_time.get_or_insert(now) + INTERVAL {
             self.end_interval(now);
+        }
+        // Only a request that arrived after a decrease shows its effect.
+        if let Some(round) = self.round.take_if(|round| {
+            Some(time) >= self.decrease_time && now >= round.start_time + MIN_ADJUSTMENT_INTERVAL
+        }) {
+            self.adjust_window(round, now);
         }
         let is_saturated =
             self.window.bytes() < INITIAL_WINDOW_BYTES || self.last_delay > TARGET_DELAY / 4;
@@ -172,40 +166,47 @@ impl WindowGrantor {
 
     fn end_interval(&mut self, now: Instant) {
         self.interval_start_time = Some(now);
-        let Interval {
-            weighted_delay,
-            total_cost,
-            peak_running_cost,
-            light_count,
-            delayed_light_count,
-        } = mem::take(&mut self.interval);
-        let (mut max_interval_cost, mut max_recent_cost) = (0, 0);
-        self.volumes.retain(|_, volume| {
-            max_interval_cost = max_interval_cost.max(volume.interval_cost);
-            volume.recent_cost = volume.recent_cost * 7 / 8 + mem::take(&mut volume.interval_cost);
-            max_recent_cost = max_recent_cost.max(volume.recent_cost);
-            volume.recent_cost >= PAGE_BYTES
-        });
-        self.max_recent_cost = max_recent_cost;
+        let Interval { weighted_delay, total_cost, peak_running_cost } =
+            mem::take(&mut self.interval);
         self.last_delay =
             Duration::from_micros((weighted_delay / total_cost.max(1) as u128) as u64);
+        self.heavy_volume.end_interval(peak_running_cost);
+    }
 
-        // Among many heavy volumes, a lower window would cost throughput and not end the delay.
-        let has_dominant_volume = max_interval_cost * 4 >= total_cost;
-        // These steps balance when one interval in twenty-five delays the light volumes.
-        let shared_window_bytes = if has_dominant_volume && delayed_light_count * 16 > light_count {
-            self.get_window_bytes() * 2 / 3
-        } else {
-            self.shared_window_bytes + self.shared_window_bytes / 64
-        };
-        self.shared_window_bytes =
-            shared_window_bytes.clamp(MIN_SHARED_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        let used_bytes = max_interval_cost.min(self.shared_window_bytes);
-        // A step below the window's proportion makes the nodes on one disk converge.
-        let step_bytes = (self.window.bytes() * STEP_SCALE_BYTES).isqrt();
+    fn adjust_window(&mut self, mut round: Round, now: Instant) {
+        let used_bytes = self.heavy_volume.estimate_heaviest_cost(round.peak_running_cost);
         let max_delay =
-            if peak_running_cost < MIN_RUNNING_BYTES { TARGET_DELAY } else { Duration::MAX };
-        self.window.adjust(self.last_delay.min(max_delay), used_bytes, step_bytes);
+            if round.peak_running_cost < MIN_RUNNING_BYTES { TARGET_DELAY } else { Duration::MAX };
+        // A step below the window's proportion makes the nodes on one disk converge.
+        let step_bytes = (self.window.bytes().min(used_bytes) * STEP_SCALE_BYTES).isqrt();
+        // A pause of the node or its disk delays the requests in flight, whatever the window. So the
+        // window falls only if most requests were late, and rises quickly only if few were.
+        let [median_delay, high_delay] = round.compute_delay_percentiles([50, 90]);
+        let delay = median_delay.max(high_delay.min(TARGET_DELAY)).min(max_delay);
+        if delay > TARGET_DELAY {
+            self.decrease_time = Some(now);
+        }
+        self.window.adjust(delay, used_bytes, step_bytes);
+    }
+}
+
+impl Round {
+    fn new(start_time: Instant) -> Self {
+        Self { start_time, delays: Vec::new(), peak_running_cost: 0 }
+    }
+
+    /// Returns the delays that `percents` of the cost did not exceed.
+    fn compute_delay_percentiles(&mut self, percents: [usize; 2]) -> [Duration; 2] {
+        self.delays.sort_unstable();
+        let total_cost: usize = self.delays.iter().map(|&(_, cost)| cost).sum();
+        percents.map(|percent| {
+            let mut remaining_cost = total_cost * percent / 100;
+            let last = self.delays.iter().find(|&&(_, cost)| {
+                remaining_cost = remaining_cost.saturating_sub(cost);
+                remaining_cost == 0
+            });
+            last.expect("a round has a reply").0
+        })
     }
 }
 

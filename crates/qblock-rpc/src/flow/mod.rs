@@ -7,6 +7,7 @@
 
 mod feedback;
 mod grantor;
+mod heavy_volume;
 mod path;
 mod scheduler;
 mod speed;

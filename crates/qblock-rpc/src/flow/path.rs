@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::window::AdaptiveWindow;
+use super::window::{AdaptiveWindow, IDLE_WINDOW_BYTES, MIN_ADJUSTMENT_INTERVAL};
 
 const TARGET_DELAY: Duration = Duration::from_millis(20);
+/// For each volume. On a machine that lacks CPU time, less would shrink its batches and not its delay.
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 /// Growth in one interval for each volume, which makes connections share a link by their volumes.
 const STEP_BYTES: usize = 32 << 10;
-/// An interval also lasts at least one round trip.
-const MIN_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Transit time that a granted window already covers.
 const LOCAL_TRANSIT_SECONDS: f64 = 0.002;
@@ -80,8 +79,11 @@ impl PathWindow {
         let interval = &mut self.interval;
         interval.min_time = interval.min_time.min(transit_time);
         interval.peak_cost = interval.peak_cost.max(sample.in_flight_cost);
-        if sample.send_time >= interval.start_time && now >= interval.start_time + MIN_INTERVAL {
+        if sample.send_time >= interval.start_time
+            && now >= interval.start_time + MIN_ADJUSTMENT_INTERVAL
+        {
             let delay = interval.min_time - self.base_time;
+            self.window.min_bytes = (MIN_WINDOW_BYTES * sample.volume_count).min(IDLE_WINDOW_BYTES);
             self.window.adjust(delay, interval.peak_cost, STEP_BYTES * sample.volume_count);
             *interval = Interval::new(now);
         }

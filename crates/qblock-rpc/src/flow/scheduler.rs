@@ -16,15 +16,16 @@ use tokio::time::Instant;
 
 use super::Feedback;
 use super::path::{PathSample, PathWindow};
-use super::volume_queue::{
-    LagTicket, MAX_LAG_SHARE_BYTES, MIN_LAG_SHARE_BYTES, QueuedRequest, VolumeQueue,
-};
+use super::volume_queue::{LagTicket, QueuedRequest, VolumeQueue};
 use super::window::INITIAL_WINDOW_BYTES;
 
 /// Cost that volumes with hardly anything in flight may send beyond the windows, all together.
 const UNSCHEDULED_BYTES: usize = 128 << 10;
 /// Cost of the third copies that all volumes together may queue without waiting.
 const MAX_SHARED_LAG_BYTES: usize = 8 << 20;
+/// Bounds on one volume's part of that.
+const MIN_LAG_SHARE_BYTES: usize = 128 << 10;
+const MAX_LAG_SHARE_BYTES: usize = 2 << 20;
 /// On a slow node, a volume that has waited this long may use the whole window of the connection.
 const OVERDUE_TIME: Duration = Duration::from_millis(500);
 const MAX_COMPARED_VOLUMES: usize = 64;
@@ -106,8 +107,6 @@ pub(crate) struct Scheduler<T> {
     /// The volumes that wait only for the connection's window.
     ready_volumes: BTreeSet<ReadyKey>,
     sent_count: u64,
-    /// Shared by the volumes. It falls while third copies wait longer than `TARGET_REPLICA_LAG`.
-    lag_limit: usize,
     virtual_time: u64,
     sent_requests: FxHashMap<u64, SentRequest>,
     granted_bytes: usize,
@@ -188,7 +187,6 @@ impl<T> Scheduler<T> {
             volumes: FxHashMap::default(),
             ready_volumes: BTreeSet::new(),
             sent_count: 0,
-            lag_limit: MAX_SHARED_LAG_BYTES,
             virtual_time: 0,
             sent_requests: FxHashMap::default(),
             granted_bytes: INITIAL_WINDOW_BYTES,
@@ -310,7 +308,10 @@ impl<T> Scheduler<T> {
             self.path.record_reply(sample, now);
         }
         if self.lag_cost > 0 {
-            self.remove_requests(request.volume_id, |queue| queue.remove_expired_copy(now));
+            let share_bytes = self.get_lag_share();
+            self.remove_requests(request.volume_id, |queue| {
+                queue.remove_expired_copy(share_bytes, now)
+            });
         }
         self.release_windows(&request);
         self.send_queued_requests(now);
@@ -361,16 +362,22 @@ impl<T> Scheduler<T> {
         self.send_queued_requests(now);
     }
 
+    pub fn is_write_queued(&self, volume_id: VolumeId, block_indexes: &Range<u32>) -> bool {
+        self.volumes
+            .get(&volume_id)
+            .is_some_and(|volume| volume.queue.has_required_write(block_indexes))
+    }
+
     /// Makes the queued writes to `block_indexes` third copies, because their quorum is complete.
-    /// Returns a ticket if the write must wait for its `ReleaseWrite` or be skipped. Takes
-    /// `follower` if there is such a write, and sends it directly afterwards.
+    /// Returns a ticket if the write must wait for its `ReleaseWrite` or be skipped. Sends
+    /// `follower` directly after the last of them.
     ///
     /// A stalled node delays no write. Its third copies are kept for `SILENT_MEMBER_TIMEOUT`.
     pub fn handle_quorum(
         &mut self,
         volume_id: VolumeId,
         block_indexes: &Range<u32>,
-        follower: &mut Option<T>,
+        follower: Option<T>,
         now: Instant,
     ) -> Option<LagTicket> {
         let queue = &mut self.volumes.get_mut(&volume_id)?.queue;
@@ -381,10 +388,9 @@ impl<T> Scheduler<T> {
         }
         self.last_ticket_id += 1;
         let ticket = LagTicket(self.last_ticket_id);
-        let share_bytes =
-            (self.lag_limit / self.volumes.len()).clamp(MIN_LAG_SHARE_BYTES, MAX_LAG_SHARE_BYTES);
-        let must_wait =
-            self.volumes.get_mut(&volume_id)?.queue.add_waiting_write(ticket, share_bytes, now);
+        let share_bytes = self.get_lag_share();
+        let queue = &mut self.volumes.get_mut(&volume_id)?.queue;
+        let must_wait = queue.add_waiting_write(ticket, cost, share_bytes, now);
         self.update_volume(volume_id);
         must_wait.then_some(ticket)
     }
@@ -399,7 +405,7 @@ impl<T> Scheduler<T> {
         let mut excess_cost = self.lag_cost.saturating_sub(MAX_LAG_BYTES);
         let expiry_time = expiry_time.filter(|&time| self.get_stall_start() <= Some(time));
         self.remove_requests(volume_id, |queue| {
-            queue.raise_lag_limit();
+            queue.handle_stall();
             let request =
                 queue.remove_copy_before(if excess_cost > 0 { now } else { expiry_time? })?;
             excess_cost = excess_cost.saturating_sub(request.demand.compute_cost());
@@ -415,6 +421,14 @@ impl<T> Scheduler<T> {
                 request.quorum_time.is_some() && request.demand.overlaps(block_indexes)
             })
         });
+    }
+
+    /// Returns a volume's part of the cost that the connection sends within `TARGET_REPLICA_LAG`.
+    fn get_lag_share(&self) -> usize {
+        let round_trip_count = TARGET_REPLICA_LAG.div_duration_f64(self.latency);
+        let lag_bytes =
+            ((self.scheduled_cost as f64 * round_trip_count) as usize).min(MAX_SHARED_LAG_BYTES);
+        (lag_bytes / self.volumes.len()).clamp(MIN_LAG_SHARE_BYTES, MAX_LAG_SHARE_BYTES)
     }
 
     /// Skips each request that `remove_request` returns.
@@ -469,14 +483,6 @@ impl<T> Scheduler<T> {
             volume.sent_count += 1;
             let prefers_oldest = volume.sent_count.is_multiple_of(COPY_TURN_PERIOD);
             let request = volume.queue.pop_request(prefers_oldest).expect("it has a request");
-            if let Some(quorum_time) = request.quorum_time {
-                let step = request.demand.compute_cost();
-                self.lag_limit = if now > quorum_time + TARGET_REPLICA_LAG {
-                    self.lag_limit.saturating_sub(step / 2)
-                } else {
-                    (self.lag_limit + step).min(MAX_SHARED_LAG_BYTES)
-                };
-            }
             volume.in_flight_cost += request.demand.compute_cost();
             self.record_removal(&request);
             self.record_transmission(request.call_id, &request.demand, true, now);

@@ -60,7 +60,7 @@ impl Connection {
     fn submit_third_copy(&mut self, demand: Demand) -> Option<LagTicket> {
         self.submit_request(demand.clone());
         let Demand { volume_id, block_indexes, .. } = demand;
-        let ticket = self.scheduler.handle_quorum(volume_id, &block_indexes, &mut None, self.now);
+        let ticket = self.scheduler.handle_quorum(volume_id, &block_indexes, None, self.now);
         self.perform_actions();
         ticket
     }
@@ -272,4 +272,61 @@ fn reports_degradation_only_while_saturated_at_fraction_of_earlier_speed() {
     });
 
     assert_eq!([results[0], results[1], results[3], results[4]], [false, false, true, false]);
+}
+
+/// Runs `requests`, which all arrive at once and take `latency`, and returns the window.
+fn run_batch(
+    grantor: &mut WindowGrantor,
+    now: &mut Instant,
+    requests: impl Iterator<Item = Demand>,
+    latency: Duration,
+) -> usize {
+    let arrivals =
+        Vec::from_iter(requests.map(|demand| grantor.record_arrival(&demand, true, *now)));
+    *now += latency;
+    arrivals.into_iter().for_each(|arrival| _ = grantor.record_reply(arrival, *now));
+    grantor.get_window_bytes()
+}
+
+#[test]
+fn keeps_window_of_node_whose_pauses_delay_minority_of_requests() {
+    let (mut grantor, mut now) = (WindowGrantor::default(), Instant::now());
+
+    // The node runs for 20 ms, and then pauses for 180 ms with one batch in flight.
+    let windows = [4, 4, 4, 4, 184].into_iter().cycle().take(500).map(|milliseconds| {
+        let requests = (0..24).map(|index| create_write(index, 0, BLOCK_BYTES));
+        run_batch(&mut grantor, &mut now, requests, milliseconds * MILLISECOND)
+    });
+
+    let window_bytes = windows.min().unwrap();
+    assert!(window_bytes >= MIB, "window_bytes={window_bytes}");
+}
+
+#[test]
+fn admits_several_stripes_of_busy_volume_whose_bursts_delay_light_volume() {
+    let (mut grantor, mut now) = (WindowGrantor::default(), Instant::now());
+
+    // Eight busy volumes take turns, so that one of them causes most of each interval's cost.
+    let windows = (0..400).map(|index| {
+        let requests = [create_write(0, 0, PAGE_BYTES), create_write(1 + index % 8, 0, 2 * MIB)];
+        run_batch(&mut grantor, &mut now, requests.into_iter(), 10 * MILLISECOND)
+    });
+
+    let window_bytes = windows.skip(100).min().unwrap();
+    assert!(window_bytes >= 3 * MIB, "window_bytes={window_bytes}");
+}
+
+#[test]
+fn spreads_lag_of_stall_over_following_writes() {
+    let mut connection = Connection::new(1);
+    connection.submit_request(create_write(1, 0, MIB));
+    connection.now += 30 * MILLISECOND;
+    (1..40).for_each(|index| _ = connection.submit_third_copy(create_write(1, index, MIB)));
+    connection.answer_request(MIB);
+    let ticket = (40..).find_map(|index| connection.submit_third_copy(create_write(1, index, MIB)));
+
+    (0..2).for_each(|_| connection.answer_request(MIB));
+
+    assert_eq!(connection.released_tickets, [ticket.unwrap()]);
+    assert!(connection.scheduler.get_status().lag_cost > 38 * MIB);
 }

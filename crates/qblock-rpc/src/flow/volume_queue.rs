@@ -10,9 +10,11 @@ use qblock_protocol::message::demand::Demand;
 use qblock_protocol::timeouts::MAX_REPLICA_LAG;
 use tokio::time::Instant;
 
-/// Bounds on the cost of the third copies that a volume may queue without waiting.
-pub(super) const MIN_LAG_SHARE_BYTES: usize = 128 << 10;
-pub(super) const MAX_LAG_SHARE_BYTES: usize = 2 << 20;
+/// Cost of the third copies that delay no write after a stall, while the node works off what is in flight.
+const RESUME_ALLOWANCE_BYTES: usize = 2 << 20;
+
+/// A volume beyond its share sends this fraction more than it queues. Its writes wait longer by as much.
+const DRAIN_DIVISOR: usize = 8;
 
 pub(super) struct QueuedRequest<T> {
     pub call_id: u64,
@@ -36,10 +38,20 @@ pub(super) struct VolumeQueue<T> {
     /// Cost of the third copies in `requests`, and of all that have left it.
     lag_cost: usize,
     removed_lag_cost: usize,
-    /// The lag that a stall of the node has left, and that delays no write.
-    stall_cost: usize,
-    /// Each waiting write, with its start and the value of `removed_lag_cost` that ends its wait.
-    waiting_writes: VecDeque<(LagTicket, Instant, usize)>,
+    /// Set from a stall until the lag is within the volume's share again, to the cost of the further
+    /// third copies that delay no write.
+    stall_allowance: Option<usize>,
+    waiting_writes: VecDeque<WaitingWrite>,
+    /// Sum of the costs of `waiting_writes`.
+    waiting_cost: usize,
+}
+
+struct WaitingWrite {
+    ticket: LagTicket,
+    cost: usize,
+    start_time: Instant,
+    /// The value of `removed_lag_cost` that ends the wait.
+    end_cost: usize,
 }
 
 impl<T> Default for VolumeQueue<T> {
@@ -49,8 +61,9 @@ impl<T> Default for VolumeQueue<T> {
             required_count: 0,
             lag_cost: 0,
             removed_lag_cost: 0,
-            stall_cost: 0,
+            stall_allowance: None,
             waiting_writes: VecDeque::new(),
+            waiting_cost: 0,
         }
     }
 }
@@ -84,7 +97,7 @@ impl<T> VolumeQueue<T> {
     /// Returns the time since which a quorum or an acknowledgement has waited for this queue.
     pub fn get_wait_start(&self) -> Option<Instant> {
         let required = self.requests.iter().find(|request| request.quorum_time.is_none());
-        let write_time = self.waiting_writes.front().map(|&(_, time, _)| time);
+        let write_time = self.waiting_writes.front().map(|write| write.start_time);
         required.map(|request| request.submit_time).into_iter().chain(write_time).min()
     }
 
@@ -92,8 +105,12 @@ impl<T> VolumeQueue<T> {
     pub fn pop_request(&mut self, prefers_oldest: bool) -> Option<QueuedRequest<T>> {
         let index = if prefers_oldest { 0 } else { self.find_required_index() };
         let request = self.remove_request(index)?;
-        // After a stall the queue takes one byte for every two that it sends.
-        self.stall_cost = self.stall_cost.saturating_sub(request.demand.compute_cost() / 2);
+        if let Some(allowance) = &mut self.stall_allowance
+            && request.quorum_time.is_some()
+            && self.waiting_writes.is_empty()
+        {
+            *allowance += request.demand.compute_cost() * DRAIN_DIVISOR / (DRAIN_DIVISOR + 1);
+        }
         Some(request)
     }
 
@@ -129,13 +146,16 @@ impl<T> VolumeQueue<T> {
         (self.requests[index].quorum_time <= Some(time)).then(|| self.remove_request(index))?
     }
 
-    /// Removes a third copy that a stall has kept here for `MAX_REPLICA_LAG`.
-    pub fn remove_expired_copy(&mut self, now: Instant) -> Option<QueuedRequest<T>> {
-        let time =
-            now.checked_sub(MAX_REPLICA_LAG).filter(|_| self.stall_cost > MAX_LAG_SHARE_BYTES)?;
-        let request = self.remove_copy_before(time)?;
-        self.stall_cost = self.stall_cost.saturating_sub(request.demand.compute_cost());
-        Some(request)
+    /// Removes a third copy that a stall has left beyond `share_bytes` for `MAX_REPLICA_LAG`.
+    /// The lag of waiting writes does not count, because skipping it would make the debt unbounded.
+    pub fn remove_expired_copy(
+        &mut self,
+        share_bytes: usize,
+        now: Instant,
+    ) -> Option<QueuedRequest<T>> {
+        self.stall_allowance.take_if(|_| self.lag_cost <= share_bytes + self.waiting_cost);
+        self.stall_allowance?;
+        self.remove_copy_before(now.checked_sub(MAX_REPLICA_LAG)?)
     }
 
     fn remove_request(&mut self, index: usize) -> Option<QueuedRequest<T>> {
@@ -149,12 +169,18 @@ impl<T> VolumeQueue<T> {
         Some(request)
     }
 
+    pub fn has_required_write(&self, block_indexes: &Range<u32>) -> bool {
+        let required = self.requests.iter().rev().filter(|item| item.quorum_time.is_none());
+        (required.take(self.required_count))
+            .any(|item| item.demand.is_write() && item.demand.overlaps(block_indexes))
+    }
+
     /// Makes the writes to `block_indexes` third copies, and returns their cost. The last of them
     /// takes `follower`.
     pub fn mark_third_copies(
         &mut self,
         block_indexes: &Range<u32>,
-        follower: &mut Option<T>,
+        mut follower: Option<T>,
         now: Instant,
     ) -> usize {
         let required = self.requests.iter_mut().rev().filter(|item| item.quorum_time.is_none());
@@ -170,30 +196,48 @@ impl<T> VolumeQueue<T> {
         cost
     }
 
-    /// Makes `ticket` wait until the third copies beyond `share_bytes` have left the queue. Returns
-    /// `false` if there are none.
+    /// Makes `ticket`, whose third copies have `cost`, wait if the lag exceeds `share_bytes`. Returns
+    /// whether it does.
+    ///
+    /// It waits for little more than its own cost. An excess, from a stall or a lower share, is thus
+    /// spread over the following writes.
     pub fn add_waiting_write(
         &mut self,
         ticket: LagTicket,
+        cost: usize,
         share_bytes: usize,
         now: Instant,
     ) -> bool {
-        let excess_cost = self.lag_cost.saturating_sub(share_bytes.max(self.stall_cost));
-        if excess_cost > 0 {
-            self.waiting_writes.push_back((ticket, now, self.removed_lag_cost + excess_cost));
+        let excess_cost = self.lag_cost.saturating_sub(share_bytes);
+        if excess_cost == 0 {
+            self.stall_allowance = None;
+            return false;
         }
-        excess_cost > 0
+        if let Some(allowance) =
+            self.stall_allowance.as_mut().filter(|allowance| **allowance >= cost)
+        {
+            *allowance -= cost;
+            return false;
+        }
+        let start_cost =
+            self.waiting_writes.back().map_or(self.removed_lag_cost, |write| write.end_cost);
+        let end_cost =
+            (start_cost + cost + cost / DRAIN_DIVISOR).min(self.removed_lag_cost + excess_cost);
+        self.waiting_writes.push_back(WaitingWrite { ticket, cost, start_time: now, end_cost });
+        self.waiting_cost += cost;
+        true
     }
 
-    /// Accepts the present lag, so that the volume does not stall when a paused node resumes.
-    pub fn raise_lag_limit(&mut self) {
-        self.stall_cost = self.stall_cost.max(self.lag_cost + MAX_LAG_SHARE_BYTES);
-        self.waiting_writes.iter_mut().for_each(|(_, _, end_cost)| *end_cost = 0);
+    /// Ends the waits of all writes.
+    pub fn handle_stall(&mut self) {
+        self.stall_allowance = Some(RESUME_ALLOWANCE_BYTES);
+        self.waiting_writes.iter_mut().for_each(|write| write.end_cost = 0);
     }
 
     pub fn pop_released_write(&mut self) -> Option<LagTicket> {
-        let &(ticket, _, end_cost) = self.waiting_writes.front()?;
-        (end_cost <= self.removed_lag_cost).then(|| self.waiting_writes.pop_front())?;
-        Some(ticket)
+        let write =
+            self.waiting_writes.pop_front_if(|write| write.end_cost <= self.removed_lag_cost)?;
+        self.waiting_cost -= write.cost;
+        Some(write.ticket)
     }
 }

@@ -2,14 +2,20 @@
 
 use std::time::Duration;
 
-/// The window of a new or lightly used path. It admits one stripe.
+/// The window of a new path. It admits one stripe.
 pub(super) const INITIAL_WINDOW_BYTES: usize = 1 << 20;
+/// The window of a lightly used path. No request of ordinary traffic waits for it, and a larger one
+/// would let a burst form a long queue on a node that has become slow.
+pub(super) const IDLE_WINDOW_BYTES: usize = 3 << 20;
 pub(super) const MAX_WINDOW_BYTES: usize = 16 << 20;
+/// Shortest time between two adjustments. A shorter queue is a burst, which no window could prevent.
+pub(super) const MIN_ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_FACTOR: f64 = 0.125;
+const MAX_FACTOR: f64 = 2.0;
 
 pub(super) struct AdaptiveWindow {
     bytes: usize,
-    min_bytes: usize,
+    pub min_bytes: usize,
     target_delay: Duration,
 }
 
@@ -22,23 +28,14 @@ impl AdaptiveWindow {
         self.bytes
     }
 
-    /// Ends an interval with a queueing delay of `delay`, in which the window's users needed
-    /// up to `used_bytes`. Near the target it grows by `step_bytes`, so that competing windows
-    /// converge to the ratio of their steps.
+    /// Ends an interval with a queueing delay of `delay`, in which up to `used_bytes` of the window
+    /// were in use. Competing windows converge to the ratio of their `step_bytes`.
     pub fn adjust(&mut self, delay: Duration, used_bytes: usize, step_bytes: usize) {
-        let bytes = self.bytes;
-        let new_bytes = if delay > self.target_delay {
-            // Half of the correction, because the next interval still contains the old queue.
-            let factor = self.target_delay.div_duration_f64(delay).sqrt().max(MIN_FACTOR);
-            (bytes as f64 * factor) as usize
-        } else if used_bytes < bytes && bytes >= INITIAL_WINDOW_BYTES {
-            // No measurement supports an unused window, and a burst would fill it at once.
-            (bytes - bytes / 16).max(INITIAL_WINDOW_BYTES)
-        } else if delay < self.target_delay / 2 {
-            bytes + step_bytes.max(bytes / 4)
-        } else {
-            bytes + step_bytes
-        };
-        self.bytes = new_bytes.clamp(self.min_bytes, MAX_WINDOW_BYTES);
+        // Half of the correction, because the next interval still contains the old queue.
+        let factor = self.target_delay.div_duration_f64(delay).sqrt().clamp(MIN_FACTOR, MAX_FACTOR);
+        let bytes = if factor < 1.0 { self.bytes.min(used_bytes) } else { self.bytes };
+        let max_bytes = (2 * used_bytes).clamp(IDLE_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.bytes =
+            ((bytes as f64 * factor) as usize + step_bytes).clamp(self.min_bytes, max_bytes);
     }
 }

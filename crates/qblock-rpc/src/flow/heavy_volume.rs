@@ -1,0 +1,87 @@
+//! The window that keeps one heavy volume from delaying the light ones on a node.
+
+use std::mem;
+use std::time::Duration;
+
+use qblock_protocol::message::demand::MAX_SMALL_COST_BYTES;
+use qblock_protocol::{PAGE_BYTES, VolumeId};
+use rustc_hash::FxHashMap;
+
+use super::window::MAX_WINDOW_BYTES;
+
+/// Queueing delay that the small requests of light volumes should rarely exceed.
+pub(super) const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
+/// A volume is light while the heaviest one causes this multiple of its cost.
+const HEAVY_COST_FACTOR: usize = 8;
+/// The window that light volumes leave to a heavy one. It keeps about half of its throughput.
+const MIN_WINDOW_BYTES: usize = 512 << 10;
+/// A volume's recent cost is that of about this many intervals.
+const RECENT_INTERVAL_COUNT: usize = 8;
+
+pub(super) struct HeavyVolumeLimiter {
+    window_bytes: usize,
+    /// The cost of each volume in the present interval, and its recent cost before that.
+    volume_costs: FxHashMap<VolumeId, (usize, usize)>,
+    max_recent_cost: usize,
+    total_recent_cost: usize,
+    light_count: u32,
+    delayed_light_count: u32,
+}
+
+impl Default for HeavyVolumeLimiter {
+    fn default() -> Self {
+        Self {
+            window_bytes: MAX_WINDOW_BYTES,
+            volume_costs: FxHashMap::default(),
+            max_recent_cost: 0,
+            total_recent_cost: 0,
+            light_count: 0,
+            delayed_light_count: 0,
+        }
+    }
+}
+
+impl HeavyVolumeLimiter {
+    pub fn get_window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    /// Returns the part of `running_cost` that belongs to the heaviest volume, by its recent share.
+    pub fn estimate_heaviest_cost(&self, running_cost: usize) -> usize {
+        running_cost * (self.max_recent_cost + 1) / (self.total_recent_cost + 1)
+    }
+
+    pub fn record_reply(&mut self, volume_id: VolumeId, cost: usize, delay: Duration) {
+        let (interval_cost, recent_cost) = self.volume_costs.entry(volume_id).or_default();
+        *interval_cost += cost;
+        if cost <= MAX_SMALL_COST_BYTES
+            && (*interval_cost + *recent_cost) * HEAVY_COST_FACTOR < self.max_recent_cost
+        {
+            self.light_count += 1;
+            self.delayed_light_count += u32::from(delay > LIGHT_TARGET_DELAY);
+        }
+    }
+
+    pub fn end_interval(&mut self, peak_running_cost: usize) {
+        (self.max_recent_cost, self.total_recent_cost) = (0, 0);
+        self.volume_costs.retain(|_, (interval_cost, recent_cost)| {
+            *recent_cost -= *recent_cost / RECENT_INTERVAL_COUNT;
+            *recent_cost += mem::take(interval_cost);
+            self.max_recent_cost = self.max_recent_cost.max(*recent_cost);
+            self.total_recent_cost += *recent_cost;
+            *recent_cost >= PAGE_BYTES
+        });
+        let (light_count, delayed_count) =
+            (mem::take(&mut self.light_count), mem::take(&mut self.delayed_light_count));
+        // Among many busy volumes, or for a burst, a lower window would only add to the delay.
+        let has_heavy_volume = self.max_recent_cost * 3 >= self.total_recent_cost
+            && self.max_recent_cost >= RECENT_INTERVAL_COUNT * MIN_WINDOW_BYTES;
+        // These steps balance when one interval in twenty-five delays the light volumes.
+        let window_bytes = if has_heavy_volume && delayed_count * 16 > light_count {
+            self.window_bytes.min(2 * peak_running_cost) * 2 / 3
+        } else {
+            self.window_bytes + self.window_bytes / 64
+        };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+}
