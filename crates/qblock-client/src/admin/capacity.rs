@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use qblock_protocol::message::control::SpaceReport;
 use qblock_protocol::{ClusterState, FailureDomains, REPLICA_COUNT};
 use serde::Serialize;
 
@@ -14,7 +15,7 @@ pub struct Capacity {
     pub stored_bytes: Option<u64>,
     /// Size of the new blocks for which three failure domains have space.
     pub free_bytes: Option<u64>,
-    /// The sum of the other two.
+    /// Size of the blocks that fit below the nodes' write limits.
     pub usable_bytes: Option<u64>,
 }
 
@@ -26,14 +27,26 @@ impl Capacity {
         let stored_bytes = (required_bytes * u128::from(status.group_count))
             .checked_div(member_count)
             .map(|stored_bytes| stored_bytes as u64);
-        let free_bytes = compute_free_bytes(status, state);
-        let usable_bytes = stored_bytes.zip(free_bytes).map(|(stored, free)| stored + free);
+        let usable_bytes = sum_node_bytes(status, state, |space| space.write_limit_bytes);
+        let mut free_bytes =
+            usable_bytes.zip(stored_bytes).map(|(usable, stored)| usable.saturating_sub(stored));
+        // Credits and retained slots are recalled when their space is needed, except for the slots
+        // that are kept for an absent node.
+        if status.nodes.iter().any(|node| node.state == NodeState::Down) {
+            let get_free_bytes = |space: &SpaceReport| space.available_bytes + space.reserved_bytes;
+            free_bytes = free_bytes.min(sum_node_bytes(status, state, get_free_bytes));
+        }
         Self { stored_bytes, free_bytes, usable_bytes }
     }
 }
 
-/// A node that is down counts with its last report, because it is expected to return.
-fn compute_free_bytes(status: &Status, state: &ClusterState) -> Option<u64> {
+/// Returns the data whose three copies fit in the nodes' `get_bytes`. A node that is down counts with
+/// its last report, because it is expected to return.
+fn sum_node_bytes(
+    status: &Status,
+    state: &ClusterState,
+    get_bytes: impl Fn(&SpaceReport) -> u64,
+) -> Option<u64> {
     let are_racks_distinct = FailureDomains::new(state).are_racks_distinct();
     let mut domain_bytes = BTreeMap::<_, u64>::new();
     for NodeSummary { state, rack, host, space, .. } in &status.nodes {
@@ -41,9 +54,8 @@ fn compute_free_bytes(status: &Status, state: &ClusterState) -> Option<u64> {
             if space.capacity_bytes == 0 {
                 return None;
             }
-            // Unspent credits are revoked when their space is needed.
             *domain_bytes.entry(if are_racks_distinct { rack } else { host }).or_default() +=
-                space.available_bytes + space.reserved_bytes;
+                get_bytes(space);
         }
     }
     Some(compute_replicated_bytes(domain_bytes.into_values().collect()))

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qblock_client::admin::{Admin, AdminError};
+use qblock_client::admin::{Admin, AdminError, Status};
 use qblock_client::{Client, ClientConfig};
 use qblock_protocol::Role;
 use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
@@ -33,6 +33,11 @@ impl Cluster {
             self.increment_counter("checks.flatten");
         }
         result
+    }
+
+    /// Returns what `qblock status` shows.
+    pub async fn fetch_status(&self) -> Result<Status, AdminError> {
+        Admin::new(self.create_view(Role::Admin, ADMIN_NAME, "rack-0")).fetch_status().await
     }
 
     fn create_view(&self, role: Role, name: &str, rack: &str) -> Rc<ClusterView> {

@@ -325,3 +325,25 @@ fn completes_admitted_write_whose_holders_fill_while_its_accepts_are_lost() {
         assert_content(&volume, 3 * STRIPE - BLOCK, &data).await;
     });
 }
+
+#[test]
+fn reports_constant_usable_space_while_writes_fill_nodes() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        sleep(TIMEOUT / 4).await;
+        let initial = cluster.fetch_status().await.unwrap().capacity;
+        let mut end = 0;
+
+        while end + STRIPE <= initial.free_bytes.unwrap() {
+            write_data(&volume, end, STRIPE, end).await;
+            end += STRIPE;
+            sleep(Duration::from_secs(1)).await;
+            let capacity = cluster.fetch_status().await.unwrap().capacity;
+            assert_eq!(capacity.usable_bytes, initial.usable_bytes, "end={end}");
+        }
+        let end = fill_volume(cluster, &volume).await;
+
+        let capacity = cluster.fetch_status().await.unwrap().capacity;
+        assert_eq!((capacity.usable_bytes, capacity.free_bytes), (Some(end), Some(0)));
+        assert_eq!(initial.usable_bytes, Some(end));
+    });
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qblock_protocol::NodeId;
 use qblock_protocol::message::control::NodeReport;
 
-/// Lowers the nodes' capacity and available space to a share of their filesystem's free space, in
+/// Lowers the nodes' capacity, write limit and available space to a share of their filesystem's free space, in
 /// proportion to the length by which their files can still grow.
 pub(super) fn divide_shared_filesystems(reports: &mut BTreeMap<NodeId, NodeReport>) {
     // The sum of the nodes' growth, and the least free space that any of them has seen.
@@ -26,6 +26,7 @@ pub(super) fn divide_shared_filesystems(reports: &mut BTreeMap<NodeId, NodeRepor
         if lacking_bytes > 0 {
             space.capacity_bytes =
                 space.capacity_bytes.saturating_sub(lacking_bytes).max(used_bytes);
+            space.write_limit_bytes = space.write_limit_bytes.saturating_sub(lacking_bytes);
             space.available_bytes = space.available_bytes.saturating_sub(lacking_bytes);
         }
     }
