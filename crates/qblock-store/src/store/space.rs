@@ -47,6 +47,8 @@ impl Store {
 
     /// Keeps `slot_count` slots free for write-back, also if the quota is lowered.
     pub fn set_retained_slots(&self, slot_count: u32) {
+        // The count includes partners' reports. No store has this many slots, and no sum overflows.
+        let slot_count = slot_count.min(u32::MAX / 4);
         self.engine.update_state(|state| state.space.retained_slots = slot_count);
     }
 
