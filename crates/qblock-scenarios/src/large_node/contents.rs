@@ -117,12 +117,14 @@ impl Contents {
         let copy = &self.pattern[copy_index as usize % self.pattern.len()];
         let first_stripe = pattern_index % self.repetition_count * self.stripes.len() as u32;
         let stripe_index = StripeIndex::new(first_stripe + copy.stripe_index);
+        let volume_index = pattern_index / self.repetition_count;
         let key = BlockKey {
-            volume_id: volume_ids[(pattern_index / self.repetition_count) as usize],
+            volume_id: volume_ids[volume_index as usize],
             block_index: stripe_index.to_block_index(copy.stripe_offset),
             layer_id: copy.layer_id,
         };
-        SyntheticCopy { key, is_cached: copy.is_cached }
+        let is_permanent = !copy.is_cached && volume_index >= self.get_deleted_snapshots().end;
+        SyntheticCopy { key, is_cached: copy.is_cached, is_permanent }
     }
 
     fn sum_stripes(&self, volumes: Range<u32>, count_copies: fn([usize; 3]) -> usize) -> u32 {

@@ -61,7 +61,7 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT,...", value_delimiter = ',', value_parser = value_parser!(u32).range(1..))]
     other_rates: Vec<u32>,
     /// Size of each of the ten foreground volumes, whose rows are scattered over the whole table
-    #[arg(long, value_name = "SIZE", default_value = "400MiB", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", default_value = "600MiB", value_parser = parse_size)]
     volume_size: u64,
     /// Duration of each measurement other than that of the reclamation
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
@@ -169,13 +169,15 @@ impl Scenario<'_> {
         })
     }
 
-    /// Runs the main workload at each rate, and then the uniform ones, which miss every cache.
+    /// Runs the main workload at each rate, and then the uniform ones, which miss every cache, at the
+    /// highest rate.
     fn measure_spread_workloads(&self, generator: &mut LoadGenerator) -> Result<Vec<Measurement>> {
         let Arguments { rate, ref other_rates, duration, .. } = self.arguments;
         let uniform =
             [Workload::RandomWrite { page_count: 1 }, Workload::RandomRead { page_count: 1 }];
+        let max_rate = other_rates.iter().copied().fold(rate, u32::max);
         (other_rates.iter().map(|&rate| (Workload::Workstation, rate)))
-            .chain(uniform.map(|workload| (workload, rate)))
+            .chain(uniform.map(|workload| (workload, max_rate)))
             .chain([(Workload::Workstation, rate)])
             .map(|(workload, rate)| {
                 let pacing = Pacing::OpenLoop { requests_per_second: rate.into() };

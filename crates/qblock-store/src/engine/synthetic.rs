@@ -24,14 +24,16 @@ const SLOT_PRIME: u64 = 3_266_489_917;
 pub struct SyntheticCopy {
     pub key: BlockKey,
     pub is_cached: bool,
+    /// Whether the benchmark never drops it. Such copies must outnumber all other slots.
+    pub is_permanent: bool,
 }
 
 /// Stores `get_copy(0..copy_count)` in a closed store that has never held a block.
 ///
 /// The copies get pseudorandom rows and slots. Each is committed, and has one page of zeros with a
 /// valid checksum. For real blocks, `spare_count` rows between them stay free, and so do the first
-/// `spare_count` slots, which are written. The other free slots are scattered, so that large writes
-/// rarely find a run of holes. The rest of the table is a hole, apart from the row map.
+/// `spare_count` slots, which are written. Permanent copies take every second one of the others, so
+/// that no large write finds a run of holes, whose allocation would stall the filesystem. The rest of the table is a hole, apart from the row map.
 pub async fn write_synthetic_copies(
     disk: &dyn Disk,
     config: &StoreConfig,
@@ -60,6 +62,7 @@ pub async fn write_synthetic_copies(
         |index: u32, prime: u64, count: u32| (u64::from(index) * prime % u64::from(count)) as u32;
     files.table.set_length(Layout::compute_table_bytes(row_count)).await?;
     let mut used_rows = vec![0; used_count.div_ceil(u64::BITS) as usize];
+    let (pair_count, mut taken_counts) = ((slot_count - spare_count) / 2, [0; 2]);
     let mut previous_write = None;
     for segment_index in 0..row_count.div_ceil(ROWS_PER_SEGMENT) {
         let first_row = segment_index * ROWS_PER_SEGMENT;
@@ -71,9 +74,13 @@ pub async fn write_synthetic_copies(
             let copy_index = permute(row_index, ROW_PRIME, used_count);
             let mut row = Row::default();
             if copy_index < copy_count {
-                let slot_index =
-                    spare_count + permute(copy_index, SLOT_PRIME, slot_count - spare_count);
-                row = create_row(get_copy(copy_index), copy_index, SlotIndex(slot_index));
+                let copy = get_copy(copy_index);
+                let parity = usize::from(!copy.is_permanent || taken_counts[0] == pair_count);
+                let pair_index = permute(taken_counts[parity], SLOT_PRIME, pair_count);
+                taken_counts[parity] += 1;
+                assert!(taken_counts[parity] <= pair_count, "taken_counts={taken_counts:?}");
+                let slot_index = spare_count + 2 * pair_index + parity as u32;
+                row = create_row(copy, copy_index, SlotIndex(slot_index));
                 used_rows[(row_index / u64::BITS) as usize] |= 1 << (row_index % u64::BITS);
             }
             let start = ((row_index - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES;
@@ -98,7 +105,7 @@ pub async fn write_synthetic_copies(
 }
 
 fn create_row(copy: SyntheticCopy, copy_index: u32, slot_index: SlotIndex) -> Row {
-    let SyntheticCopy { key, is_cached } = copy;
+    let SyntheticCopy { key, is_cached, .. } = copy;
     let version =
         Version { attach_epoch: AttachEpoch::new(1), sequence: u64::from(copy_index) + 1 };
     let state = BlockState {
