@@ -46,7 +46,7 @@ impl StoreConfig {
     pub fn new(cluster_id: ClusterId, group_count: u32, quota_bytes: u64, seed: u64) -> Self {
         // Log, snapshot areas and record table take under 10 MiB of 256 MiB and 1% from 8 GiB up.
         let small_log_bytes = (quota_bytes / 64).clamp(MIB, 32 * MIB);
-        let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 64 * MIB) / MIB * MIB;
+        let log_bytes = (quota_bytes / 320).clamp(small_log_bytes, 256 * MIB) / MIB * MIB;
         let map_bytes = (u64::from(group_count) * SNAPSHOT_BYTES_PER_GROUP).min(quota_bytes / 8);
         let small_area_bytes = (quota_bytes / 32).clamp(MIB, 2 * MIB).max(map_bytes);
         Self {
