@@ -1,10 +1,11 @@
 //! Surplus and cached copies in the order of their last renewal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::{BlockKey, GroupId};
 
 use super::stripe_map::StripeLayerKey;
+use crate::format::RowIndex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum QueueItem {
@@ -18,12 +19,15 @@ pub(super) enum QueueItem {
 
 /// Issues generations from one wrapping counter, so a generation is also a position in the queue.
 /// An item that outlives 2^32 renewals only appears younger than it is. It takes about 38 bytes.
+/// Required entries have no generation of their own, which would add a quarter to their size.
 #[derive(Default)]
 pub(super) struct DemotionQueue {
     last_generation: u32,
     items: BTreeSet<(u32, QueueItem)>,
-    /// Number of [`QueueItem::Entry`] items. Without one, a write needs no search.
-    entry_count: usize,
+    /// The generations of the entries that have an item.
+    entry_generations: BTreeMap<RowIndex, u32>,
+    /// Those of the cached copies that were stored or read since the start. The others have 0.
+    cached_generations: BTreeMap<RowIndex, u32>,
 }
 
 impl DemotionQueue {
@@ -37,22 +41,45 @@ impl DemotionQueue {
         self.last_generation.wrapping_sub(generation)
     }
 
-    pub fn insert(&mut self, generation: u32, item: QueueItem) {
-        let is_new = self.items.insert((generation, item));
-        self.entry_count += usize::from(is_new && matches!(item, QueueItem::Entry(_)));
+    pub fn get_last_generation(&self) -> u32 {
+        self.last_generation
     }
 
-    pub fn contains(&self, generation: u32, item: QueueItem) -> bool {
-        self.items.contains(&(generation, item))
+    pub fn insert(&mut self, generation: u32, item: QueueItem) {
+        self.items.insert((generation, item));
     }
 
     /// Returns whether `item` was queued under `generation`.
     pub fn remove(&mut self, generation: u32, item: QueueItem) -> bool {
-        let is_entry = matches!(item, QueueItem::Entry(_));
-        let is_removed =
-            (!is_entry || self.entry_count > 0) && self.items.remove(&(generation, item));
-        self.entry_count -= usize::from(is_removed && is_entry);
-        is_removed
+        self.items.remove(&(generation, item))
+    }
+
+    pub fn get_entry_generation(&self, row_index: RowIndex) -> Option<u32> {
+        self.entry_generations.get(&row_index).copied()
+    }
+
+    pub fn insert_entry(&mut self, key: BlockKey, row_index: RowIndex, generation: u32) {
+        self.entry_generations.insert(row_index, generation);
+        self.insert(generation, QueueItem::Entry(key));
+    }
+
+    pub fn remove_entry(&mut self, key: BlockKey, row_index: RowIndex) {
+        if let Some(generation) = self.entry_generations.remove(&row_index) {
+            self.remove(generation, QueueItem::Entry(key));
+        }
+    }
+
+    pub fn get_cached_generation(&self, row_index: RowIndex) -> u32 {
+        self.cached_generations.get(&row_index).copied().unwrap_or(0)
+    }
+
+    pub fn renew_cached_copy(&mut self, row_index: RowIndex) {
+        let generation = self.issue_generation();
+        self.cached_generations.insert(row_index, generation);
+    }
+
+    pub fn take_cached_generation(&mut self, row_index: RowIndex) -> u32 {
+        self.cached_generations.remove(&row_index).unwrap_or(0)
     }
 
     /// Iterates over the items with their ages.

@@ -13,7 +13,6 @@ pub(crate) type PendingChain = SmallVec<[Rc<PendingVersion>; 2]>;
 #[derive(Clone, Debug)]
 pub(crate) struct Entry {
     pub row_index: RowIndex,
-    pub generation: u32,
     /// The oldest retained record, which the row holds, and the key's prepared ballot. Below a
     /// pending version, `is_committed` applies to the record and not necessarily to the ballot.
     pub base: BlockState,
@@ -24,7 +23,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn new(row_index: RowIndex, base: BlockState) -> Self {
-        Self { row_index, generation: 0, base, slot_index: None, pending: PendingChain::new() }
+        Self { row_index, base, slot_index: None, pending: PendingChain::new() }
     }
 
     /// Returns the state that the key reports: that of its highest accepted ballot. A version that

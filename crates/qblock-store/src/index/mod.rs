@@ -5,6 +5,7 @@ mod demotion_queue;
 mod entry;
 mod listing;
 mod packed;
+mod row_buffer;
 mod scan;
 mod selection;
 mod stripe_map;
@@ -17,6 +18,7 @@ use qblock_protocol::{BlockKey, BlockState, GroupId, StripeIndex, VolumeId};
 use rustc_hash::FxHashMap;
 
 use crate::EntryCounts;
+use crate::format::RowIndex;
 pub(crate) use builder::IndexBuilder;
 use demotion_queue::{DemotionQueue, QueueItem};
 pub(crate) use entry::Entry;
@@ -124,57 +126,54 @@ impl Index {
         if let (Some(old), None) = (old, new) {
             self.packer.remove_extension(old.row_index);
         }
-        let old_generation = old.map(|old| old.generation);
-        let new = new.map(|new| PackedEntry {
-            row: self.packer.pack_row(key, new),
-            generation: self.demotion_queue.issue_generation(),
-        });
+        let old_row = old.map(|old| old.row_index);
+        let new = new.map(|new| self.packer.pack_entry(key, new));
         if is_cached {
-            self.store_cached_copy(key, old_generation, new);
+            self.store_cached_copy(key, old_row, new);
         } else {
-            self.store_entry(key, old_generation, new);
+            self.store_entry(key, old_row, new);
         }
     }
 
     fn store_cached_copy(
         &mut self,
         key: BlockKey,
-        old_generation: Option<u32>,
+        old_row: Option<RowIndex>,
         new: Option<PackedEntry>,
     ) {
         let (queue, layer_key) = (&mut self.demotion_queue, to_stripe_layer_key(key));
         let item = QueueItem::CachedStripe(layer_key);
         let map = self.cached_copies.entry(key.volume_id).or_default();
+        let old_generation = old_row.map(|row_index| queue.take_cached_generation(row_index));
         let mut lacks_item =
             old_generation.is_some_and(|generation| queue.remove(generation, item));
         match new {
-            Some(new) => lacks_item |= map.insert(key, new),
+            Some(new) => {
+                queue.renew_cached_copy(new.get_row_index());
+                lacks_item |= map.insert(key, new);
+            }
             None => map.remove(key),
         }
         if map.is_empty() {
             self.cached_copies.remove(&key.volume_id);
         } else if lacks_item
             && let Some(oldest) = (map.iter_entries(layer_key..=layer_key))
-                .map(|(_, packed)| packed.generation)
+                .map(|(_, packed)| queue.get_cached_generation(packed.get_row_index()))
                 .max_by_key(|&generation| queue.compute_age(generation))
         {
             queue.insert(oldest, item);
         }
     }
 
-    fn store_entry(
-        &mut self,
-        key: BlockKey,
-        old_generation: Option<u32>,
-        new: Option<PackedEntry>,
-    ) {
+    fn store_entry(&mut self, key: BlockKey, old_row: Option<RowIndex>, new: Option<PackedEntry>) {
         let group_id = key.compute_group_id(self.group_count);
-        if let Some(generation) = old_generation {
-            self.demotion_queue.remove(generation, QueueItem::Entry(key));
+        if let Some(row_index) = old_row {
+            self.demotion_queue.remove_entry(key, row_index);
         }
         let Some(new) = new else { return self.remove_entry(group_id, key) };
+        let generation = self.demotion_queue.issue_generation();
         if self.is_group_surplus(group_id) {
-            self.demotion_queue.insert(new.generation, QueueItem::Entry(key));
+            self.demotion_queue.insert_entry(key, new.get_row_index(), generation);
         }
         if self.groups.entry(group_id).or_default().insert(key, new) {
             let (volume_id, stripe_index) = to_stripe_key(key);

@@ -1,9 +1,10 @@
-//! The 20-byte form in which the index keeps an entry. One byte here is 60 MB on a full node.
+//! The 16-byte form in which the index keeps an entry. One byte here is 60 MB on a full node.
 
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockKey, BlockState, PayloadStatus, Record, RecordKind, Version,
 };
 use rustc_hash::FxHashMap;
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::entry::{Entry, PendingChain};
 use crate::format::{RowIndex, SlotIndex};
@@ -27,27 +28,22 @@ const SHARD_COUNT: usize = 32;
 /// A table of this capacity does not shrink.
 const MIN_SHARD_CAPACITY: usize = 32;
 
-/// The part of an entry that the record table stores.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C, packed)]
-pub(super) struct PackedRow {
+pub(super) struct PackedEntry {
     /// From the highest bit down: attach epoch, sequence, flags.
     bits: u64,
     slot_index: u32,
-    pub row_index: RowIndex,
+    row_index: u32,
 }
 
-/// With an alignment above 1, mimalloc pads the 320 bytes of a full stripe to 384.
-#[derive(Clone, Copy)]
-#[repr(C, packed)]
-pub(super) struct PackedEntry {
-    pub row: PackedRow,
-    pub generation: u32,
-}
+const _: () = assert!(size_of::<PackedEntry>() == 16);
 
-const _: () = assert!(size_of::<PackedEntry>() == 20);
+impl PackedEntry {
+    pub fn get_row_index(&self) -> RowIndex {
+        RowIndex(self.row_index)
+    }
 
-impl PackedRow {
     pub fn get_stripe_offset(&self) -> usize {
         usize::from(self.bits as u8 & STRIPE_OFFSET_MASK)
     }
@@ -84,7 +80,7 @@ fn unpack_version(bits: u64) -> Version {
 }
 
 impl EntryPacker {
-    pub fn pack_row(&mut self, key: BlockKey, entry: &Entry) -> PackedRow {
+    pub fn pack_entry(&mut self, key: BlockKey, entry: &Entry) -> PackedEntry {
         let BlockState { prepared, ballot, record, is_committed, is_replicated, payload_status } =
             entry.base;
         let mut flags = key.block_index.to_stripe_offset() as u8;
@@ -117,16 +113,16 @@ impl EntryPacker {
         } else {
             self.remove_extension(entry.row_index);
         }
-        PackedRow {
+        PackedEntry {
             bits: version_bits.unwrap_or(0) << u8::BITS | u64::from(flags),
             slot_index: entry.slot_index.map_or(NO_SLOT, |slot_index| slot_index.0),
-            row_index: entry.row_index,
+            row_index: entry.row_index.0,
         }
     }
 
     #[inline]
     pub fn unpack_entry(&self, packed: &PackedEntry) -> Entry {
-        let PackedEntry { row: PackedRow { bits, slot_index, row_index }, generation } = *packed;
+        let (PackedEntry { bits, slot_index, .. }, row_index) = (*packed, packed.get_row_index());
         let (flags, version) = (bits as u8, unpack_version(bits >> u8::BITS));
         let slot_index = (slot_index != NO_SLOT).then_some(SlotIndex(slot_index));
         let (kind, payload_status) = match flags & KIND_MASK {
@@ -144,7 +140,7 @@ impl EntryPacker {
             is_replicated: false,
             payload_status,
         };
-        let mut entry = Entry { generation, slot_index, ..Entry::new(row_index, base) };
+        let mut entry = Entry { slot_index, ..Entry::new(row_index, base) };
         if flags & HAS_EXTENSION != 0 {
             let extension = &self.extensions[select_shard(row_index)][&row_index];
             entry.base.prepared = extension.prepared;

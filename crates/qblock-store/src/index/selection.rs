@@ -20,13 +20,14 @@ impl Index {
             None => (CopyClass::Required, None),
         };
         let version = entry.get_state().record.version;
-        Some(DropCandidate {
-            key,
-            version,
-            class,
-            generation: entry.generation,
-            surplus_generation,
-        })
+        let queue = &self.demotion_queue;
+        let generation = match class {
+            CopyClass::Cached => queue.get_cached_generation(entry.row_index),
+            CopyClass::Surplus => queue.get_entry_generation(entry.row_index).unwrap_or(0),
+            // The renewal of any copy changes it, so such a drop follows its selection at once.
+            CopyClass::Required => queue.get_last_generation(),
+        };
+        Some(DropCandidate { key, version, class, generation, surplus_generation })
     }
 
     pub fn select_cached_layers(&self, key: BlockKey) -> Vec<DropCandidate> {
@@ -72,7 +73,11 @@ impl Index {
                 Some((_, QueueItem::CachedStripe(layer_key @ ((volume_id, _), _)))) => {
                     let copies = self.cached_copies[&volume_id].iter_entries(layer_key..=layer_key);
                     cached_copies.extend(copies.map(|(key, packed)| {
-                        (self.demotion_queue.compute_age(packed.generation), key)
+                        let queue = &self.demotion_queue;
+                        (
+                            queue.compute_age(queue.get_cached_generation(packed.get_row_index())),
+                            key,
+                        )
                     }));
                 }
                 None => match cached_copies.pop() {
@@ -95,7 +100,7 @@ impl Index {
             if keys.is_empty() {
                 first_unrenewed.set(to_stripe_layer_key(key));
             }
-            if !self.demotion_queue.contains(packed.generation, QueueItem::Entry(key)) {
+            if self.demotion_queue.get_entry_generation(packed.get_row_index()).is_none() {
                 keys.push(key);
             }
         }

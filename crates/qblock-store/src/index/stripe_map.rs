@@ -71,7 +71,7 @@ impl StripeMap {
     ) -> impl Iterator<Item = (BlockKey, &PackedEntry)> {
         self.0.range(range).flat_map(|(&((volume_id, stripe_index), layer_id), entries)| {
             entries.iter().map(move |entry| {
-                let block_index = stripe_index.to_block_index(entry.row.get_stripe_offset());
+                let block_index = stripe_index.to_block_index(entry.get_stripe_offset());
                 (BlockKey { volume_id, block_index, layer_id }, entry)
             })
         })
@@ -136,5 +136,5 @@ fn search_block(entries: &[PackedEntry], key: BlockKey) -> Result<usize, usize> 
     if entries.len() == BLOCKS_PER_STRIPE {
         return Ok(stripe_offset);
     }
-    entries.binary_search_by_key(&stripe_offset, |entry| entry.row.get_stripe_offset())
+    entries.binary_search_by_key(&stripe_offset, |entry| entry.get_stripe_offset())
 }

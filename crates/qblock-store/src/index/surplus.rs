@@ -90,7 +90,7 @@ impl Index {
                 self.totals.update_layer(key, counts, EntryCounts::ZERO);
             } else {
                 self.totals.update_layer(key, EntryCounts::ZERO, counts);
-                self.demotion_queue.remove(packed.generation, QueueItem::Entry(key));
+                self.demotion_queue.remove_entry(key, packed.get_row_index());
             }
         }
         self.first_counted_keys.extend(next.map(|next| (group_id, next)));

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::mem;
 use std::ops::Range;
 
@@ -92,6 +93,7 @@ impl StateLoader {
     /// `pages` holds `rows`, a result of [`Self::list_row_ranges`].
     pub fn load_rows(&mut self, rows: Range<u32>, pages: &[u8]) {
         let (first_row, sector_index) = (rows.start, (rows.start / ROWS_PER_MAP_SECTOR) as usize);
+        let mut used_rows = Vec::with_capacity(rows.len());
         for row_index in rows.map(RowIndex) {
             let page = &pages[((row_index.0 - first_row) / ROWS_PER_PAGE) as usize * PAGE_BYTES..];
             let Row { sequence, header, .. } =
@@ -100,12 +102,16 @@ impl StateLoader {
             let sector = self.map_sectors[sector_index].as_ref();
             match (sector.map(|sector| sector.is_row_used(row_index.0)), header) {
                 _ if self.logged_rows.is_used(row_index.0) => {}
-                (Some(true), Some(header)) => self.add_row(row_index, header),
+                (Some(true), Some(header)) => used_rows.push((row_index, header)),
                 (Some(true), None) => self.discarded_rows.push(row_index),
                 (None, Some(header)) => self.unmapped_rows.push((sequence, row_index, header)),
                 (Some(false), _) | (None, None) => {}
             }
         }
+        // Each slot's bit misses the CPU cache. In a loop of their own, these misses overlap.
+        let slot_indexes = used_rows.iter().filter_map(|(_, header)| header.slot_index);
+        black_box(slot_indexes.filter(|slot_index| self.slots.is_used(slot_index.0)).count());
+        used_rows.into_iter().for_each(|(row_index, header)| self.add_row(row_index, header));
     }
 
     /// Adds the log's rows and pending versions, after all table pages. `is_log_incomplete` says

@@ -56,6 +56,20 @@ fn refuses_drop_of_copy_made_required_and_surplus_again_after_selection() {
 }
 
 #[test]
+fn refuses_drop_of_required_copy_renewed_after_selection() {
+    run_test(async {
+        let ((store, _disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        let candidate = store.select_entry(key).unwrap();
+        read_block(&store, key, 1).await.unwrap();
+
+        let result = store.drop_copy(candidate, DropEvidence::DeletedVolume(key.volume_id));
+
+        assert!(matches!(result, Err(DropError::Modified { .. })), "result={result:?}");
+    });
+}
+
+#[test]
 fn refuses_drop_of_required_copy_with_unrelated_evidence() {
     run_test(async {
         let ((store, _disk), key) = (create_store(32).await, create_key(0));
