@@ -114,9 +114,12 @@ impl Cluster {
         listener: Box<dyn Listener>,
         network: Rc<dyn Network>,
     ) {
-        let config = self.create_node_config(&host);
+        let mut config = self.create_node_config(&host);
         if self.is_damaged(&host.name) || host.damage.get().is_replaced {
             self.detect_rollback(&host, config.store.clone()).await;
+        }
+        if self.options.skips_witness_wait && !self.has_rollback(&host) {
+            config.membership.witness_timeout = Duration::ZERO;
         }
         let running_node;
         let error =

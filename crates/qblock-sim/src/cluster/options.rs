@@ -32,6 +32,9 @@ pub struct ClusterOptions {
     /// Whether a node must detect each rollback that a running process has witnessed. Otherwise one
     /// whose witnesses were all unreachable may stay undetected, which ends the run.
     pub are_witnesses_reachable: bool,
+    /// Whether a node whose disk was not rolled back starts without the wait for witnesses, so that
+    /// it votes again while the other faults last.
+    pub skips_witness_wait: bool,
 }
 
 impl Default for ClusterOptions {
@@ -51,6 +54,7 @@ impl Default for ClusterOptions {
             client_config: ClientConfig::default(),
             configure_node: |_, _| {},
             are_witnesses_reachable: true,
+            skips_witness_wait: false,
         }
     }
 }

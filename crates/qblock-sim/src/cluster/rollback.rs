@@ -68,6 +68,10 @@ impl Cluster {
         history.rollback = Some(Rollback { member, start_time, witness_times, has_voted: false });
     }
 
+    pub(super) fn has_rollback(&self, host: &Host) -> bool {
+        self.rollbacks.borrow().nodes.get(&host.name).is_some_and(|node| node.rollback.is_some())
+    }
+
     pub(super) fn record_node_start(&self, host: &Host, node: &RunningNode) {
         {
             let mut monitor = self.rollbacks.borrow_mut();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use qblock_protocol::message::control::VolumeCommand;
-use qblock_protocol::message::{block, change, control, repair};
+use qblock_protocol::message::{block, change, control, repair, session};
 use qblock_protocol::{BlockIndex, BlockKey, LayerId, Method, PAGES_PER_BLOCK, VolumeEntry};
 use tokio::time::{sleep, timeout};
 
@@ -58,6 +58,23 @@ impl Driver {
             }
         };
         join(interruption, Box::pin(self.inject_fault(FaultKind::Drain, name))).await;
+    }
+
+    /// Rolls back a node of whose last positions often only one process knows.
+    pub(super) async fn hide_rollback(&self, name: String) {
+        let rule_id = self.cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<block::Commit>()
+                || message.is_request::<control::Heartbeat>()
+                || message.is_request::<session::ReportWitnesses>()
+        });
+        let interruptions = async {
+            self.hold_fault().await;
+            if self.draw_bool(0.5) {
+                self.inject_interruptions(&self.pick_gateway()).await;
+            }
+        };
+        join(Box::pin(self.inject_fault(FaultKind::Rollback, name)), interruptions).await;
+        self.cluster.network().remove_rule(rule_id);
     }
 
     fn list_members(&self, volume: &VolumeEntry, pages: &Range<u64>) -> [String; 3] {

@@ -95,6 +95,7 @@ impl Driver {
         cluster.increment_counter(&format!("faults.{kind:?}"));
         match kind {
             FaultKind::InterruptedChange => self.interrupt_change(name).await,
+            FaultKind::HiddenRollback => self.hide_rollback(name).await,
             FaultKind::PartialWrite => self.write_partially().await,
             FaultKind::MessageLoss | FaultKind::MessageDelay => self.degrade_network(kind).await,
             FaultKind::Partition | FaultKind::MethodOutage => self.block_messages(kind, name).await,

@@ -27,6 +27,8 @@ pub enum FaultKind {
     DamagedLastWrite,
     Wipe,
     Rollback,
+    /// A rollback while the messages that relay log positions are lost, often with another fault.
+    HiddenRollback,
     QuotaChange,
     Drain,
     /// A drain, with another fault at one of the messages of its replica set change.

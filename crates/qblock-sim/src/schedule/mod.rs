@@ -77,6 +77,7 @@ impl Schedule {
             max_window_bytes: pick_item(rng, &[1, 100 << 10, usize::MAX, usize::MAX]),
             configure_node,
             are_witnesses_reachable: is_always_available,
+            skips_witness_wait: rng.random_bool(0.7),
             ..ClusterOptions::default()
         };
         // A few kinds at a time reach deeper states than a mix of all of them.
