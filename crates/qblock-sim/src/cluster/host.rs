@@ -30,6 +30,8 @@ pub(super) struct Host {
     pub(super) has_exited: Cell<bool>,
     /// The time by which every peer has noticed the earlier stops of the process.
     pub(super) close_time: Cell<Instant>,
+    /// The time since which the process accepts connections.
+    pub(super) start_time: Cell<Instant>,
     /// The latest time at which the process became able to answer, after a start or a long pause.
     pub(super) stall_end_time: Cell<Instant>,
     pause_time: Cell<Option<Instant>>,
@@ -133,6 +135,7 @@ impl Cluster {
             may_exit: Cell::new(false),
             has_exited: Cell::new(false),
             close_time: Cell::new(Instant::now()),
+            start_time: Cell::new(Instant::now()),
             stall_end_time: Cell::new(Instant::now()),
             pause_time: Cell::new(None),
             process: RefCell::default(),
@@ -151,6 +154,7 @@ impl Cluster {
             return;
         }
         tracing::info!("starting {name}");
+        host.start_time.set(Instant::now());
         host.stall_end_time.set(Instant::now());
         host.pause_time.set(None);
         let endpoint = Endpoint::new(&self.network, host.role, name);

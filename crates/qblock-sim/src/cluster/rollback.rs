@@ -44,7 +44,7 @@ struct LogHistory {
 struct Rollback {
     member: Member,
     /// The end of the node's latest recovery.
-    start_time: Instant,
+    recovery_time: Instant,
     /// The time since which each running process has held a lost position.
     witness_times: BTreeMap<Rc<str>, Instant>,
     has_voted: bool,
@@ -64,8 +64,9 @@ impl Cluster {
         let mut monitor = self.rollbacks.borrow_mut();
         let history = monitor.nodes.entry(host.name.clone()).or_default();
         history.end_sequences.values_mut().for_each(|end| *end = sequence.min(*end));
-        let (start_time, witness_times) = (Instant::now(), BTreeMap::new());
-        history.rollback = Some(Rollback { member, start_time, witness_times, has_voted: false });
+        let (recovery_time, witness_times) = (Instant::now(), BTreeMap::new());
+        history.rollback =
+            Some(Rollback { member, recovery_time, witness_times, has_voted: false });
     }
 
     pub(super) fn has_rollback(&self, host: &Host) -> bool {
@@ -77,7 +78,10 @@ impl Cluster {
             let mut monitor = self.rollbacks.borrow_mut();
             let history = monitor.nodes.entry(host.name.clone()).or_default();
             history.end_sequences.insert(node.get_boot_position().boot_id, u64::MAX);
-            history.rollback.iter_mut().for_each(|rollback| rollback.start_time = Instant::now());
+            history
+                .rollback
+                .iter_mut()
+                .for_each(|rollback| rollback.recovery_time = Instant::now());
         }
         self.hosts.borrow().iter().for_each(|host| self.observe_witnesses(host));
     }
@@ -122,9 +126,9 @@ impl Cluster {
             return;
         };
         let running_kinds = rollback.witness_times.iter().map(|(name, &witness_time)| {
-            let is_cut_off = self.get_host(name).is_stalled_since(rollback.start_time)
-                || self.network.has_outage_since([name, &host.name], rollback.start_time);
-            let is_late = witness_time > rollback.start_time + MIN_OUTAGE_DURATION;
+            let is_cut_off = self.get_host(name).is_stalled_since(rollback.recovery_time)
+                || self.network.has_outage_since([name, &host.name], host.start_time.get());
+            let is_late = witness_time > rollback.recovery_time + MIN_OUTAGE_DURATION;
             assert!(
                 (is_cut_off || is_late) && !self.options.are_witnesses_reachable,
                 "R9: {} votes after a rollback although its witness {name} is reachable",
