@@ -40,6 +40,8 @@ Any process could push any entry to a node, so one message from a gateway could 
 The first draft asked only the group's members for confirmation. A new gateway merges the state of all nodes,
 so with the controllers down any node can be the only source, and the search now continues through all of them.
 
+That stall broke promise 3, and [signed updates](signed-entries.md) have replaced the confirmation.
+
 This does not contain a hostile gateway. As a Paxos proposer it can overwrite any block, and an entry with a
 huge revision still masks later ones. Containing it would need per-volume capabilities and resolution on nodes.
 

@@ -5,7 +5,7 @@ under faults in three passes: on commits from 1f8e1d2 to a4ad4d0, on e4acc9b, an
 e4acc9b unless they name another commit. All builds used the `profiling` profile. `benchmarks/results/faults.jsonl` has each report, its commit and its seed.
 
 **No run lost an acknowledged write or returned wrong data.** The first pass found one breach of promise 4, which a4ad4d0 fixes.
-**Promise 3 is still broken in one schedule,** and e4acc9b broke promise 2. The simulator found both, and this audit missed them: see the findings.
+**Promise 3 was broken in one schedule,** and e4acc9b broke promise 2. The simulator found both, and this audit missed them: see the findings.
 
 ## Runs
 
@@ -69,7 +69,7 @@ gets `EIO` until that holder returns, as R9 requires.
 | --- | --- |
 | On a full cluster, an overwrite got `ENOSPC` if its blocks had been written before a snapshot that was since deleted. Gateway and node looked for the old copy in the head layer only. b706ca5 does the same. The harness missed it, because its mixed workload accepts every `ENOSPC` | Fixed by a4ad4d0 |
 | A read during the end of a flatten could return discarded data. [The simulator found it](flatten.md) in 3 of a million schedules; 90 flattens under faults did not | Fixed by 25fe311 |
-| After [a snapshot's deletion that no node has heard of](partitioned-members.md#still-open-a-deletion-that-no-node-has-heard-of), reads can get `EIO`. No partition of the audit cut all nodes off from the controllers while a gateway reached both | **Open; breaks promise 3** |
+| After [a snapshot's deletion that no node has heard of](signed-entries.md), reads can get `EIO`. No partition of the audit cut all nodes off from the controllers while a gateway reached both | Fixed by signed updates |
 | The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
 | A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Open |
 | A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Open; no wrong map is returned |

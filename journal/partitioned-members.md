@@ -45,8 +45,8 @@ that. They now also drop relayed packets.
 Half of the simulator's availability checks now drop all traffic between nodes, with the controllers and one node
 down. In 4,000 schedules 1,291 checks did so, and none failed. Each of the four cases has a directed test.
 
-Not covered: an entry that only the controllers know, while the gateway reaches them and neither member does.
-The relay carries no traffic to controllers.
+The relay carries no traffic to controllers, so it did not cover an entry that only they and the gateway know.
+[Signed updates](signed-entries.md) do, and have replaced the confirmation of the fourth case.
 
 ## A copy of a node's directory
 
@@ -60,17 +60,3 @@ without end.
 | The process calls the address in the cluster map first (chosen) | An answer under its own name with another boot identifier is proof, with no timer. It costs one call per registration or change of address |
 
 Two such processes that reach the controllers but not each other still displace each other until they do.
-
-## Still open: a deletion that no node has heard of
-
-The relay carries no messages of controllers. This schedule breaks promise 3 in the simulator, as the release's rule does too:
-
-1. Write a block and take a snapshot. Drop all messages between the nodes and the controllers or the administrator.
-2. Delete the snapshot. The command warns that no node confirmed it. Restart the gateway and write, which takes a new attach epoch.
-3. Read the block. The nodes ignore the gateway's entry, because it lacks a snapshot and nobody confirms that. They answer `NodeBehind` for 60 s.
-
-| Option (reasoning) | Objection |
-| --- | --- |
-| Relay to the controllers too | Fails again if they stop after the attachment |
-| The node stores the new epoch with its old snapshots | That entry has no revision of its own. A controller rebuild could prefer it, and restore a snapshot whose blocks other nodes have dropped |
-| The controllers sign each entry | Sound, and it would replace the confirmation. It changes the wire and both stored formats |

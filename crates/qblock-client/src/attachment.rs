@@ -219,7 +219,7 @@ impl VolumeState {
 
     /// Only an epoch above `previous_epoch` is certain to have no versions yet.
     fn install_attachment(&self, reply: AttachReply, previous_epoch: AttachEpoch) {
-        self.context.cluster.merge_state(reply.update);
+        self.context.cluster.merge_signed_state(reply.update);
         if let Ok(entry) = self.context.get_volume(self.volume_id)
             && reply.attach_epoch == Some(entry.attach_epoch)
             && entry.attach_epoch > previous_epoch
@@ -269,7 +269,8 @@ impl VolumeState {
 
     async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
         let cluster = &self.context.cluster;
-        cluster.merge_state(cluster.call_controller(&self.create_detach(attach_epoch)).await??);
+        cluster
+            .merge_signed_state(cluster.call_controller(&self.create_detach(attach_epoch)).await??);
         Ok(())
     }
 

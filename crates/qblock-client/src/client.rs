@@ -96,7 +96,7 @@ impl Client {
                 biased;
                 () = self.session.wait_until_leader_silent() => {}
                 result = self.cluster().call_controller(&request) => match result {
-                    Ok(Ok(update)) => drop(self.cluster().merge_state(update)),
+                    Ok(Ok(update)) => _ = self.cluster().merge_signed_state(update),
                     Ok(Err(ControlError::VolumeInUse { .. })) => {}
                     result => tracing::warn!(volume = volume.name, ?result, "cannot check the holder"),
                 },

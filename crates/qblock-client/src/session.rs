@@ -153,7 +153,7 @@ impl Session {
             match self.send_poll(&requests).await {
                 Ok(reply) => {
                     self.last_reply_time.set(Instant::now());
-                    self.context.cluster.merge_state(reply.update);
+                    self.context.cluster.merge_signed_state(reply.update);
                     self.check_recorded_volumes(&reply.open_volume_ids);
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
@@ -171,7 +171,7 @@ impl Session {
         let ClientContext { cluster, holder, .. } = &*self.context;
         let request = PollSession {
             holder: holder.clone(),
-            known_revision: cluster.state().revision(),
+            known_revision: cluster.get_poll_revision(),
             known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
         };
         Ok(cluster.poll_controller(&request, MAX_CONTROL_WAIT).await??)
@@ -235,7 +235,6 @@ pub(crate) async fn fetch_latest_state(cluster: &Cluster) -> bool {
     let reply = timeout(LEADER_LOOKUP_TIMEOUT, cluster.call_controller(&request)).await;
     let Ok(Ok(Ok(update))) = reply else { return false };
     // Controllers that have lost their disks reply with an empty state.
-    let is_known_state = update.revision >= request.known_revision;
-    cluster.merge_state(update);
+    let is_known_state = cluster.merge_signed_state(update) >= request.known_revision;
     is_known_state && cluster.state().group_count() > 0
 }

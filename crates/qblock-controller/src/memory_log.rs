@@ -8,7 +8,7 @@ use futures::future::LocalBoxFuture;
 use qblock_protocol::message::control::{ControllerInfo, ControllerList};
 use qblock_protocol::message::session::{LeaderReply, NotLeader, Witness};
 use qblock_protocol::{ClusterState, Member};
-use qblock_rpc::Listener;
+use qblock_rpc::{Listener, Network};
 use tokio::time::sleep;
 
 use crate::ServiceConfig;
@@ -57,13 +57,13 @@ impl MemoryLog {
     }
 
     /// Runs the controller at the listener's address until the future is dropped.
-    pub async fn serve(self, listener: Box<dyn Listener>) {
+    pub async fn serve(self, network: Rc<dyn Network>, listener: Box<dyn Listener>) {
         let address = listener.local_address();
         let index = self.0.addresses.iter().position(|candidate| candidate == address);
         let index = index.unwrap_or_else(|| panic!("address={address} is not a controller's"));
         let _running = RunningGuard::new(&self, index);
         let view = Rc::new(ControllerView { shared: self.0.clone(), index });
-        let service = Service::new(self.0.config.clone(), view);
+        let service = Service::new(self.0.config.clone(), view, network);
         self.0.services[index].replace(Rc::downgrade(&service));
         service.serve(listener).await;
     }

@@ -125,10 +125,11 @@ impl Voter {
 
     pub fn create_sender_behind(
         &self,
-        group_id: Option<GroupId>,
+        group_ids: impl IntoIterator<Item = GroupId>,
         volume_id: Option<VolumeId>,
     ) -> VoteError {
-        VoteError::SenderBehind(Box::new(self.cluster.state().select_entries(group_id, volume_id)))
+        let update = self.cluster.state().select_entries(group_ids, volume_id);
+        VoteError::SenderBehind(Box::new(self.cluster.sign_update(&update)))
     }
 
     /// Returns `value` as a vote once `sequence` and the epochs that were checked are durable.

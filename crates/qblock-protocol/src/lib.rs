@@ -31,8 +31,8 @@ pub use page_cache::PageCache;
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    ChangeOutcome, ClusterState, DeletedVolumes, FailureDomains, GroupEntry, Holder, Liveness,
-    Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
-    Revised, Revocations, Settings, Snapshot, StateUpdate, StateUpdateV1, VolumeEntry,
-    VolumeLimits, compute_device_bytes,
+    ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains, GroupEntry,
+    Holder, Liveness, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
+    ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
+    StateUpdateV1, VolumeEntry, VolumeLimits, compute_device_bytes,
 };

@@ -17,6 +17,7 @@ use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
+use crate::proofs::Proofs;
 use crate::relay::Relay;
 
 #[derive(Clone, Debug)]
@@ -38,7 +39,7 @@ pub struct ClusterConfig {
     pub min_hedge_delay: Duration,
     /// Shortest time for which a commit mark waits for a request to its node.
     pub commit_delay: Duration,
-    /// Whether this process carries packets between nodes after a failed quorum. Nodes do not.
+    /// Whether this process carries signed packets and entries to nodes. Nodes do not.
     pub is_relay: bool,
 }
 
@@ -72,6 +73,7 @@ pub struct Cluster {
     pub(crate) read_latency: Cell<Duration>,
     /// The running requests for a group's entry.
     pub(crate) group_refreshes: RefCell<BTreeSet<(GroupId, NodeId)>>,
+    pub(crate) proofs: RefCell<Proofs>,
     pub(crate) relay: RefCell<Relay>,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
@@ -89,6 +91,7 @@ impl Cluster {
             commits: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
+            proofs: RefCell::default(),
             relay: RefCell::default(),
             config,
             state: RefCell::default(),

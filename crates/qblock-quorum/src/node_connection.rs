@@ -7,7 +7,7 @@ use std::time::Duration;
 use qblock_protocol::message::session::{Hello, Witness};
 use qblock_protocol::{Method, NodeId};
 use qblock_rpc::{CallId, Connection, RpcError};
-use tokio::sync::Notify;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
 use crate::CallError;
@@ -28,6 +28,8 @@ struct Shared {
     handshake_ended: Notify,
     pending_call_count: Cell<usize>,
     lag_reporter: RefCell<LagReporter>,
+    /// Held during a `PushSignedState`.
+    push_lock: Mutex<()>,
 }
 
 /// Counts one pending call until it is dropped.
@@ -57,6 +59,7 @@ impl NodeConnection {
             handshake_ended: Notify::new(),
             pending_call_count: Cell::new(0),
             lag_reporter: RefCell::default(),
+            push_lock: Mutex::default(),
         }))
     }
 
@@ -75,6 +78,10 @@ impl NodeConnection {
 
     pub(crate) fn lag_reporter(&self) -> &RefCell<LagReporter> {
         &self.0.lag_reporter
+    }
+
+    pub(crate) fn push_lock(&self) -> &Mutex<()> {
+        &self.0.push_lock
     }
 
     /// The underlying connection, for notifications, closing and the queue size.

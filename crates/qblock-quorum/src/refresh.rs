@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::session::{FetchEntries, FetchState};
-use qblock_protocol::{GroupId, NodeMode, Role, StateUpdate};
+use qblock_protocol::message::session::FetchState;
+use qblock_protocol::{GroupId, NodeMode, Role, SignedUpdate};
 use qblock_rpc::{Connection, RpcError};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -54,7 +54,7 @@ impl Cluster {
         self.merge_replies(calls).await
     }
 
-    /// Fetches the group's entry from each member, in the background. Call it after an attempt has
+    /// Exchanges the group's entries with each member, in the background. Call it after an attempt has
     /// found no majority: it has dropped the replies that would show a newer epoch, and the outcome of
     /// a change has no revision until the controllers record it. The members may also be unable to reach
     /// each other, so this process becomes their relay.
@@ -65,10 +65,8 @@ impl Cluster {
             if self.group_refreshes.borrow_mut().insert((group_id, node_id)) {
                 let cluster = Rc::clone(self);
                 spawn_local(async move {
-                    let request =
-                        FetchEntries { group_ids: vec![group_id], volume_ids: Vec::new() };
-                    if let Ok(update) = cluster.call_node(node_id, &request).await {
-                        cluster.merge_state(update);
+                    if let Ok(connection) = cluster.connect_node(node_id) {
+                        cluster.exchange_entries(&connection, &[group_id], &[]).await.ok();
                     }
                     cluster.group_refreshes.borrow_mut().remove(&(group_id, node_id));
                 });
@@ -90,7 +88,7 @@ impl Cluster {
     /// Succeeds if at least one call does.
     async fn merge_replies<E: Into<CallError>>(
         &self,
-        mut calls: FuturesUnordered<impl Future<Output = Result<StateUpdate, E>>>,
+        mut calls: FuturesUnordered<impl Future<Output = Result<SignedUpdate, E>>>,
     ) -> Result<(), CallError> {
         if calls.is_empty() {
             return Err(RpcError::from_close_reason("no address is known").into());
@@ -100,7 +98,7 @@ impl Cluster {
         while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
             match reply {
                 Ok(update) => {
-                    self.merge_state(update);
+                    self.merge_signed_state(update);
                     deadline = Instant::now() + REPLY_GAP_TIMEOUT;
                     result = Ok(());
                 }

@@ -1,7 +1,7 @@
 //! Carries packets between nodes after a quorum has failed.
 //!
-//! A member can need another node before it votes: for a rollback check, an absence floor, the
-//! outcome of a change or the confirmation of an entry. A client that reaches both supplies the path.
+//! A member can need another node before it votes: for a rollback check, an absence floor or the
+//! outcome of a change. A client that reaches both supplies the path.
 
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};

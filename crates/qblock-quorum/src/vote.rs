@@ -95,8 +95,13 @@ impl Cluster {
             connection.call(&PushState { update }, call_timeout).await?;
             reply = connection.call(request, call_timeout).await?;
         }
+        // The node takes these entries only with a signature.
+        if let Err(VoteError::NodeBehind) = reply {
+            self.exchange_entries(connection, group_ids, volume_ids).await?;
+            reply = connection.call(request, call_timeout).await?;
+        }
         if let Err(VoteError::SenderBehind(update)) = &mut reply {
-            self.merge_state(std::mem::take(update));
+            self.merge_signed_state(std::mem::take(update));
         }
         reply.map_err(CallError::Refused)
     }

@@ -71,6 +71,15 @@ impl Network for Endpoint {
         bindings.insert(address.clone(), Binding { identity: self.identity.clone(), accept_queue });
         Ok(Box::new(MemoryListener { address, links }))
     }
+
+    fn sign_message(&self, message: &[u8]) -> Option<Vec<u8>> {
+        postcard::to_stdvec(&(self.identity.role, &self.identity.name, message)).ok()
+    }
+
+    fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
+        let (role, name, signed_message): (_, _, &[u8]) = postcard::from_bytes(signature).ok()?;
+        (signed_message == message).then_some(PeerIdentity { role, name, certificate_serial: 0 })
+    }
 }
 
 struct MemoryListener {

@@ -237,6 +237,14 @@ impl Network for RelayNetwork {
     fn listen(&self, address: &str) -> Result<Box<dyn Listener>, RpcError> {
         Ok(self.extend_listener(self.0.network.listen(address)?))
     }
+
+    fn sign_message(&self, message: &[u8]) -> Option<Vec<u8>> {
+        self.0.network.sign_message(message)
+    }
+
+    fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {
+        self.0.network.verify_signature(message, signature)
+    }
 }
 
 struct RelayListener {

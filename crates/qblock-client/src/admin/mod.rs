@@ -173,7 +173,7 @@ impl Admin {
 
     async fn fetch_leader_state(&self) -> Result<(), AdminError> {
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
-        self.cluster.merge_state(self.query_leader(&request).await?);
+        self.cluster.merge_signed_state(self.query_leader(&request).await?);
         // Controllers that have lost their disks cannot be told from those of a new cluster.
         if self.cluster.state().group_count() == 0 {
             let reason = "the controllers have no cluster map; `qblock status` shows why".into();

@@ -118,7 +118,8 @@ impl Admin {
             FetchState { known_revision: Revision::new(group.revision.get().saturating_sub(1)) };
         for member in group.members.into_iter().chain([change.joining]) {
             if !self.cluster.state().is_member_lost(member) {
-                self.cluster.merge_state(self.cluster.call_node(member.node_id, &request).await?);
+                self.cluster
+                    .merge_signed_state(self.cluster.call_node(member.node_id, &request).await?);
             }
         }
         let state = self.cluster.state();

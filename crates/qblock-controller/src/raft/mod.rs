@@ -136,7 +136,7 @@ async fn run_until_rollback(
         read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
         ..ServiceConfig::new(config.expected_node_count, config.group_count)
     };
-    let service = Service::new(service_config, log);
+    let service = Service::new(service_config, log, network.clone());
     let wait = raft.wait(None);
     select! {
         biased;

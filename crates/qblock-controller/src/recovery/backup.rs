@@ -21,7 +21,7 @@ impl Backup {
         cluster_id: ClusterId,
     ) -> Result<Self, RecoveryError> {
         let request = FetchLatestState { known_revision: Revision::ZERO };
-        Ok(Self { cluster_id, state: cluster.call_controller(&request).await??.into() })
+        Ok(Self { cluster_id, state: cluster.call_controller(&request).await??.decode().into() })
     }
 
     /// Fails unless `bytes` is an intact backup of the cluster `expected`.

@@ -102,6 +102,7 @@ async fn read_node(
     let connection = Connection::connect(network, address, Role::Node);
     let member = call_node(&connection, &Hello { witness: None }).await?.witness?.member;
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
+    let copy = copy.decode();
     (!copy.groups.is_empty()).then_some((member, connection, copy))
 }
 

@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{
     Attach, AttachReply, ControlError, Detach, FenceSilentHolder, HolderAction, MAX_CONTROL_WAIT,
     RenewAttachment,
 };
-use qblock_protocol::{AttachEpoch, Holder, Role, StateUpdate, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -46,7 +46,7 @@ impl Leader {
         &self,
         connection: &ServerConnection,
         request: Detach,
-    ) -> HandlerResult<StateUpdate> {
+    ) -> HandlerResult<SignedUpdate> {
         self.authenticate_holder(connection, &request.holder)?;
         let volume_id = request.volume_id;
         self.commit(Command::Detach(request)).await?;
@@ -70,7 +70,7 @@ impl Leader {
         &self,
         _: &ServerConnection,
         FenceSilentHolder { volume_id, attach_epoch }: FenceSilentHolder,
-    ) -> HandlerResult<StateUpdate> {
+    ) -> HandlerResult<SignedUpdate> {
         let wait = HolderWait {
             volume_id,
             attach_epoch,
@@ -95,8 +95,8 @@ impl Leader {
         Ok(())
     }
 
-    pub fn select_volume(&self, volume_id: VolumeId) -> StateUpdate {
-        self.borrow_machine().cluster().select_entries([], [volume_id])
+    pub fn select_volume(&self, volume_id: VolumeId) -> SignedUpdate {
+        self.replica.sign_update(&self.borrow_machine().cluster().select_entries([], [volume_id]))
     }
 
     fn plan_hand_over(

@@ -25,10 +25,10 @@ use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
 };
 use qblock_protocol::message::session::{
-    FetchEntries, FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
+    FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
 };
 use qblock_protocol::{Member, Method};
-use qblock_rpc::{Listener, Router, ServerConnection};
+use qblock_rpc::{Listener, Network, Router, ServerConnection};
 use tokio::time::{sleep, timeout};
 
 #[cfg(feature = "raft")]
@@ -67,8 +67,13 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(config: ServiceConfig, log: Rc<dyn ReplicatedLog>) -> Rc<Self> {
-        Rc::new(Self { replica: Rc::new(Replica::new(config, log)), leader: RefCell::default() })
+    pub fn new(
+        config: ServiceConfig,
+        log: Rc<dyn ReplicatedLog>,
+        network: Rc<dyn Network>,
+    ) -> Rc<Self> {
+        let replica = Rc::new(Replica::new(config, log, network));
+        Rc::new(Self { replica, leader: RefCell::default() })
     }
 
     pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
@@ -92,13 +97,7 @@ impl Service {
         });
         let Routes { router, .. } = Routes { service: &self, router }
             .add_replica_route(async |replica, request: FetchState| {
-                replica.create_update(request.known_revision).await
-            })
-            .add_replica_route(async |replica, request: FetchEntries| {
-                let machine = replica.borrow_machine();
-                let select_entries =
-                    |()| machine.cluster().select_entries(request.group_ids, request.volume_ids);
-                machine.check_not_lost().map(select_entries).unwrap_or_default()
+                replica.create_signed_update(request.known_revision).await
             })
             .add_replica_route(async |replica, request: FetchWitnesses| {
                 replica.list_witnesses(request.member)

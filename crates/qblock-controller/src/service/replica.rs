@@ -5,7 +5,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, Revision, StateUpdate};
+use qblock_protocol::{Member, Revision, SignedUpdate, StateUpdate};
+use qblock_rpc::Network;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -18,6 +19,7 @@ use crate::witness::WitnessTable;
 pub(super) struct Replica {
     pub config: ServiceConfig,
     pub log: Rc<dyn ReplicatedLog>,
+    network: Rc<dyn Network>,
     start_time: Instant,
     /// Witnesses that this controller has received itself. The leader commits them.
     pub witnesses: RefCell<WitnessTable>,
@@ -28,10 +30,15 @@ pub(super) struct Replica {
 }
 
 impl Replica {
-    pub fn new(config: ServiceConfig, log: Rc<dyn ReplicatedLog>) -> Self {
+    pub fn new(
+        config: ServiceConfig,
+        log: Rc<dyn ReplicatedLog>,
+        network: Rc<dyn Network>,
+    ) -> Self {
         Self {
             config,
             log,
+            network,
             start_time: Instant::now(),
             witnesses: RefCell::default(),
             tick_requested: Notify::new(),
@@ -61,6 +68,14 @@ impl Replica {
         }
         self.throttle_full_scans().await;
         self.borrow_machine().cluster().create_update(known_revision)
+    }
+
+    pub async fn create_signed_update(&self, known_revision: Revision) -> SignedUpdate {
+        self.sign_update(&self.create_update(known_revision).await)
+    }
+
+    pub fn sign_update(&self, update: &StateUpdate) -> SignedUpdate {
+        SignedUpdate::new(update, |message| self.network.sign_message(message))
     }
 
     /// Returns the whole state, encoded once per revision: after the placement every node needs it.

@@ -144,7 +144,7 @@ impl Leader {
             () = wait_for_request => {}
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
-        let update = self.replica.create_update(known_revision).await;
+        let update = self.replica.create_signed_update(known_revision).await;
         let open_volume_ids = self.borrow_machine().open_volumes().list_volume_ids(&holder);
         Ok(PollReply { update, requests: self.list_requests(&holder), open_volume_ids })
     }

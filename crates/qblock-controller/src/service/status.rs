@@ -1,7 +1,7 @@
 //! Handlers that read the latest state.
 
 use qblock_protocol::message::control::{ClusterStatus, FetchLatestState, GetStatus, NodeStatus};
-use qblock_protocol::{NodeMode, StateUpdate};
+use qblock_protocol::{NodeMode, SignedUpdate};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
@@ -12,10 +12,10 @@ impl Leader {
         &self,
         _: &ServerConnection,
         request: FetchLatestState,
-    ) -> HandlerResult<StateUpdate> {
+    ) -> HandlerResult<SignedUpdate> {
         self.wait_for_revision_check().await?;
         self.confirm_state().await?;
-        Ok(self.replica.create_update(request.known_revision).await)
+        Ok(self.replica.create_signed_update(request.known_revision).await)
     }
 
     pub async fn handle_get_status(

@@ -208,7 +208,7 @@ async fn reaches_same_state_by_update_from_every_earlier_revision() {
 
         for mut state in earlier_states {
             let request = FetchLatestState { known_revision: state.revision() };
-            state.merge(cluster.0.call_leader(&request).await.unwrap());
+            state.merge(cluster.0.call_leader(&request).await.unwrap().decode());
             assert_eq!(state, *cluster.log.borrow_state(), "request={request:?}");
         }
     })

@@ -104,7 +104,7 @@ impl TestNode {
         let router = Router::new(move |_| cluster.clone())
             .route::<Hello>(async move |_, _| HelloReply { witness, boot_id: 0 })
             .route::<FetchState>(async |cluster, request| {
-                cluster.state().create_update(request.known_revision)
+                cluster.sign_update(&cluster.state().create_update(request.known_revision))
             })
             .route::<PushState>(async |cluster, request| _ = cluster.merge_state(request.update));
         self.tasks
@@ -176,6 +176,7 @@ impl TestAdmin {
             .call_leader(&FetchLatestState { known_revision: Revision::ZERO })
             .await
             .unwrap()
+            .decode()
             .into()
     }
 
@@ -211,7 +212,7 @@ impl TestSession {
             let reply = self.peer.call_leader(&request).await?;
             match reply.attach_epoch {
                 Some(attach_epoch) => return Ok(attach_epoch),
-                None => expected_epoch = reply.update.volumes[0].attach_epoch,
+                None => expected_epoch = reply.update.decode().volumes[0].attach_epoch,
             }
         }
     }
@@ -328,8 +329,9 @@ fn start_controllers(
     let log = MemoryLog::new(ServiceConfig::new(node_count, group_count), CONTROLLER_NAMES);
     let mut tasks = JoinSet::new();
     for name in CONTROLLER_NAMES {
-        let listener = network.create_endpoint(Role::Controller, name).listen(name).unwrap();
-        tasks.spawn_local(log.clone().serve(listener));
+        let endpoint = network.create_endpoint(Role::Controller, name);
+        let listener = endpoint.listen(name).unwrap();
+        tasks.spawn_local(log.clone().serve(endpoint, listener));
     }
     (log, tasks)
 }

@@ -96,7 +96,7 @@ impl RaftCluster {
         wait_until(&format!("{name} has {expected_count} volumes"), async || {
             let update =
                 self.call_controller(name, &FetchState { known_revision: Revision::ZERO }).await;
-            update.is_some_and(|update| update.volumes.len() == expected_count)
+            update.is_some_and(|update| update.decode().volumes.len() == expected_count)
         })
         .await;
     }

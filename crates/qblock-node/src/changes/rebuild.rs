@@ -54,7 +54,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
             continue;
         }
         let known_revision = replica.cluster.state().revision();
-        replica.cluster.merge_state(
+        replica.cluster.merge_signed_state(
             replica.cluster.call_node(source_id, &FetchState { known_revision }).await?,
         );
         let mut cursor = Some(CopyCursor { group_id, after: None });

@@ -35,6 +35,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(async |session: Rc<Session>, request| {
             state::handle_push_state(&session.acceptor, session.connection.peer(), request).await
         })
+        .route(bind_handler(replica, state::handle_push_signed_state))
         .route(bind_handler(replica, read::handle_read))
         .route(bind_handler(replica, read::handle_list_stripes))
         .route(accept::handle_prepare)

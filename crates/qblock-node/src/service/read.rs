@@ -135,9 +135,7 @@ pub(super) async fn handle_list_stripes(
             Err(VoteError::SenderBehind(_)) => {
                 let refused = headers.filter(|&header| !replica.voter.is_voting_in(header));
                 let group_ids = refused.map(|header| header.group_id);
-                Err(VoteError::SenderBehind(
-                    replica.cluster.state().select_entries(group_ids, []).into(),
-                ))
+                Err(replica.voter.create_sender_behind(group_ids, None))
             }
             result => result.map(|()| volume),
         }

@@ -1,28 +1,28 @@
 //! Exchange of cluster state with other processes, and how far each role's entries are trusted.
 
-use std::pin::pin;
-use std::time::Duration;
-
-use futures::{Stream, StreamExt, stream};
-use qblock_protocol::message::session::{FetchEntries, FetchState, PushState};
-use qblock_protocol::{ClusterState, GroupEntry, Member, Revision, Role, StateUpdate, VolumeEntry};
-use qblock_rpc::{Connection, PeerIdentity};
-use tokio::time::timeout;
+use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState, PushState};
+use qblock_protocol::{
+    ClusterState, GroupEntry, Member, Revision, Role, SignedUpdate, StateUpdate, VolumeEntry,
+};
+use qblock_rpc::PeerIdentity;
+use tokio::task::yield_now;
 
 use crate::replica::Replica;
 
-/// Time without a controller's confirmation after which the other nodes are asked.
-const CONTROLLER_TIMEOUT: Duration = Duration::from_millis(20);
-const CONCURRENT_CALL_COUNT: usize = 8;
-
-pub(super) async fn handle_fetch_state(replica: &Replica, request: FetchState) -> StateUpdate {
-    replica.cluster.state().create_update(request.known_revision)
+pub(super) async fn handle_fetch_state(replica: &Replica, request: FetchState) -> SignedUpdate {
+    replica.cluster.sign_update(&replica.cluster.state().create_update(request.known_revision))
 }
 
-pub(super) async fn handle_fetch_entries(replica: &Replica, request: FetchEntries) -> StateUpdate {
-    let update = replica.cluster.state().select_entries(request.group_ids, request.volume_ids);
+pub(super) async fn handle_fetch_entries(replica: &Replica, request: FetchEntries) -> SignedUpdate {
+    let update = {
+        let state = replica.cluster.state();
+        let mut update = state.select_entries(request.group_ids, request.volume_ids);
+        let nodes = request.node_ids.into_iter().filter_map(|node_id| state.get_node(node_id));
+        update.nodes.extend(nodes.cloned());
+        update
+    };
     replica.log.wait_until_metadata_durable().await;
-    update
+    replica.cluster.sign_update(&update)
 }
 
 pub(super) async fn handle_push_state(
@@ -30,7 +30,33 @@ pub(super) async fn handle_push_state(
     peer: &PeerIdentity,
     PushState { mut update }: PushState,
 ) {
-    let role = peer.role;
+    if peer.role == Role::Gateway {
+        if !is_safe_update(&replica.cluster.state(), &update) {
+            return tracing::debug!(peer = ?peer.name, "ignored unsigned entries");
+        }
+        update.nodes.clear();
+    }
+    merge_pushed_update(replica, peer.role, update);
+    replica.log.wait_until_metadata_durable().await;
+}
+
+pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSignedState) {
+    // A node without a map can have registered with empty controllers, under another node's identifier.
+    if replica.cluster.state().group_count() == 0 {
+        return;
+    }
+    for signed in &request.updates {
+        match replica.cluster.verify_update(signed) {
+            // The signer's role gives no more rights, because the signer did not send it here.
+            Some(update) => merge_pushed_update(replica, Role::Node, update),
+            None => tracing::debug!("ignored entries with an invalid signature"),
+        }
+        yield_now().await;
+    }
+    replica.log.wait_until_metadata_durable().await;
+}
+
+fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     // A node without a map takes the first complete one, which must have this cluster's size.
     update.group_count = replica.config.store.group_count;
     // No request depends on a deletion, setting or revocation, so only their authors may push them.
@@ -38,20 +64,7 @@ pub(super) async fn handle_push_state(
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
         (update.pools, update.revision) = (None, Revision::ZERO);
     }
-    if role == Role::Gateway {
-        if replica.cluster.state().group_count() > 0
-            && !is_safe_update(&replica.cluster.state(), &update)
-        {
-            let confirmation = Box::pin(fetch_confirmation(replica, &update));
-            timeout(replica.cluster.config().call_timeout / 2, confirmation).await.ok();
-        }
-        if !is_safe_update(&replica.cluster.state(), &update) {
-            return tracing::debug!(peer = ?peer.name, "ignored unconfirmed entries");
-        }
-        update.nodes.clear();
-    }
     replica.cluster.merge_state(update);
-    replica.log.wait_until_metadata_durable().await;
 }
 
 /// Returns whether every required copy stays required if `state` merges the groups and volumes.
@@ -82,48 +95,4 @@ fn is_safe_volume(known: &VolumeEntry, pushed: &VolumeEntry) -> bool {
         || (pushed.snapshots.starts_with(&known.snapshots)
             && pushed.head_layer_id >= known.head_layer_id
             && (&pushed.branches, pushed.parent) == (&known.branches, known.parent))
-}
-
-/// Fetches the entries of `update` from the controllers, the nodes that it names, and then all
-/// nodes, until merging it has become safe. With the controllers down, any one node can be the only
-/// source of an entry.
-async fn fetch_confirmation(replica: &Replica, update: &StateUpdate) {
-    let controllers = stream::iter(replica.cluster.connect_controllers());
-    let mut from_controllers = pin!(fetch_entries(replica, update, controllers));
-    let first_result = timeout(CONTROLLER_TIMEOUT, &mut from_controllers).await;
-    if first_result == Ok(true) {
-        return;
-    }
-    let addresses: Vec<_> = (update.nodes.iter().chain(replica.cluster.state().iter_nodes()))
-        .map(|entry| entry.address.clone())
-        .collect();
-    let nodes =
-        stream::iter(addresses).map(|address| replica.cluster.connect_node_address(&address));
-    tokio::select! {
-        biased;
-        true = from_controllers, if first_result.is_err() => {}
-        true = fetch_entries(replica, update, nodes) => {}
-        else => {}
-    }
-}
-
-/// Returns whether the replies have made `update` safe.
-async fn fetch_entries(
-    replica: &Replica,
-    update: &StateUpdate,
-    sources: impl Stream<Item = Connection>,
-) -> bool {
-    let request = FetchEntries {
-        group_ids: update.groups.iter().map(|&(group_id, _)| group_id).collect(),
-        volume_ids: update.volumes.iter().map(|volume| volume.volume_id).collect(),
-    };
-    let calls = sources.map(|source| source.call(&request));
-    let mut replies = pin!(calls.buffer_unordered(CONCURRENT_CALL_COUNT));
-    while let Some(reply) = replies.next().await {
-        replica.cluster.merge_state(reply.unwrap_or_default());
-        if is_safe_update(&replica.cluster.state(), update) {
-            return true;
-        }
-    }
-    false
 }

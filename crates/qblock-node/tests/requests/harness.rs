@@ -18,8 +18,8 @@ use qblock_protocol::message::pending_limit::{LimitSuspension, SuspendPendingLim
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::{
     AttachEpoch, Ballot, BlockIndex, BlockKey, BlockState, ClusterId, Content, GroupId, LayerId,
-    PAGE_BYTES, PageMask, Pages, Record, RecordKind, Role, StateUpdate, Version, VolumeEntry,
-    VolumeId,
+    PAGE_BYTES, PageMask, Pages, Record, RecordKind, Role, SignedUpdate, StateUpdate, Version,
+    VolumeEntry, VolumeId,
 };
 use qblock_quorum::ClusterConfig;
 use qblock_rpc::{Connection, MemoryNetwork};
@@ -83,9 +83,10 @@ fn create_config(name: &str, slot_count: u32) -> NodeConfig {
 impl TestCluster {
     async fn start(slot_count: u32) -> Self {
         let network = MemoryNetwork::default();
-        let listener = network.create_endpoint(Role::Controller, "controller").listen("controller");
+        let endpoint = network.create_endpoint(Role::Controller, "controller");
+        let listener = endpoint.listen("controller").unwrap();
         spawn_local(
-            MemoryLog::new(ServiceConfig::new(3, 1), ["controller"]).serve(listener.unwrap()),
+            MemoryLog::new(ServiceConfig::new(3, 1), ["controller"]).serve(endpoint, listener),
         );
         let (mut nodes, mut disks, mut servers) = (Vec::new(), Vec::new(), Vec::new());
         for index in ALL_NODES {
@@ -119,6 +120,11 @@ impl TestCluster {
     /// The connection that the other methods use.
     pub fn connection(&self, index: usize) -> &Connection {
         &self.connections[index]
+    }
+
+    pub fn sign_update(&self, role: Role, name: &str, update: &StateUpdate) -> SignedUpdate {
+        let endpoint = self.network.create_endpoint(role, name);
+        SignedUpdate::new(update, |message| endpoint.sign_message(message))
     }
 
     pub fn open_connection(&self, index: usize) -> Connection {

@@ -1,10 +1,11 @@
-//! Which entries a node takes from a gateway without confirmation.
+//! Which entries a node takes from a gateway with and without a signature.
 
 use std::sync::Arc;
 
-use qblock_protocol::message::session::PushState;
+use qblock_protocol::message::session::{PushSignedState, PushState};
 use qblock_protocol::{
-    ClusterState, GroupId, LayerId, NodeId, NodeMode, Revision, Snapshot, StateUpdate,
+    ClusterState, GroupId, LayerId, NodeId, NodeMode, Revised, Revision, Revocations, Role,
+    SignedUpdate, Snapshot, StateUpdate,
 };
 
 use crate::harness::{TestCluster, VOLUME_ID, run_test};
@@ -21,7 +22,7 @@ async fn push_change(cluster: &TestCluster, change: fn(&mut StateUpdate)) -> Clu
 }
 
 #[test]
-fn ignores_unconfirmed_entries_that_would_permit_drops() {
+fn ignores_unsigned_entries_that_would_permit_drops() {
     run_test(32, async |cluster| {
         let (name, layer_id) = ("sealed".into(), LayerId::ZERO);
         let snapshot = Snapshot { name, layer_id, size_bytes: 1, created_unix_seconds: 0 };
@@ -44,6 +45,71 @@ fn ignores_unconfirmed_entries_that_would_permit_drops() {
             assert_eq!(push_change(cluster, change).await, expected);
         }
     });
+}
+
+/// Returns the volume's entry with a revert to layer 0, and the removal of a node.
+fn create_destructive_update(cluster: &TestCluster) -> StateUpdate {
+    let mut update = cluster.node(0).cluster().state().select_entries([GroupId::ZERO], [VOLUME_ID]);
+    let volume = Arc::make_mut(&mut update.volumes[0]);
+    (volume.revision, volume.head_layer_id) = (Revision::MAX, LayerId::new(2));
+    volume.branches = [(LayerId::new(2), LayerId::ZERO)].into();
+    update.nodes.retain(|node| node.name == "node-2");
+    (update.nodes[0].revision, update.nodes[0].mode) = (Revision::MAX, NodeMode::Removed);
+    update
+}
+
+/// Returns whether the first node's state has changed.
+async fn push_signed_update(cluster: &TestCluster, update: SignedUpdate) -> bool {
+    let previous = cluster.node(0).cluster().state().clone();
+    cluster.connection(0).call(&PushSignedState { updates: vec![update] }).await.unwrap();
+    *cluster.node(0).cluster().state() != previous
+}
+
+#[test]
+fn takes_signed_entries_but_no_volume_deletion_from_gateway() {
+    run_test(32, async |cluster| {
+        let mut update = create_destructive_update(cluster);
+        update.deleted_volumes.get_or_insert_default().value.insert(VOLUME_ID);
+
+        push_signed_update(cluster, cluster.sign_update(Role::Node, "node-1", &update)).await;
+
+        let state = cluster.node(0).cluster().state();
+        assert_eq!(state.get_volume(VOLUME_ID), update.volumes.first());
+        assert_eq!(state.find_node("node-2"), update.nodes.first());
+    });
+}
+
+#[test]
+fn ignores_entries_without_valid_signature_of_controller_or_node() {
+    run_test(32, async |cluster| {
+        let update = create_destructive_update(cluster);
+        let own_state = cluster.node(0).cluster().state().create_update(Revision::ZERO);
+        let signature = cluster.sign_update(Role::Controller, "controller", &own_state).signature;
+        let signed_by_gateway = cluster.sign_update(Role::Gateway, "client", &update);
+
+        let altered = SignedUpdate { signature, ..signed_by_gateway.clone() };
+        assert!(!push_signed_update(cluster, altered).await);
+        assert!(!push_signed_update(cluster, signed_by_gateway).await);
+    });
+}
+
+/// Returns whether the node takes entries of a controller that was revoked at `revision`.
+async fn push_after_revocation(cluster: &TestCluster, revision: Revision) -> bool {
+    let mut value = Revocations::default();
+    value.insert(Role::Controller, "removed");
+    let revocations = Some(Revised { revision, value });
+    cluster.node(0).cluster().merge_state(StateUpdate { revocations, ..Default::default() });
+    let update = create_destructive_update(cluster);
+    push_signed_update(cluster, cluster.sign_update(Role::Controller, "removed", &update)).await
+}
+
+#[test]
+fn ignores_revoked_signer_once_state_is_complete_up_to_revocation() {
+    run_test(32, async |cluster| {
+        let revision = cluster.node(0).cluster().state().revision();
+        assert!(!push_after_revocation(cluster, revision).await);
+    });
+    run_test(32, async |cluster| assert!(push_after_revocation(cluster, Revision::MAX).await));
 }
 
 #[test]

@@ -69,7 +69,7 @@ fn refuses_other_attach_epoch_and_names_the_side_that_is_behind() {
         let new_reply = cluster.connection(1).call(&create_accept()).await.unwrap();
 
         let Err(VoteError::SenderBehind(update)) = old_reply else { panic!("{old_reply:?}") };
-        assert_eq!(update.volumes[0].attach_epoch, AttachEpoch::new(2));
+        assert_eq!(update.decode().volumes[0].attach_epoch, AttachEpoch::new(2));
         assert!(matches!(new_reply, Err(VoteError::NodeBehind)), "{new_reply:?}");
     });
 }

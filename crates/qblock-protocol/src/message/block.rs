@@ -11,7 +11,7 @@ use super::pending_limit::LimitSuspension;
 use super::session::{LogPosition, Witness};
 use crate::{
     AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
-    GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, StateUpdate, StripeIndex, Version,
+    GroupId, LayerId, Method, NodeId, PageMask, Pages, Record, SignedUpdate, StripeIndex, Version,
     VolumeId, define_methods,
 };
 
@@ -85,7 +85,7 @@ pub type VoteResult<T> = Result<Vote<T>, VoteError>;
 pub enum VoteError {
     /// Carries the node's entries for the group and the volume.
     #[error("the request's epoch, layer or volume is outdated")]
-    SenderBehind(Box<StateUpdate>),
+    SenderBehind(Box<SignedUpdate>),
     /// The sender pushes its entries with `PushState` and repeats the request.
     #[error("the node has not yet seen the request's epoch")]
     NodeBehind,

@@ -2,14 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Member, Revision, StateUpdate, VolumeId, define_methods};
+use crate::{
+    GroupId, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId, define_methods,
+};
 
 define_methods! {
     1: Hello => HelloReply, [Admin, Controller, Node, Gateway, Monitor];
-    2: FetchState => StateUpdate, [Admin, Controller, Node, Gateway, Monitor];
+    2: FetchState => SignedUpdate, [Admin, Controller, Node, Gateway, Monitor];
     3: PushState => (), [Admin, Controller, Node, Gateway];
     4: ReportWitnesses => (), [Admin, Node, Gateway];
-    5: FetchEntries => StateUpdate, [Admin, Node, Gateway];
+    5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
+    6: PushSignedState => (), [Admin, Gateway];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -51,19 +54,27 @@ pub struct FetchState {
     pub known_revision: Revision,
 }
 
-/// Asks a node or any controller for the result of `ClusterState::select_entries`.
+/// Asks a node for the result of `ClusterState::select_entries`, and the entries of `node_ids`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchEntries {
+    pub node_ids: Vec<NodeId>,
     pub group_ids: Vec<GroupId>,
     pub volume_ids: Vec<VolumeId>,
 }
 
 /// Gives a node entries that it may lack. They are durable when it replies.
 ///
-/// A gateway's entries that would permit a drop count only once a controller or node confirms them.
+/// The node ignores a gateway's update that would permit a drop, which needs [`PushSignedState`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushState {
     pub update: StateUpdate,
+}
+
+/// Gives a node the node, group and volume entries of updates that a controller or node has signed.
+/// They are durable when it replies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PushSignedState {
+    pub updates: Vec<SignedUpdate>,
 }
 
 /// Tells a controller the last positions seen on connections that have ended.

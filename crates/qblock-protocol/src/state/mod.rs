@@ -4,6 +4,7 @@
 //! Any process can therefore pass any entries to any other, in any order.
 
 mod deleted;
+mod entry;
 mod failure_domain;
 mod group;
 mod layers;
@@ -11,6 +12,7 @@ mod node;
 mod pool;
 mod revocations;
 mod settings;
+mod signed;
 mod update;
 mod version_1;
 mod volume;
@@ -22,6 +24,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use self::deleted::DeletedVolumes;
+pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;
 pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
@@ -30,6 +33,7 @@ pub use self::node::{Liveness, NodeEntry, NodeMode};
 pub use self::pool::{Pool, Pools};
 pub use self::revocations::Revocations;
 pub use self::settings::Settings;
+pub use self::signed::SignedUpdate;
 pub use self::update::{Revised, StateUpdate};
 pub use self::version_1::StateUpdateV1;
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
@@ -73,6 +77,10 @@ impl ClusterState {
 
     pub fn revocations(&self) -> &Revocations {
         &self.revocations.value
+    }
+
+    pub fn revocations_revision(&self) -> Revision {
+        self.revocations.revision
     }
 
     pub fn pools(&self) -> &Pools {

@@ -22,6 +22,7 @@ pub(super) struct Host {
     pub(super) name: Rc<str>,
     pub(super) role: Role,
     pub(super) rack: String,
+    pub(super) address: RefCell<String>,
     pub(super) slot_count: u32,
     pub(super) disk: MemoryDisk,
     pub(super) damage: Cell<DiskDamage>,
@@ -129,6 +130,7 @@ impl Cluster {
             name: name.as_str().into(),
             role,
             rack: format!("rack-{}", index % self.options.rack_count),
+            address: RefCell::new(format_address(&name)),
             slot_count,
             disk: MemoryDisk::new(self.generate_seed()),
             damage: Cell::default(),
@@ -159,19 +161,29 @@ impl Cluster {
         host.pause_time.set(None);
         let endpoint = Endpoint::new(&self.network, host.role, name);
         let network: Rc<dyn Network> = Rc::new(endpoint.clone());
-        let listen = || network.listen(&format_address(name)).expect("a simulated address is free");
+        let listen =
+            || network.listen(&host.address.borrow()).expect("a simulated address is free");
         let process = Process::start(host.name.clone(), {
             let (cluster, host) = (cluster.clone(), host.clone());
             move || cluster.check_node_step(&host)
         });
         match host.role {
-            Role::Controller => process.spawn(self.controller_log.clone().serve(listen())),
+            Role::Controller => {
+                process.spawn(self.controller_log.clone().serve(network.clone(), listen()))
+            }
             Role::Node => process.spawn(cluster.run_node(host.clone(), listen(), network)),
             Role::Gateway | Role::Admin | Role::Monitor | Role::Token => {
                 process.spawn(cluster.run_gateway(host.clone(), network))
             }
         };
         host.process.replace(Some((process, endpoint)));
+    }
+
+    /// Restarts the node on another address.
+    pub fn change_node_address(self: &Rc<Self>, name: &str) {
+        self.kill_process(name);
+        self.get_host(name).address.borrow_mut().push('0');
+        self.start_process(name);
     }
 
     /// Ends the process like `SIGKILL`: its connections close at once, and its disk keeps its cache.

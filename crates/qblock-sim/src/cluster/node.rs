@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::Cluster;
 use super::disk_faults::DiskDamage;
-use super::host::{Host, format_address};
+use super::host::Host;
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -94,7 +94,7 @@ impl Cluster {
         let max_borrowed_slots = [0, 12, 48][self.options.seed as usize % 3];
         let store = StoreConfig { max_borrowed_slots, ..self.create_store_config(host.slot_count) };
         let description = NodeDescription {
-            address: format_address(&host.name),
+            address: host.address.borrow().clone(),
             host: host.name.to_string(),
             rack: host.rack.clone(),
             quota_bytes: store.quota_bytes,

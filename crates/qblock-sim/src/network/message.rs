@@ -77,7 +77,7 @@ impl fmt::Display for Message {
             )*)*};
         }
         write_body! {
-            session: Hello, FetchState, FetchEntries, PushState, ReportWitnesses;
+            session: Hello, FetchState, FetchEntries, PushState, PushSignedState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
                 ListStripes, ReadCopy, CacheCopy, ReadThrough;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,

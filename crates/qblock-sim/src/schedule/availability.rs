@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use qblock_protocol::message::block::Commit;
-use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_protocol::message::control::{MAX_CONTROL_WAIT, NodeCommand, VolumeCommand};
 use qblock_protocol::{NodeMode, PAGES_PER_BLOCK, VolumeEntry};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -57,7 +57,8 @@ impl Driver {
     }
 
     /// With all controllers and `absent_name` down, a new gateway reads every volume and snapshot.
-    /// In half of the checks no node can reach another.
+    /// In half of the checks no node can reach another. In a third, only that gateway knows the
+    /// latest entries.
     async fn read_without_node(&self, absent_name: &str) {
         let (cluster, node_names) = (&self.cluster, self.cluster.list_node_names());
         tracing::info!(absent_name, "checking availability");
@@ -75,7 +76,10 @@ impl Driver {
                 is_node(&message.sender) && is_node(&message.receiver)
             });
         }
-        let gateway = cluster.add_gateway();
+        let gateway = match self.draw_bool(1.0 / 3.0) {
+            true => self.add_gateway_ahead_of_nodes().await,
+            false => cluster.add_gateway(),
+        };
         for volume in self
             .list_volumes()
             .iter()
@@ -95,6 +99,36 @@ impl Driver {
             });
             self.read_snapshots_and_status(&gateway, &volume).await;
         }
+    }
+
+    /// Runs the controllers out of the nodes' reach while the catalog changes and a new gateway
+    /// fetches it. In half of the checks they stop afterwards. Returns that gateway.
+    async fn add_gateway_ahead_of_nodes(&self) -> String {
+        let (cluster, controller_names) = (&self.cluster, self.cluster.list_controller_names());
+        cluster.increment_counter("checks.availability_with_uninformed_nodes");
+        let node_names = cluster.list_node_names();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            node_names.iter().any(|name| message.is_to(name))
+                && (message.sender.starts_with("controller") || message.sender.starts_with("admin"))
+        });
+        controller_names.iter().for_each(|name| cluster.restore_process(name));
+        for volume in self.list_volumes() {
+            let snapshot_name = self.pick_snapshot(&volume);
+            let deletion =
+                snapshot_name.map(|snapshot_name| VolumeCommand::DeleteSnapshot { snapshot_name });
+            // The new attach epoch makes the nodes need the entry. Either command may be refused.
+            for command in deletion.into_iter().chain([VolumeCommand::ForceDetach]) {
+                let _ = cluster.administer_volume(&volume.name, command).await;
+            }
+            let _ = cluster.administer_volume(&volume.name, VolumeCommand::Unlock).await;
+        }
+        cluster.wait_for_commands().await;
+        let gateway = cluster.add_gateway();
+        sleep(MAX_CONTROL_WAIT).await;
+        if self.draw_bool(0.5) {
+            controller_names.iter().for_each(|name| cluster.kill_process(name));
+        }
+        gateway
     }
 
     /// Restarts every process, and leaves enough active nodes and space for three copies.

@@ -27,7 +27,7 @@ impl Driver {
         }
     }
 
-    fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
+    pub(super) fn pick_snapshot(&self, volume: &VolumeEntry) -> Option<String> {
         Some(volume.snapshots.choose(&mut *self.rng.borrow_mut())?.name.clone())
     }
 

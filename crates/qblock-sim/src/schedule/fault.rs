@@ -28,6 +28,7 @@ const METHOD_IDS: &[u16] = &[
     block::ReadCopy::ID,
     pending_limit::SetPendingLimit::ID,
     session::PushState::ID,
+    session::PushSignedState::ID,
     control::Heartbeat::ID,
     control::PollSession::ID,
     control::Attach::ID,

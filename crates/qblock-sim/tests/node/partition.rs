@@ -1,13 +1,16 @@
-//! Promise 3 while one member is down and the other two cannot reach each other.
+//! Promise 3 while members cannot reach each other or the controllers.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use qblock_client::admin::AdminError;
 use qblock_protocol::message::change::VoteOnChanges;
-use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::message::session::PushState;
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
-use crate::{READER, VOLUME, WRITER, create_options};
+use crate::{READER, VOLUME, WRITER, create_options, wait_until_equal};
 
 /// Returns the value of the first page, which all three members hold.
 async fn create_written_volume(cluster: &Cluster) -> u64 {
@@ -108,6 +111,116 @@ fn reads_block_after_snapshot_deletion_that_only_one_member_has_received() {
         cluster.kill_process("node-2");
 
         let result = cluster.read(READER, VOLUME, 0..1).await;
+
+        assert_eq!(result.unwrap(), [value]);
+    });
+}
+
+/// Afterwards the nodes can learn of a command only through a gateway.
+fn separate_nodes_from_controllers(cluster: &Cluster) {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.receiver.starts_with("node")
+            && (message.sender.starts_with("controller") || message.sender.starts_with("admin"))
+    });
+}
+
+#[test]
+fn reads_and_writes_after_snapshot_deletion_that_no_node_has_received() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        let value = create_written_volume(&cluster).await;
+        create_snapshot(&cluster).await;
+        sleep(Duration::from_secs(5)).await;
+        separate_nodes_from_controllers(&cluster);
+        let command = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        cluster.kill_process(WRITER);
+        cluster.start_process(WRITER);
+
+        let write_result = cluster.write(WRITER, VOLUME, 16..17).await;
+        let read_result = cluster.read(WRITER, VOLUME, 0..1).await;
+
+        assert_eq!(read_result.unwrap(), [value]);
+        write_result.unwrap();
+    });
+}
+
+#[test]
+fn reads_block_after_revert_that_only_gateway_knows() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        let value = create_written_volume(&cluster).await;
+        create_snapshot(&cluster).await;
+        cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        cluster.close_volume(WRITER, VOLUME).await.unwrap();
+        cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        // The fence that precedes the revert is delivered.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            let push = message.decode_request::<PushState>().filter(|_| message.is_from("admin-0"));
+            push.is_some_and(|push| !push.update.volumes[0].branches.is_empty())
+        });
+        let command = VolumeCommand::Revert { snapshot_name: "base".into(), is_forced: false };
+        let result = cluster.administer_volume(VOLUME, command).await;
+        assert!(matches!(result, Err(AdminError::FenceFailed { is_committed: true, .. })));
+        kill_controllers(&cluster);
+        cluster.kill_process("node-2");
+
+        let result = cluster.read(READER, VOLUME, 0..1).await;
+
+        assert_eq!(result.unwrap(), [value]);
+    });
+}
+
+#[test]
+fn reads_block_from_members_whose_new_addresses_only_gateway_knows() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        let value = create_written_volume(&cluster).await;
+        cluster.kill_process("node-2");
+        separate_nodes(&cluster);
+        cluster.network().add_rule(RuleAction::Drop, Message::is_reply::<Heartbeat>);
+        cluster.change_node_address("node-0");
+        cluster.change_node_address("node-1");
+        sleep(Duration::from_secs(30)).await;
+
+        let result = cluster.read(READER, VOLUME, 0..1).await;
+
+        assert_eq!(result.unwrap(), [value]);
+    });
+}
+
+/// Drains a member, and lets only it and one other member learn that the change was activated.
+/// Returns these two, and then the two members of the new replica set that do not know.
+async fn activate_change_without_two_members(cluster: &Cluster) -> ([String; 2], [String; 2]) {
+    let [leaving, informed, uninformed] = cluster.list_member_names(Default::default());
+    let joining = (cluster.list_node_names().into_iter())
+        .find(|name| ![&leaving, &informed, &uninformed].contains(&name))
+        .unwrap();
+    let vote = cluster.network().wait_for_message(|message| message.is_request::<VoteOnChanges>());
+    let uninformed_names = [uninformed, joining];
+    let (names, has_voting_begun) = (uninformed_names.clone(), Cell::new(false));
+    cluster.network().add_rule(RuleAction::Drop, move |message| {
+        has_voting_begun.set(has_voting_begun.get() || message.is_request::<VoteOnChanges>());
+        has_voting_begun.get()
+            && !message.sender.starts_with("gateway")
+            && names.iter().any(|name| message.is_to(name))
+    });
+    cluster.administer_node(&leaving, NodeCommand::Drain).await.unwrap();
+    vote.await;
+    ([leaving, informed], uninformed_names)
+}
+
+#[test]
+fn reads_block_after_activation_that_only_gateway_knows() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 4], ..create_options(100, 1) };
+    Cluster::run(options, async |cluster| {
+        let value = create_written_volume(&cluster).await;
+        let (informed_names, [_, joining_name]) =
+            activate_change_without_two_members(&cluster).await;
+        let is_activated = || cluster.list_member_names(Default::default()).contains(&joining_name);
+        wait_until_equal(is_activated, true).await;
+        sleep(Duration::from_secs(1)).await;
+        kill_controllers(&cluster);
+        informed_names.iter().for_each(|name| cluster.kill_process(name));
+
+        let result = cluster.read(WRITER, VOLUME, 0..1).await;
 
         assert_eq!(result.unwrap(), [value]);
     });

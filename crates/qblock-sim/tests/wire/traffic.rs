@@ -119,7 +119,7 @@ impl Traffic {
         let log =
             MemoryLog::new(ServiceConfig::new(NODE_NAMES.len(), GROUP_COUNT), [CONTROLLER_NAME]);
         let network = traffic.create_network(Role::Controller, CONTROLLER_NAME);
-        spawn_local(log.serve(network.listen(CONTROLLER_NAME).unwrap()));
+        spawn_local(log.serve(network.clone(), network.listen(CONTROLLER_NAME).unwrap()));
         for (index, name) in (1..).zip(NODE_NAMES) {
             spawn_local(run_node(traffic.create_network(Role::Node, name), name, seed ^ index));
         }

@@ -195,7 +195,7 @@ impl<'a> CopyChecker<'a> {
         let request = FetchState { known_revision: known_revision.min(cluster.state().revision()) };
         let calls = node_ids.iter().map(|&node_id| cluster.call_node(node_id, &request));
         for update in join_all(calls).await.into_iter().flatten() {
-            cluster.merge_state(update);
+            cluster.merge_signed_state(update);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttachEpoch, Holder, Revision, StateUpdate, VolumeId};
+use crate::{AttachEpoch, Holder, Revision, SignedUpdate, VolumeId};
 
 /// A client session's long poll and liveness signal. The client sends the next one as soon as it
 /// has the reply. The attachments of a session that is silent for a few seconds can be taken over.
@@ -24,7 +24,7 @@ pub struct PollSession {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PollReply {
-    pub update: StateUpdate,
+    pub update: SignedUpdate,
     /// All open requests, known ones included. An action can recur under a new `request_id`.
     pub requests: Vec<HolderRequest>,
     /// The volumes that the controllers have recorded as open in this session.
@@ -88,7 +88,7 @@ pub struct AttachReply {
     /// outdated: the client merges `update` and sends a new `Attach`.
     pub attach_epoch: Option<AttachEpoch>,
     /// Current entries of the volume and its parents.
-    pub update: StateUpdate,
+    pub update: SignedUpdate,
 }
 
 /// Ends an attachment if it is still current. The reply has the volume's current entry.

@@ -43,10 +43,10 @@ pub use self::status::{
     SpaceRates,
 };
 use super::session::{LeaderReply, Witness};
-use crate::{Member, Revision, StateUpdate, define_methods};
+use crate::{Member, Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
-    100: FetchLatestState => ControlReply<StateUpdate>, [Admin, Node, Gateway, Monitor];
+    100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Node, Gateway, Monitor];
     101: ListControllers => ControllerList, [Admin, Controller, Node, Gateway];
     102: GetStatus => ControlReply<ClusterStatus>, [Admin, Controller, Gateway, Monitor];
     103: Administer => ControlReply<AdminReply>, [Admin, Gateway];
@@ -66,10 +66,10 @@ define_methods! {
 
     130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
     131: Attach => ControlReply<AttachReply>, [Admin, Gateway];
-    132: Detach => ControlReply<StateUpdate>, [Admin, Gateway];
+    132: Detach => ControlReply<SignedUpdate>, [Admin, Gateway];
     133: RenewAttachment => ControlReply<AttachReply>, [Admin, Gateway];
     134: DeclineRelease => ControlReply<()>, [Admin, Gateway];
-    135: FenceSilentHolder => ControlReply<StateUpdate>, [Admin, Gateway];
+    135: FenceSilentHolder => ControlReply<SignedUpdate>, [Admin, Gateway];
     136: ReportOpenVolumes => ControlReply<()>, [Admin, Gateway];
     137: ListOpenVolumes => ControlReply<OpenVolumes>, [Admin, Monitor];
 

@@ -1,0 +1,49 @@
+//! Identifiers and versions of the entries on which a vote can depend.
+
+use super::{ClusterState, StateUpdate};
+use crate::{GroupEpoch, GroupId, NodeId, Revision, VolumeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum EntryId {
+    Node(NodeId),
+    Group(GroupId),
+    Volume(VolumeId),
+}
+
+/// Orders the values of one entry. Only a group has an epoch, which can rise without its revision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryVersion(GroupEpoch, Revision);
+
+impl From<Revision> for EntryVersion {
+    fn from(revision: Revision) -> Self {
+        Self(GroupEpoch::ZERO, revision)
+    }
+}
+
+impl StateUpdate {
+    pub fn iter_versions(&self) -> impl Iterator<Item = (EntryId, EntryVersion)> {
+        let nodes = self.nodes.iter();
+        let (groups, volumes) = (self.groups.iter(), self.volumes.iter());
+        (nodes.map(|node| (EntryId::Node(node.node_id), node.revision.into())))
+            .chain(groups.map(|&(group_id, group)| {
+                (EntryId::Group(group_id), EntryVersion(group.epoch, group.revision))
+            }))
+            .chain(
+                volumes.map(|volume| (EntryId::Volume(volume.volume_id), volume.revision.into())),
+            )
+    }
+}
+
+impl ClusterState {
+    pub fn get_version(&self, entry_id: EntryId) -> Option<EntryVersion> {
+        match entry_id {
+            EntryId::Node(node_id) => self.get_node(node_id).map(|node| node.revision.into()),
+            EntryId::Group(group_id) => {
+                self.get_group(group_id).map(|group| EntryVersion(group.epoch, group.revision))
+            }
+            EntryId::Volume(volume_id) => {
+                self.get_volume(volume_id).map(|volume| volume.revision.into())
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! The signed updates with which a client proves its cached entries to a node.
+
+use std::rc::Rc;
+
+use qblock_protocol::{ClusterState, EntryId, EntryVersion, SignedUpdate};
+use rustc_hash::FxHashMap;
+
+/// An update is kept while one of its entries is current. After this many bytes of updates, the
+/// whole state is fetched again, which replaces them all.
+const MAX_RECEIVED_BYTES: usize = 4 << 20;
+
+/// Takes 24 bytes per entry, and the updates.
+#[derive(Default)]
+pub(crate) struct Proofs {
+    updates: FxHashMap<EntryId, Rc<SignedUpdate>>,
+    /// Size of the updates that were kept since the last whole state.
+    received_bytes: usize,
+}
+
+impl Proofs {
+    /// Makes `update` the proof of those `versions` that `state` has after merging it.
+    pub fn insert_update(
+        &mut self,
+        update: SignedUpdate,
+        versions: Vec<(EntryId, EntryVersion)>,
+        is_whole: bool,
+        state: &ClusterState,
+    ) {
+        let update = Rc::new(update);
+        for (entry_id, version) in versions {
+            if state.get_version(entry_id) == Some(version) {
+                self.updates.insert(entry_id, update.clone());
+            }
+        }
+        if is_whole {
+            self.updates.retain(|&entry_id, _| state.get_version(entry_id).is_some());
+            self.received_bytes = 0;
+        } else if Rc::strong_count(&update) > 1 {
+            self.received_bytes += update.count_bytes();
+        }
+    }
+
+    pub fn needs_whole_state(&self) -> bool {
+        self.received_bytes > MAX_RECEIVED_BYTES
+    }
+
+    /// Returns the distinct proofs of `entry_ids`.
+    pub fn select_updates(&self, entry_ids: impl Iterator<Item = EntryId>) -> Vec<SignedUpdate> {
+        let mut selected = Vec::<&Rc<SignedUpdate>>::new();
+        for update in entry_ids.filter_map(|entry_id| self.updates.get(&entry_id)) {
+            if !selected.iter().any(|other| Rc::ptr_eq(other, update)) {
+                selected.push(update);
+            }
+        }
+        selected.into_iter().map(|update| SignedUpdate::clone(update)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
+    use qblock_protocol::{Revision, StateUpdate, VolumeEntry, VolumeId};
+
+    use super::{ClusterState, EntryId, MAX_RECEIVED_BYTES, Proofs, SignedUpdate};
+
+    #[derive(Default)]
+    struct Client {
+        state: ClusterState,
+        proofs: Proofs,
+    }
+
+    impl Client {
+        /// The signature takes half of `MAX_RECEIVED_BYTES`.
+        fn receive_volumes(&mut self, ids: Range<u32>, revision: u64, is_whole: bool) {
+            let revision = Revision::new(revision);
+            let create_volume =
+                |volume_id| Arc::new(VolumeEntry { volume_id, revision, ..Default::default() });
+            let volumes = ids.map(VolumeId::new).map(create_volume).collect();
+            let update = StateUpdate { volumes, ..Default::default() };
+            let signed = SignedUpdate::new(&update, |_| Some(vec![0; MAX_RECEIVED_BYTES / 2]));
+            let versions = update.iter_versions().collect();
+            self.state.merge(update);
+            self.proofs.insert_update(signed, versions, is_whole, &self.state);
+        }
+
+        fn list_proof_revisions(&self, ids: Range<u32>) -> Vec<u64> {
+            let updates = self.proofs.select_updates(ids.map(VolumeId::new).map(EntryId::Volume));
+            updates.iter().map(|update| update.decode().volumes[0].revision.get()).collect()
+        }
+    }
+
+    #[test]
+    fn keeps_proof_of_entry_that_is_newer_than_whole_state() {
+        let mut client = Client::default();
+        client.receive_volumes(2..3, 9, false);
+
+        client.receive_volumes(0..3, 5, true);
+
+        assert_eq!(client.list_proof_revisions(0..3), [5, 9]);
+    }
+
+    #[test]
+    fn replaces_updates_with_whole_state_once_they_exceed_limit() {
+        let mut client = Client::default();
+        client.receive_volumes(0..1, 5, false);
+        client.receive_volumes(0..1, 4, false);
+        assert!(!client.proofs.needs_whole_state(), "an outdated update is not kept");
+        client.receive_volumes(1..2, 5, false);
+        assert!(client.proofs.needs_whole_state());
+
+        client.receive_volumes(0..2, 5, true);
+
+        assert!(!client.proofs.needs_whole_state());
+        assert_eq!(client.list_proof_revisions(0..2), [5]);
+    }
+}
