@@ -1,5 +1,6 @@
 //! Frees space through the store's guarded drop (R11, R12), in small batches.
 
+mod collector;
 mod demotion;
 mod garbage;
 
