@@ -107,7 +107,7 @@ impl Grantor {
         (self.accounts.iter())
             .filter(|(_, account)| account.report.is_none() && account.delay == MAX_DELAY)
             .map(|(&node_id, account)| {
-                (node_id, account.issued.retained_slots + self.inherited_slots)
+                (node_id, account.issued.retained_slots.saturating_add(self.inherited_slots))
             })
             .max_by_key(|&(_, slot_count)| slot_count)
     }
@@ -205,7 +205,7 @@ impl Grantor {
                 actions.push(Action::Store(LimitChange::SetIssued(issued)));
             }
             actions.push(Action::Send { issued, limit: PendingLimit { version_count, revision } });
-            retained_slots = other_slots + issued.retained_slots;
+            retained_slots = other_slots.saturating_add(issued.retained_slots);
             (account.issued, account.report, account.send_time) = (issued, None, None);
         }
         (actions, next_time)

@@ -246,6 +246,11 @@ impl PendingLimits {
         match action {
             Action::Store(change) => self.replica.journal.append(Change::Limits(change)),
             Action::Send { issued, limit } => {
+                assert!(
+                    limit.version_count <= issued.retained_slots,
+                    "R15: limit={limit:?} exceeds retained_slots={}",
+                    issued.retained_slots
+                );
                 calls.spawn_local(send_limit(Rc::clone(&self.replica), issued, limit));
             }
             Action::ReleaseInherited(slot_count) => {

@@ -82,6 +82,8 @@ pub(crate) struct RowClaim(SmallVec<[Rc<RefCell<Balance>>; REPLICA_COUNT]>);
 
 impl RowClaim {
     pub(super) fn add_row(&mut self, balance: &Rc<RefCell<Balance>>) {
+        let grant = balance.borrow().grant;
+        assert!(balance.borrow().count_unclaimed() > 0, "R16: no row is left in grant={grant:?}");
         balance.borrow_mut().claimed_count += 1;
         self.0.push(Rc::clone(balance));
     }
@@ -94,6 +96,8 @@ impl RowClaim {
     pub fn spend_rows(self, key: BlockKey) {
         for mut balance in self.0.iter().map(|balance| balance.borrow_mut()) {
             balance.grant.spent_total = balance.grant.spent_total.saturating_add(1);
+            let grant = balance.grant;
+            assert!(grant.spent_total <= grant.limit, "R16: {key} exceeds grant={grant:?}");
             *balance.refundable_counts.entry(Some((key.volume_id, key.layer_id))).or_default() += 1;
         }
     }

@@ -142,6 +142,8 @@ impl Rows {
         let (grant, change) =
             self.grantor.borrow_mut().start_grant(&self.ledger(), account, row_count);
         self.append_change(change);
+        let kept_limit = self.ledger().issued[&grantee.node_id].limit;
+        assert!(grant.limit <= kept_limit, "R16: grant={grant:?} exceeds kept_limit={kept_limit}");
         log.wait_until_metadata_durable().await;
 
         let request = GrantRows { sequence, position: identity.get_position(), grant };

@@ -56,6 +56,7 @@ impl Credits {
 
     /// Returns the rows of each partner's grant on which the client may rely.
     pub fn count_rows(&self) -> u32 {
+        assert!(self.grant.row_total <= self.grant.granted_total, "R16: grant={:?}", self.grant);
         let uncovered_count = self.grant.granted_total - self.grant.row_total;
         (self.count_unspent() + self.spent.slot_count())
             .saturating_sub(uncovered_count.try_into().unwrap_or(u32::MAX))
@@ -136,6 +137,7 @@ impl Credits {
         let mut slot_count = allowance.min(self.requested_count).saturating_sub(held_count);
         while slot_count > 0 {
             if let Some(slots) = reserve_slots(slot_count) {
+                assert_eq!(slots.slot_count(), slot_count, "R2: each credit needs a reserved slot");
                 self.grant.granted_total += u64::from(slots.slot_count());
                 self.unspent.merge(slots);
                 (self.grant_time, self.recall_time) = (now, None);

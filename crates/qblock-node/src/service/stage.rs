@@ -59,6 +59,10 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
         }
         slots.add_slots(class.is_overwrite(), needs_slot.into());
         let result = context.stage_block(proposal, needs_slot.then_some(class), &mut space).await;
+        assert!(
+            result.is_err() || !needs_slot || space.has_slot(),
+            "R2: {key} is staged without a slot of class={class:?}"
+        );
         // The accept can have overtaken this request.
         if result.is_ok() && !acceptor.admission.is_reservation_obsolete(key, version) {
             session.space.borrow_mut().stage_block(proposal, space, Instant::now());

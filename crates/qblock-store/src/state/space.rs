@@ -162,7 +162,24 @@ impl State {
         if !(self.request_slots(class, slot_count) && has_rows) {
             return Err(WriteError::Busy { resource: "free slots" });
         }
-        Ok(Reservation::new(&self.space.totals, class, slot_count))
+        let reservation = Reservation::new(&self.space.totals, class, slot_count);
+        self.assert_reservations(class);
+        Ok(reservation)
+    }
+
+    /// Each reserved slot is free in the data file (R2), and only a write-back takes its share (R15).
+    /// Above a lowered quota, an overwrite may take it too.
+    fn assert_reservations(&self, class: SpaceClass) {
+        let (allocator, capacity_slots) = (&self.slots.allocator, self.get_capacity_slots());
+        let kept_slots = self.get_share_slots(capacity_slots) + self.count_excess_retained_slots();
+        assert!(
+            self.get_reserved_slots() <= allocator.count_free()
+                && (class.is_overwrite()
+                    || class == SpaceClass::WriteBack
+                    || self.count_admitted_slots() + kept_slots <= capacity_slots),
+            "a reservation of class={class:?} leaves too few slots: {:?}",
+            self.get_usage()
+        );
     }
 
     /// Gives the table the space of free slots if it needs that. A full-length data file then
