@@ -52,8 +52,17 @@ impl DurableLog {
 
     /// Waits until `sequence` and the present cluster state and metadata are durable.
     pub async fn wait_until_durable(&self, sequence: LogSequence) {
+        self.wait_for_sequence(self.include_metadata(sequence).await).await;
+    }
+
+    /// Logs the queued journal changes, and returns a sequence that covers them and `sequence`.
+    pub async fn include_metadata(&self, sequence: LogSequence) -> LogSequence {
         self.wait_until_journal_logged().await;
-        let sequence = sequence.max(self.journal.get_sequence());
+        sequence.max(self.journal.get_sequence())
+    }
+
+    /// Waits until a result of [`Self::include_metadata`] is durable.
+    pub async fn wait_for_sequence(&self, sequence: LogSequence) {
         suspend_on_error(self.store.wait_until_durable(sequence).await).await;
     }
 

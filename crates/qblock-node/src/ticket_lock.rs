@@ -4,7 +4,7 @@
 //! never drains on a busy node. This lock wakes several, which then run one after the other.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
 
@@ -13,8 +13,8 @@ const WAKE_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct TicketLock {
-    /// The holder and the waiters, by ticket. A waiter that is already scheduled has no waker.
-    wakers: RefCell<BTreeMap<u64, Option<Waker>>>,
+    /// The holder and the waiters, in ticket order. A waiter that is already scheduled has no waker.
+    wakers: RefCell<VecDeque<(u64, Option<Waker>)>>,
 }
 
 pub(crate) struct TicketGuard<'a> {
@@ -24,27 +24,33 @@ pub(crate) struct TicketGuard<'a> {
 
 impl TicketLock {
     pub async fn lock(&self) -> TicketGuard<'_> {
-        let ticket = self.wakers.borrow().last_key_value().map_or(0, |(last, _)| last + 1);
-        self.wakers.borrow_mut().insert(ticket, None);
+        let ticket = self.wakers.borrow().back().map_or(0, |(last, _)| last + 1);
+        self.wakers.borrow_mut().push_back((ticket, None));
         let guard = TicketGuard { lock: self, ticket };
-        poll_fn(|context| {
-            let mut wakers = self.wakers.borrow_mut();
-            if wakers.keys().next() == Some(&ticket) {
-                return Poll::Ready(());
+        poll_fn(|context| match guard.find_index() {
+            0 => Poll::Ready(()),
+            index => {
+                self.wakers.borrow_mut()[index].1 = Some(context.waker().clone());
+                Poll::Pending
             }
-            wakers.insert(ticket, Some(context.waker().clone()));
-            Poll::Pending
         })
         .await;
         guard
     }
 }
 
+impl TicketGuard<'_> {
+    fn find_index(&self) -> usize {
+        self.lock.wakers.borrow().partition_point(|&(ticket, _)| ticket < self.ticket)
+    }
+}
+
 impl Drop for TicketGuard<'_> {
     fn drop(&mut self) {
-        let mut wakers = self.lock.wakers.borrow_mut();
-        wakers.remove(&self.ticket);
-        wakers.values_mut().take(WAKE_COUNT).filter_map(Option::take).for_each(Waker::wake);
+        let (index, mut wakers) = (self.find_index(), self.lock.wakers.borrow_mut());
+        wakers.remove(index);
+        let next_wakers = wakers.iter_mut().take(WAKE_COUNT);
+        next_wakers.filter_map(|(_, waker)| waker.take()).for_each(Waker::wake);
     }
 }
 

@@ -152,6 +152,7 @@ impl Subsystems {
     pub fn spawn_tasks(&self, tasks: &mut JoinSet<()>) {
         let replica = &self.replica;
         tasks.spawn_local(self.acceptor.clone().run());
+        tasks.spawn_local(self.acceptor.clone().run_vote_queue());
         tasks.spawn_local(floor_votes::run_floor_merging(replica.clone()));
         self.rows.spawn_tasks(tasks);
         tasks.spawn_local(reclamation::run_demotion(replica.clone()));

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
-    VoteHeader, VoteResult, WriteReply,
+    VoteHeader, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
@@ -19,6 +19,7 @@ use super::reserve::{
 };
 use super::session::BlockSpace;
 use super::validation::{validate_ballot, validate_blocks};
+use super::vote_queue::{PendingResult, PendingVote};
 use super::{Acceptor, Session};
 use crate::entries::{MUTATION_BATCH_SIZE, MUTATIONS_PER_COMMIT};
 use crate::replica::Replica;
@@ -42,9 +43,9 @@ pub(super) fn check_ballot(
 }
 
 pub(super) async fn handle_prepare(
-    session: Rc<Session>,
+    session: &Session,
     request: Prepare,
-) -> VoteResult<Result<BlockState, BlockError>> {
+) -> PendingResult<Result<BlockState, BlockError>> {
     let acceptor = &*session.acceptor;
     let Prepare { header, key, ballot, stored_epoch } = request;
     validate_blocks(header, acceptor.config.store.group_count, [key.block_index].into_iter())?;
@@ -69,7 +70,7 @@ pub(super) async fn handle_prepare(
         spent_claim.into_iter().for_each(|claim| claim.spend_rows(key));
         Ok(acceptor.entries.get_block_state(key))
     });
-    Ok(acceptor.voter.cast_vote(acceptor.store.get_block_sequence(key), result).await)
+    Ok(PendingVote::new(acceptor.store.get_block_sequence(key), result, None))
 }
 
 /// One [`Accept`] between its arrival and its reply.
@@ -83,12 +84,12 @@ struct Acceptance<'a> {
 
 /// Waits for log space and slots first, then checks the header and accepts all proposals in one
 /// step. A request that is refused as a whole has therefore changed no record. With credits and
-/// log space, it is suspended only for its whole blocks and for the sync.
-pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> VoteResult<WriteReply> {
+/// log space, it is suspended only for its whole blocks.
+pub(super) async fn handle_accept(session: &Session, request: Accept) -> PendingResult<WriteReply> {
     let acceptor = &*session.acceptor;
     let Accept { header, admission, mode, credits, mut proposals } = request;
     let arrival_time = Instant::now();
-    let acceptance = Acceptance { session: &session, header, admission, mode, arrival_time };
+    let acceptance = Acceptance { session, header, admission, mode, arrival_time };
     let (_, mut credit_slots) =
         session.open_write(header, &proposals, credits.unwrap_or_default(), arrival_time)?;
     let data_bytes = proposals.iter().map(|proposal| count_patch_bytes(acceptor, proposal)).sum();
@@ -159,9 +160,7 @@ pub(super) async fn handle_accept(session: Rc<Session>, request: Accept) -> Vote
         results,
         is_persisted_only,
     };
-    let vote = acceptor.voter.cast_vote(sequence, reply).await;
-    acceptor.pacer.record_foreground_latency(arrival_time.elapsed());
-    Ok(vote)
+    Ok(PendingVote::new(sequence, reply, Some(arrival_time)))
 }
 
 /// Makes the whole blocks that have a slot durable, so that other requests' syncs do not wait for them.
@@ -196,7 +195,9 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
                 apply_mark(acceptor, mark);
             }
         }
-        join_all(late_marks).await;
+        if !late_marks.is_empty() {
+            join_all(late_marks).await;
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use qblock_protocol::{BlockKey, Member, StateUpdate};
 
 use super::admission::WriteAdmission;
 use super::key_order::KeyLocks;
+use super::vote_queue::VoteQueue;
 use crate::missing_copies::MissingCopies;
 use crate::partners::count_shared_groups;
 use crate::pending_limits::PendingLimits;
@@ -22,6 +23,7 @@ pub(crate) struct Acceptor {
     replica: Rc<Replica>,
     pub(super) admission: WriteAdmission,
     pub(super) key_locks: KeyLocks,
+    pub(super) votes: VoteQueue,
     pub(super) pending_limits: Rc<PendingLimits>,
     pub(super) rows: Rc<Rows>,
     pub(super) planning: Rc<Planning>,
@@ -50,6 +52,7 @@ impl Acceptor {
     ) -> Rc<Self> {
         let admission = WriteAdmission::new(replica.clone());
         Rc::new(Self {
+            votes: VoteQueue::new(replica.clone()),
             replica,
             admission,
             key_locks: KeyLocks::default(),
@@ -66,6 +69,10 @@ impl Acceptor {
         let list_partners = || count_shared_groups(&self).into_keys().collect();
         let add_rows = |row_count| self.rows.add_unconfirmed_rows(None, row_count);
         tokio::join!(biased; self.admission.run_expiry(), self.pending_limits.run(list_partners, add_rows));
+    }
+
+    pub async fn run_vote_queue(self: Rc<Self>) {
+        self.votes.run().await;
     }
 
     pub fn handle_state_update(&self, update: &StateUpdate) {

@@ -17,6 +17,7 @@ mod space_queue;
 mod stage;
 mod state;
 mod validation;
+mod vote_queue;
 
 use std::rc::Rc;
 
@@ -25,6 +26,7 @@ use qblock_rpc::Router;
 pub(crate) use self::acceptor::Acceptor;
 use self::copies::CopyServer;
 pub(crate) use self::session::Session;
+use self::vote_queue::bind_vote_handler;
 use crate::replica::Replica;
 use crate::route::bind_handler;
 
@@ -36,10 +38,10 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
             state::handle_push_state(&session.acceptor, session.connection.peer(), request).await
         })
         .route(bind_handler(replica, state::handle_push_signed_state))
-        .route(bind_handler(replica, read::handle_read))
         .route(bind_handler(replica, read::handle_list_stripes))
-        .route(accept::handle_prepare)
-        .route(accept::handle_accept)
+        .route_with_responder(bind_vote_handler(read::handle_read))
+        .route_with_responder(bind_vote_handler(accept::handle_prepare))
+        .route_with_responder(bind_vote_handler(accept::handle_accept))
         .route(accept::handle_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)

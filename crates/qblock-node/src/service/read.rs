@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{
-    BlockQuery, BlockReport, ListStripes, Read, ReadReply, StripeList, VoteError, VoteResult,
+    BlockQuery, BlockReport, ListStripes, Read, ReadReply, StripeList, VoteError,
 };
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
@@ -14,7 +14,9 @@ use smallvec::SmallVec;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
+use super::Session;
 use super::validation::validate_blocks;
+use super::vote_queue::{PendingResult, PendingVote};
 use crate::entries::LISTING_PAGE_SIZE;
 use crate::replica::Replica;
 
@@ -23,8 +25,8 @@ const MAX_READ_ATTEMPTS: usize = 3;
 /// `ListStripes` ends at the first stripe boundary after this many entries.
 const MAX_LISTED_ENTRIES: usize = 64 * 1024;
 
-pub(super) async fn handle_read(replica: &Replica, request: Read) -> VoteResult<ReadReply> {
-    let start_time = Instant::now();
+pub(super) async fn handle_read(session: &Session, request: Read) -> PendingResult<ReadReply> {
+    let (replica, start_time): (&Replica, _) = (&session.acceptor, Instant::now());
     let Read { header, top_layer_id, blocks: queries } = request;
     let volume_id = header.volume_id;
     let block_indexes = queries.iter().map(|query| query.block_index);
@@ -57,13 +59,12 @@ pub(super) async fn handle_read(replica: &Replica, request: Read) -> VoteResult<
             break (sequence, ReadReply { floor, blocks });
         }
     };
-    let vote = replica.voter.cast_vote(sequence, reply).await;
-    let pages = vote.value.blocks.iter().filter_map(|report| report.pages.as_ref());
-    if let Some(read_bytes) = pages.map(|pages| pages.data().len()).reduce(|sum, size| sum + size) {
+    let pages = reply.blocks.iter().filter_map(|report| report.pages.as_ref());
+    let read_bytes = pages.map(|pages| pages.data().len()).reduce(|sum, size| sum + size);
+    if let Some(read_bytes) = read_bytes {
         replica.activity.record_read(volume_id, read_bytes);
-        replica.pacer.record_foreground_latency(start_time.elapsed());
     }
-    Ok(vote)
+    Ok(PendingVote::new(sequence, reply, read_bytes.map(|_| start_time)))
 }
 
 /// The blocks of a deleted snapshot may be dropped, and must not be reported as holes.
