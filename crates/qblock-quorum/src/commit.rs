@@ -153,9 +153,14 @@ impl Cluster {
         let min_delay = self.config.commit_delay;
         let end_time = Instant::now() + min_delay / 2;
         let is_due = |batch: &mut Batch| {
-            let needs_check = batch.check_time.take_if(|time| *time <= end_time).is_some();
+            let check_time = batch.check_time.take_if(|time| *time <= end_time);
+            // The marks that were added since get their own check.
+            let last_time = batch.last_mark_time + min_delay;
+            if check_time.is_some_and(|time| time < last_time) {
+                batch.check_time = Some(last_time);
+            }
             batch.get_deadline(min_delay) <= end_time
-                || (needs_check && self.has_late_partner(batch))
+                || check_time.is_some_and(|time| self.has_late_partner(batch, time - min_delay))
         };
         for (connection, commit) in self.take_commits(is_due) {
             send_commit(&connection, &commit);
@@ -168,14 +173,12 @@ impl Cluster {
         }
     }
 
-    /// Returns whether a marked write may have only two copies. A rollback of either would then
-    /// lose it, so their witnesses must not wait (R9).
-    fn has_late_partner(&self, batch: &Batch) -> bool {
+    /// Returns whether a write that was marked by `mark_time` may have only two copies. A rollback
+    /// of either would then lose it, so their witnesses must not wait (R9).
+    fn has_late_partner(&self, batch: &Batch, mark_time: Instant) -> bool {
         batch.partner_ids.iter().any(|&node_id| {
-            self.get_flow_status(node_id).is_none_or(|status| {
-                status.lag_cost > 0
-                    || status.silence_start_time.is_some_and(|time| time <= batch.last_mark_time)
-            })
+            self.get_connection(node_id)
+                .is_none_or(|connection| !connection.rpc().has_answered_writes(mark_time))
         })
     }
 

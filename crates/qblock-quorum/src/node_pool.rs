@@ -103,6 +103,10 @@ impl Cluster {
         connection.map_or(0, NodeConnection::pending_call_count)
     }
 
+    pub(crate) fn get_connection(&self, node_id: NodeId) -> Option<NodeConnection> {
+        self.nodes.borrow().peers.get(&node_id)?.connection.clone()
+    }
+
     /// Returns `None` if there is no connection to `node_id`.
     pub fn get_flow_status(&self, node_id: NodeId) -> Option<FlowStatus> {
         let pool = self.nodes.borrow();

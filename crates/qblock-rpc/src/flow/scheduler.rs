@@ -234,6 +234,12 @@ impl<T> Scheduler<T> {
         }
     }
 
+    pub fn has_answered_writes(&self, time: Instant) -> bool {
+        self.suspension_time.is_none()
+            && self.lag_cost == 0
+            && !self.sent_requests.values().any(|sent| sent.is_write && sent.send_time <= time)
+    }
+
     pub fn set_suspended(&mut self, is_suspended: bool, now: Instant) {
         self.suspension_time = is_suspended.then_some(now);
         self.send_queued_requests(now);

@@ -3,9 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::block::Commit;
+use futures::future::join;
+use qblock_protocol::message::block::{Accept, Commit};
+use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     OBSERVATION_PERIOD, READER, WRITER, create_volume_and_assign_roles, kill_controllers,
@@ -68,11 +70,39 @@ fn waits_for_witnesses_after_its_own_pause() {
 
         cluster.pause_process(&name);
         sleep(Duration::from_secs(1)).await;
-        [&name, WRITER].iter().for_each(|name| cluster.resume_process(name));
+        cluster.resume_process(&name);
+        sleep(Duration::from_millis(100)).await;
+        cluster.resume_process(WRITER);
 
         wait_for_detection(&cluster).await;
     });
     assert_eq!(report.undetected_rollback, None);
+}
+
+#[test]
+fn relays_witness_of_write_whose_third_member_answers_only_another_write() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        for block_index in 0..2 {
+            write_block(&cluster, block_index).await;
+        }
+        cluster.wait_until_healed().await;
+        let latency = Duration::from_millis(5);
+        cluster.get_disk(&roles.leaving).set_latency(latency..=latency);
+        cluster.network().add_rule(RuleAction::Hold, move |message| {
+            let accept = message.decode_request::<Accept>();
+            message.is_to(&roles.leaving)
+                && accept.is_some_and(|accept| accept.proposals[0].key.block_index.get() == 0)
+        });
+
+        join(write_block(&cluster, 0), write_block(&cluster, 1)).await;
+
+        let commit = cluster.network().wait_for_message(move |message| {
+            message.is_to(&roles.second) && message.is_request::<Commit>()
+        });
+        let commit = timeout(2 * ClusterConfig::default().commit_delay, commit).await.unwrap();
+        assert_eq!(commit.decode_request::<Commit>().unwrap().witnesses.len(), 2);
+    });
 }
 
 #[test]
