@@ -37,6 +37,23 @@ member raises it, it takes an entry for each key that a fenced partner lists.
 With these, a floor is dropped as soon as the volume's unclean mark is cleared. Keeping floors
 forever would be safe too, but costs up to 600,000 journal entries per node.
 
+## Floors beside groups without a majority
+
+A node merges a volume's floors into one default before they fill its journal. It cannot raise the floor of a group whose partners are both
+down, and stored an exception for each such group and volume. Those filled the journal instead, and reads then got `EIO` in groups that did have
+a majority, against promise 3. By calculation, ten volumes suffice with two of six nodes down and 65,536 groups. The manual listed it as a limit.
+
+| Option (reasoning) | Objection |
+| --- | --- |
+| Raise the floor there without a listing | The node would vote "absent" over a block that only its partners hold |
+| Exceptions by pair of partners | A group can change its members once one of them is back |
+| A time per group, after which no default applies | Ending that state needs a listing for every volume, or one exception for each again |
+| **Store each set of excluded groups once** | A volume keeps its earlier defaults while a group is still excluded from the later ones |
+
+The floor of each volume and group is what it was, so the protocol is unchanged. A set takes at most 8 KiB, and the sets may take a sixteenth of
+the snapshot area: 16 of the largest on a small node. They end with the unclean marks. Only if one outage passes through more distinct
+sets than fit does a merge fall back to single exceptions.
+
 ## A restarted gateway that only reads
 
 The client first attached at its first write. The test that kills all processes under load then failed

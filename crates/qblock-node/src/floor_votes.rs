@@ -9,8 +9,9 @@ use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::block::{RaiseFloor, VoteError, VoteHeader, VoteResult};
 use qblock_protocol::message::repair::{Entry, GroupHeader, Selection};
-use qblock_protocol::{AttachEpoch, Ballot, GroupId, VolumeId};
+use qblock_protocol::{AttachEpoch, Ballot, GroupEntry, GroupId, VolumeId};
 use qblock_store::{LogSequence, WriteError};
+use roaring::RoaringBitmap;
 use tokio::time::timeout;
 
 use crate::journal::Change;
@@ -19,6 +20,8 @@ use crate::replica::Replica;
 
 /// Journal snapshot space per floor. A floor takes about 4 bytes; the cluster state needs the rest.
 const SNAPSHOT_BYTES_PER_FLOOR: u64 = 64;
+/// The sets of groups that merges exclude may take this part of it. One takes at most 8 KiB.
+const EXCLUDED_SET_DIVISOR: u64 = 16;
 const CONCURRENT_GROUP_COUNT: usize = 32;
 
 pub(crate) async fn handle_raise_floor(replica: &Replica, request: RaiseFloor) -> VoteResult<()> {
@@ -114,7 +117,12 @@ pub(crate) fn replace_floors(
 
 /// Frees the journal space of a group that this node has left.
 pub(crate) fn drop_floors(replica: &Replica, group_id: GroupId) {
-    let defaults = replica.journal.floors().iter_defaults().collect();
+    let defaults = {
+        let floors = replica.journal.floors();
+        let get_default =
+            |(volume_id, _)| (volume_id, floors.defaults().get_floor(volume_id, group_id));
+        floors.iter_volumes().map(get_default).collect()
+    };
     replace_floors(replica, group_id, defaults);
 }
 
@@ -148,10 +156,9 @@ async fn merge_floors(replica: &Replica, volume_id: VolumeId) -> Option<()> {
         stream::iter(replica.voter.list_local_groups()).map(async |(group_id, group)| {
             let header = VoteHeader { group_id, group_epoch: group.epoch, volume_id, attach_epoch };
             // Each group whose partners are all silent would delay the others by a call timeout.
-            let mut partner_ids = replica.voter.list_voting_partners(&group).into_iter();
-            partner_ids.find(|&partner_id| !replica.cluster.is_node_suspected(partner_id))?;
-            let is_listed =
-                needs_floor(replica, header).ok()? && obtain_partner_keys(replica, header).await;
+            let is_listed = has_reachable_partner(replica, &group)
+                && needs_floor(replica, header).ok()?
+                && obtain_partner_keys(replica, header).await;
             is_listed.then_some(header)
         });
     let headers: Vec<_> = listings.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
@@ -161,11 +168,31 @@ async fn merge_floors(replica: &Replica, volume_id: VolumeId) -> Option<()> {
         .collect();
     // A node without an incarnation does not know its groups.
     replica.identity.get_member()?;
-    let group_ids = replica.voter.list_local_groups().into_iter().map(|(group_id, _)| group_id);
-    let exceptions =
-        replica.journal.floors().plan_merge(volume_id, attach_epoch, group_ids, &raised_ids)?;
-    let exceptions = Some(exceptions);
-    replica.journal.append(Change::DefaultFloor { volume_id, floor: attach_epoch, exceptions });
+    let groups = replica.voter.list_local_groups();
+    let mut excluded_ids: RoaringBitmap = (groups.iter())
+        .filter(|(group_id, group)| {
+            !raised_ids.contains(group_id) && !has_reachable_partner(replica, group)
+        })
+        .map(|(group_id, _)| group_id.get())
+        .collect();
+    let max_bytes = replica.store.get_max_snapshot_bytes() / EXCLUDED_SET_DIVISOR;
+    if !replica.journal.floors().defaults().has_space(&excluded_ids, max_bytes as usize) {
+        excluded_ids.clear();
+    }
+    let (floor, group_ids) = (attach_epoch, groups.iter().map(|&(group_id, _)| group_id));
+    let exceptions = replica.journal.floors().plan_merge(
+        volume_id,
+        floor,
+        group_ids,
+        &raised_ids,
+        &excluded_ids,
+    )?;
+    replica.journal.append(Change::MergedFloor { volume_id, floor, exceptions, excluded_ids });
     replica.counters.borrow_mut().merged_floor_count += 1;
     Some(())
+}
+
+fn has_reachable_partner(replica: &Replica, group: &GroupEntry) -> bool {
+    let mut partner_ids = replica.voter.list_voting_partners(group).into_iter();
+    partner_ids.any(|partner_id| !replica.cluster.is_node_suspected(partner_id))
 }

@@ -6,7 +6,7 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
-use std::mem;
+use std::{iter, mem};
 
 use bytes::Bytes;
 use qblock_protocol::{
@@ -14,10 +14,12 @@ use qblock_protocol::{
     VolumeId,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::NodeError;
+use crate::floor_defaults::FloorDefaults;
 use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::{LimitChange, LimitLedger};
@@ -55,13 +57,21 @@ pub(crate) enum Change {
     /// Only format version 1 has it. It refused requests of an earlier wire format.
     ReservationFence(Member, u64),
     Rows(LedgerChange),
-    /// See [`Floors::set_default`].
+    /// Like `MergedFloor` without excluded groups. It is only read.
     DefaultFloor {
         volume_id: VolumeId,
         floor: AttachEpoch,
         exceptions: Option<GroupFloors>,
     },
     Limits(LimitChange),
+    /// See [`Floors::set_default`].
+    MergedFloor {
+        volume_id: VolumeId,
+        floor: AttachEpoch,
+        exceptions: GroupFloors,
+        excluded_ids: RoaringBitmap,
+    },
+    FloorDefaults(FloorDefaults),
 }
 
 /// Everything in the journal except the cluster state.
@@ -96,8 +106,7 @@ impl From<ContentsV1> for Contents {
 impl Contents {
     /// Iterates over the changes that restore the fields which `Item::Contents` omits.
     fn iter_trailing_changes(&self) -> impl Iterator<Item = Change> {
-        (self.floors.iter_defaults())
-            .map(|(volume_id, floor)| Change::DefaultFloor { volume_id, floor, exceptions: None })
+        iter::once(Change::FloorDefaults(self.floors.defaults().clone()))
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
     }
 
@@ -108,8 +117,12 @@ impl Contents {
                 self.floors.set_floor(volume_id, group_id, floor);
             }
             Change::DefaultFloor { volume_id, floor, exceptions } => {
-                self.floors.set_default(volume_id, floor, exceptions);
+                self.floors.set_default(volume_id, floor, exceptions, RoaringBitmap::new());
             }
+            Change::MergedFloor { volume_id, floor, exceptions, excluded_ids } => {
+                self.floors.set_default(volume_id, floor, Some(exceptions), excluded_ids);
+            }
+            Change::FloorDefaults(defaults) => self.floors.restore_defaults(defaults),
             Change::SweptLayers { volume_id, merged_layer_count } => {
                 self.swept_layer_counts.insert(volume_id, merged_layer_count);
             }
@@ -331,7 +344,8 @@ mod tests {
         2, 7, 0, 2, 3, 2, 3, 11, 16, 5, 1, // held limit
         2, 7, 1, 2, 3, 2, 3, 11, 5, 17, // issued limit
         2, 7, 2, 9,                // removal of an issued limit
-        2, 6, 7, 10, 1, 1, 8, 9,   // default floor with one exception
+        2, 8, 7, 10, 1, 8, 9,      // merged floor with one exception
+        18, 58, 48, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, 3, 0, // its excluded group
         2, 5, 0, 2, 3, 2, 3, 12, 13, 14, // issued rows
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 1, 2,                // removal of the issued rows
@@ -349,7 +363,8 @@ mod tests {
         0, 1, 4, 5, 6, 0, 0,       // membership
         1, 2, 2, 3, 2, 3, 11, 16, 5, 1, // held limits
         1, 2, 2, 3, 2, 3, 11, 5, 17, 40, // issued limits and inherited slots
-        2, 6, 7, 10, 0,            // default floor
+        2, 9, 1, 7, 1, 10, 0,      // default floors
+        1, 0, 18, 58, 48, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 16, 0, 0, 0, 3, 0, // excluded sets
         2, 5, 2, 2, 3, 2, 3, 12, 13, 14, 5, // held rows
         2, 5, 3, 1, 2, 15,         // unconfirmed rows
     ];
@@ -383,8 +398,9 @@ mod tests {
             IssuedLimit { grantor, grantee, expected_sequence: 11, revision, retained_slots: 17 };
         journal.append(Change::Limits(LimitChange::SetIssued(issued)));
         journal.append(Change::Limits(LimitChange::RemoveIssued(NodeId::new(9))));
-        let (floor, exceptions) = (FLOOR.next(), Some([(GROUP_ID, FLOOR)].into()));
-        journal.append(Change::DefaultFloor { volume_id: VOLUME_ID, floor, exceptions });
+        let (floor, exceptions) = (FLOOR.next(), [(GROUP_ID, FLOOR)].into());
+        let (volume_id, excluded_ids) = (VOLUME_ID, [3].into());
+        journal.append(Change::MergedFloor { volume_id, floor, exceptions, excluded_ids });
         let account = RowAccount { grantor: member, grantee: member, account_id: 12 };
         let grant = RowGrant { account, spent_total: 13, limit: 14 };
         journal.append(Change::Rows(LedgerChange::SetIssued(grant)));
@@ -403,7 +419,9 @@ mod tests {
 
         assert!(snapshot.starts_with(GOLDEN_SNAPSHOT), "snapshot={:?}", &snapshot[..]);
         assert!(snapshot.ends_with(GOLDEN_CONTENTS), "snapshot={:?}", &snapshot[..]);
-        assert_eq!(recover_journal(&snapshot).unwrap().get_floor(VOLUME_ID, GROUP_ID), FLOOR);
+        let recovered = recover_journal(&snapshot).unwrap();
+        let floors = [8, 3, 0].map(|index| recovered.get_floor(VOLUME_ID, GroupId::new(index)));
+        assert_eq!(floors, [FLOOR, AttachEpoch::ZERO, FLOOR.next()]);
     }
 
     #[test]

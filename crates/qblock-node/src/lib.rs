@@ -12,6 +12,7 @@ mod disk_watchdog;
 mod entries;
 mod error;
 mod events;
+mod floor_defaults;
 mod floor_votes;
 mod floors;
 mod heartbeat;

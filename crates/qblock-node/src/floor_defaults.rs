@@ -1,0 +1,130 @@
+//! The absence floors that apply to all of a volume's groups, except for a set of excluded ones (R5).
+//!
+//! A node cannot raise a floor in a group whose partners are both down. Those groups are the same
+//! for all volumes, so each set of them is stored once.
+
+use std::collections::BTreeMap;
+
+use qblock_protocol::{AttachEpoch, GroupId, VolumeId};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct FloorDefaults {
+    /// The latest first. A group has the floor of the first default that does not exclude it.
+    volumes: BTreeMap<VolumeId, Vec<DefaultFloor>>,
+    excluded_sets: BTreeMap<u32, RoaringBitmap>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct DefaultFloor {
+    floor: AttachEpoch,
+    /// A key of `excluded_sets`.
+    set_id: u32,
+}
+
+impl FloorDefaults {
+    pub fn get_floor(&self, volume_id: VolumeId, group_id: GroupId) -> AttachEpoch {
+        (self.volumes.get(&volume_id).into_iter().flatten())
+            .find(|default| !self.excluded_sets[&default.set_id].contains(group_id.get()))
+            .map_or(AttachEpoch::ZERO, |default| default.floor)
+    }
+
+    /// Returns whether the sets would take at most `max_bytes` with `excluded_ids` among them.
+    pub fn has_space(&self, excluded_ids: &RoaringBitmap, max_bytes: usize) -> bool {
+        let others = self.excluded_sets.values().filter(|&set| set != excluded_ids);
+        others.chain([excluded_ids]).map(RoaringBitmap::serialized_size).sum::<usize>() <= max_bytes
+    }
+
+    /// Sets the floor of every group that is not in `excluded_ids`.
+    pub fn set_floor(
+        &mut self,
+        volume_id: VolumeId,
+        floor: AttachEpoch,
+        excluded_ids: RoaringBitmap,
+    ) {
+        let mut remaining_ids = excluded_ids.clone();
+        let set_id = self.insert_set(excluded_ids);
+        let defaults = self.volumes.entry(volume_id).or_default();
+        defaults.retain(|default| {
+            let previous_count = remaining_ids.len();
+            remaining_ids &= &self.excluded_sets[&default.set_id];
+            remaining_ids.len() < previous_count
+        });
+        defaults.insert(0, DefaultFloor { floor, set_id });
+        self.remove_unused_sets();
+    }
+
+    pub fn retain_volumes(&mut self, is_retained: impl Fn(VolumeId) -> bool) {
+        self.volumes.retain(|&volume_id, _| is_retained(volume_id));
+        self.remove_unused_sets();
+    }
+
+    pub fn remove_volume(&mut self, volume_id: VolumeId) {
+        if self.volumes.remove(&volume_id).is_some() {
+            self.remove_unused_sets();
+        }
+    }
+
+    fn insert_set(&mut self, group_ids: RoaringBitmap) -> u32 {
+        let is_usable = |set_id: &u32| self.excluded_sets.get(set_id) == Some(&group_ids);
+        let set_id = (self.excluded_sets.keys().copied().find(is_usable))
+            .unwrap_or_else(|| self.excluded_sets.keys().next_back().map_or(0, |last| last + 1));
+        self.excluded_sets.insert(set_id, group_ids);
+        set_id
+    }
+
+    fn remove_unused_sets(&mut self) {
+        self.excluded_sets.retain(|&set_id, _| {
+            self.volumes.values().flatten().any(|default| default.set_id == set_id)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::{AttachEpoch, FloorDefaults, GroupId, RoaringBitmap, VolumeId};
+
+    #[test]
+    fn changes_floor_of_exactly_those_groups_that_are_not_excluded() {
+        let (mut defaults, mut rng) = (FloorDefaults::default(), SmallRng::seed_from_u64(1));
+        let mut expected = [[AttachEpoch::ZERO; 4]; 3];
+        for floor in (1..2000).map(AttachEpoch::new) {
+            let volume_index = rng.random_range(0..3);
+            let excluded_ids: RoaringBitmap = (0..4).filter(|_| rng.random_bool(0.7)).collect();
+            for group_index in (0..4).filter(|&index| !excluded_ids.contains(index)) {
+                expected[volume_index as usize][group_index as usize] = floor;
+            }
+
+            defaults.set_floor(VolumeId::new(volume_index), floor, excluded_ids);
+
+            let actual = [0, 1, 2].map(VolumeId::new).map(|volume_id| {
+                [0, 1, 2, 3].map(|index| defaults.get_floor(volume_id, GroupId::new(index)))
+            });
+            assert_eq!(actual, expected, "floor={floor}");
+            assert!(defaults.volumes.values().all(|floors| floors.len() <= 5), "floor={floor}");
+        }
+    }
+
+    #[test]
+    fn stores_set_once_and_frees_it_with_its_last_volume() {
+        let (mut defaults, floor) = (FloorDefaults::default(), AttachEpoch::new(1));
+        let (first, second) = (RoaringBitmap::from([1, 2]), RoaringBitmap::from([3, 4]));
+        let max_bytes = first.serialized_size();
+        let volume_ids = [1, 2].map(VolumeId::new);
+        for volume_id in volume_ids {
+            assert!(defaults.has_space(&first, max_bytes));
+            defaults.set_floor(volume_id, floor, first.clone());
+        }
+
+        for volume_id in volume_ids {
+            assert!(!defaults.has_space(&second, max_bytes));
+            defaults.remove_volume(volume_id);
+        }
+
+        assert!(defaults.has_space(&second, max_bytes));
+    }
+}
