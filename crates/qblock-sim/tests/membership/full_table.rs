@@ -131,7 +131,7 @@ fn reads_discarded_and_unwritten_blocks_without_controllers_through_small_member
     Cluster::run(options, async |cluster| {
         let values = fill_table_during_outage(&cluster).await;
         cluster.kill_process("node-0");
-        cluster.end_attachment(VOLUME).await;
+        cluster.end_attachment_without_majority(VOLUME).await;
         cluster.start_process("node-2");
         sleep(OBSERVATION_PERIOD).await;
         let pages = 0..200 * PAGES_PER_BLOCK as u64;
@@ -162,7 +162,7 @@ fn reads_snapshot_from_before_unclean_attachment_without_resolution() {
         // The write attaches the volume, although the table has no row for it.
         cluster.write(WRITER, VOLUME, 0..1).await.unwrap_err();
         cluster.kill_process("node-0");
-        cluster.end_attachment(VOLUME).await;
+        cluster.end_attachment_without_majority(VOLUME).await;
         cluster.start_process("node-2");
         sleep(OBSERVATION_PERIOD).await;
         let export = format!("{VOLUME}@clean");

@@ -67,7 +67,7 @@ fn reads_every_block_of_failed_gateway_through_small_member_that_missed_them_all
             assert!(values.len() as u32 >= SMALL_SLOT_COUNT * 7 / 8, "count={}", values.len());
 
             cluster.kill_process("node-0");
-            cluster.end_attachment(VOLUME).await;
+            cluster.end_attachment_without_majority(VOLUME).await;
             cluster.kill_process(WRITER);
             cluster.fill_filesystem("node-2", 0);
             cluster.start_process("node-2");

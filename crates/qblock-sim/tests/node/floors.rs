@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use futures::future::join_all;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
@@ -54,7 +55,7 @@ fn leaves_unlisted_group_out_of_merged_floor_across_power_loss() {
         cluster.kill_process("node-0");
         let value = cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
         cluster.kill_process("node-2");
-        cluster.end_attachment(VOLUME).await;
+        cluster.end_attachment_without_majority(VOLUME).await;
         cluster.network().add_rule(RuleAction::Drop, move |message| {
             let listing = message.decode_request::<ListEntries>();
             listing.is_some_and(|listing| listing.group.group_id == group_id)
@@ -94,7 +95,7 @@ fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
         cluster.create_volume(VOLUME, false).await.unwrap();
         cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
         ["node-2", "node-3"].into_iter().for_each(|name| cluster.pause_process(name));
-        cluster.end_attachment(VOLUME).await;
+        cluster.end_attachment_without_majority(VOLUME).await;
         sleep(Duration::from_secs(30)).await;
         let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
 
@@ -110,5 +111,33 @@ fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
         sleep(Duration::from_secs(15)).await;
 
         assert!(get_counters(&cluster, "node-0").merged_floor_count > 0);
+    });
+}
+
+#[test]
+fn reads_groups_with_majority_while_floors_of_groups_without_one_would_fill_journal() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 4], ..create_options(100, 256) };
+    Cluster::run(options, async |cluster| {
+        let names = Vec::from_iter((0..24).map(|index| format!("volume-{index}")));
+        for name in &names {
+            cluster.create_volume(name, false).await.unwrap();
+            cluster.write(WRITER, name, 0..1).await.unwrap();
+        }
+        ["node-2", "node-3"].into_iter().for_each(|name| cluster.kill_process(name));
+        join_all(names.iter().map(|name| cluster.end_attachment_without_majority(name))).await;
+
+        // The limit is 1,024 floors. Each node has 64 groups without a partner.
+        for name in &names {
+            let volume_id = cluster.borrow_state().find_volume(name).unwrap().volume_id;
+            for block_index in (1..400).map(|index| index * BLOCKS_PER_STRIPE as u32) {
+                let (index, block_index) = (u64::from(block_index), BlockIndex::new(block_index));
+                let key = BlockKey { volume_id, block_index, layer_id: LayerId::ZERO };
+                let members = cluster.list_member_names(cluster.compute_group_id(key));
+                if members.contains(&"node-0".into()) && members.contains(&"node-1".into()) {
+                    let result = cluster.read(READER, name, convert_to_pages(index..index + 1));
+                    assert_eq!(result.await.unwrap(), [0; 16]);
+                }
+            }
+        }
     });
 }
