@@ -137,11 +137,10 @@ impl Client {
     /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster
     /// is unreachable.
     pub async fn list_exports(&self) -> Vec<String> {
-        if !self.session.fetch_leader_state().await {
-            let from_followers = self.cluster().refresh_state().await;
-            if let Err(error) = from_followers.or(self.cluster().refresh_state_from_nodes().await) {
-                tracing::warn!(%error, "listing the cached catalog");
-            }
+        if !self.session.fetch_leader_state().await
+            && let Err(error) = self.cluster().refresh_state_from_all().await
+        {
+            tracing::warn!(%error, "listing the cached catalog");
         }
         let mut names = Vec::new();
         for entry in self.cluster().state().iter_volumes().filter(|entry| !entry.is_incomplete) {
@@ -179,20 +178,17 @@ impl Client {
         ClientCounters { volumes, ..self.session.context.counters.borrow().clone() }
     }
 
-    /// Looks up a name in the state from the leader, else at the other controllers, else at the nodes.
+    /// Looks up a name in the state from the leader, else in that of all reachable processes.
     async fn fetch_export(
         &self,
         export_name: &str,
         has_leader: bool,
     ) -> Result<(Arc<VolumeEntry>, Option<Snapshot>), VolumeError> {
         if !has_leader {
-            let refresh_result = self.cluster().refresh_state().await;
+            let result = self.cluster().refresh_state_from_all().await;
+            // If nobody replies, a cached entry lets a guest wait for a quorum.
             if !self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete) {
-                let node_result = self.cluster().refresh_state_from_nodes().await;
-                // Controllers that have lost their disks supply an empty state.
-                let has_map = self.cluster().state().group_count() > 0;
-                (node_result.or_else(|error| if has_map { refresh_result } else { Err(error) }))
-                    .map_err(VolumeError::ClusterUnreachable)?;
+                result.map_err(VolumeError::ClusterUnreachable)?;
             }
         }
         Ok(self.find_export(export_name)?)

@@ -34,6 +34,19 @@ impl Cluster {
         }
     }
 
+    /// Merges the state of every reachable controller and node, for use without a leader. A follower
+    /// can lag or be empty, and then lacks a volume or gives its name to another one.
+    pub async fn refresh_state_from_all(self: &Rc<Self>) -> Result<(), CallError> {
+        let mut from_controllers = pin!(self.fetch_state(self.connect_controllers()));
+        let early_result = timeout(NODE_FALLBACK_DELAY, &mut from_controllers).await;
+        let Err(node_error) = self.refresh_state_from_nodes().await else { return Ok(()) };
+        match early_result {
+            Ok(result) => result?,
+            Err(_) => from_controllers.await?,
+        }
+        if self.state().group_count() > 0 { Ok(()) } else { Err(node_error) }
+    }
+
     /// Merges the state of every reachable node. A node stores a volume's entry before any of its
     /// blocks, so this finds each volume that has a readable block.
     pub async fn refresh_state_from_nodes(self: &Rc<Self>) -> Result<(), CallError> {

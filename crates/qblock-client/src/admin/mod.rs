@@ -215,10 +215,8 @@ impl Admin {
 
     /// Returns whether a follower or a node supplied a state with placed groups.
     async fn fetch_state_without_leader(&self) -> bool {
-        // A follower can have an empty disk, so the nodes are asked in either case.
-        let from_followers = self.cluster.refresh_state().await;
-        let from_nodes = self.cluster.refresh_state_from_nodes().await;
-        from_followers.or(from_nodes).is_ok() && self.cluster.state().group_count() > 0
+        self.cluster.refresh_state_from_all().await.is_ok()
+            && self.cluster.state().group_count() > 0
     }
 
     async fn query_leader<M, T>(&self, request: &M) -> Result<T, AdminError>

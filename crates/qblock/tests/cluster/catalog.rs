@@ -87,6 +87,22 @@ fn never_reports_volume_as_missing_after_controllers_have_lost_their_disks() {
 }
 
 #[test]
+fn opens_renamed_volume_although_only_running_controller_has_missed_rename() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.create_volume("current", "1MiB").write_all(0, &vec![1; MIB].into());
+    cluster.create_volume("next", "1MiB").write_all(0, &vec![2; MIB].into());
+    cluster.kill_process("controller-2");
+    cluster.run_until_success("volume rename current previous");
+    cluster.run_until_success("volume rename next current");
+    ["controller-0", "controller-1", "gateway-0"]
+        .iter()
+        .for_each(|name| cluster.kill_process(name));
+    ["controller-2", "gateway-0"].iter().for_each(|name| cluster.start_process(name));
+
+    cluster.open_volume(0, "current").assert_content(0, &vec![2; MIB]);
+}
+
+#[test]
 fn counts_under_snapshots_only_blocks_that_their_deletion_frees() {
     let cluster = TestCluster::start("--nodes 4 --quota 128MiB");
     let volume = cluster.create_volume("disk", "32MiB");
