@@ -30,7 +30,7 @@ const DIRECT_CONNECT_DELAY: Duration = Duration::from_millis(500);
 const RELAY_TIMEOUT: Duration = RELAY_POLL_TIMEOUT.saturating_mul(4);
 /// A link then closes, so that its traffic returns to a direct connection if one is possible.
 const MAX_LINK_AGE: Duration = Duration::from_secs(30);
-/// Further packets for a relay are lost.
+/// A link whose frame does not fit is closed.
 const MAX_MAILBOX_BYTES: usize = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -279,8 +279,9 @@ impl LinkEnd {
     fn send_packet(&self, body: Body) -> Option<()> {
         let shared = self.shared.upgrade()?;
         let mut mailboxes = shared.mailboxes.borrow_mut();
-        let mailbox = (mailboxes.get_mut(&self.route.relay_id))
-            .filter(|mailbox| mailbox.queued_bytes < MAX_MAILBOX_BYTES)?;
+        let mailbox = mailboxes.get_mut(&self.route.relay_id).filter(|mailbox| {
+            mailbox.queued_bytes < MAX_MAILBOX_BYTES || matches!(body, Body::Close)
+        })?;
         let packet = Packet { sender_id: self.local_id, receiver_id: self.remote_id, body };
         let message = postcard::to_stdvec(&packet).expect("a packet is encodable");
         let signature = shared.network.sign_message(&message)?;
@@ -290,6 +291,13 @@ impl LinkEnd {
         shared.packet_queued.notify_waiters();
         Some(())
     }
+
+    /// Ends the link for the task that receives from it.
+    fn remove_inbox(&self) {
+        if let Some(shared) = self.shared.upgrade() {
+            shared.inboxes.borrow_mut().remove(&self.local_id);
+        }
+    }
 }
 
 impl Drop for LinkEnd {
@@ -297,9 +305,7 @@ impl Drop for LinkEnd {
         if self.remote_id.is_some() {
             self.send_packet(Body::Close);
         }
-        if let Some(shared) = self.shared.upgrade() {
-            shared.inboxes.borrow_mut().remove(&self.local_id);
-        }
+        self.remove_inbox();
     }
 }
 
@@ -314,8 +320,13 @@ impl Link for RelayedLink {
     }
 
     fn send(&self, frame: Frame) {
-        if !self.end.receiver.borrow().is_closed() {
-            self.end.send_packet(Body::Frame([&frame.encode_header()[..], &frame.body].concat()));
+        if self.end.receiver.borrow().is_closed() {
+            return;
+        }
+        let body = Body::Frame([&frame.encode_header()[..], &frame.body].concat());
+        if self.end.send_packet(body).is_none() {
+            // The call that the frame belongs to would otherwise wait for its timeout.
+            self.end.remove_inbox();
         }
     }
 
@@ -338,5 +349,57 @@ impl Link for RelayedLink {
 
     fn close(&self) {
         self.end.receiver.borrow_mut().close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::define_methods;
+    use tokio::task::LocalSet;
+
+    use super::{
+        Bytes, DeliverPacket, Deserialize, Duration, MAX_MAILBOX_BYTES, Network, PollRelay, Rc,
+        RelayNetwork, Role, Serialize, spawn_local, timeout,
+    };
+    use crate::{Connection, MemoryNetwork, Router};
+
+    #[derive(Serialize, Deserialize)]
+    struct FetchBytes(usize);
+
+    define_methods! {
+        1: FetchBytes => Bytes, [Node];
+    }
+
+    async fn carry_packets(sender: RelayNetwork, receiver: RelayNetwork) {
+        loop {
+            for (_, packet) in sender.handle_poll(PollRelay { relay_id: 7 }).await {
+                let (source_address, packet) = (String::new(), Some(packet));
+                receiver.handle_delivery(DeliverPacket { relay_id: 7, source_address, packet });
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fails_call_at_once_whose_reply_does_not_fit_in_mailbox() {
+        let test = async {
+            let memory = MemoryNetwork::default();
+            let create_node =
+                |seed| RelayNetwork::new(memory.create_endpoint(Role::Node, "node"), seed);
+            let (caller, server) = (create_node(1), create_node(2));
+            let router =
+                Router::new(drop).route::<FetchBytes>(async |_, request| vec![0; request.0].into());
+            spawn_local(router.serve(server.listen("server").unwrap()));
+            spawn_local(carry_packets(caller.clone(), server.clone()));
+            spawn_local(carry_packets(server, caller.clone()));
+            let network: Rc<dyn Network> = Rc::new(caller);
+            let connection = Connection::connect(&network, "unbound", Role::Node);
+            connection.call(&FetchBytes(1)).await.unwrap();
+
+            let _large_call = connection.call(&FetchBytes(MAX_MAILBOX_BYTES));
+            let result = timeout(Duration::from_secs(1), connection.call(&FetchBytes(1))).await;
+
+            assert!(matches!(result, Ok(Err(_))), "result={result:?}");
+        };
+        LocalSet::new().run_until(test).await;
     }
 }
