@@ -135,6 +135,9 @@ enum Transition<'a> {
     Transmit(SessionParameters),
 }
 
+type SelectionResult = Result<Vec<MetadataContext>, OptionError>;
+
+#[derive(Clone)]
 struct OptionError {
     reply_type: u32,
     message: String,
@@ -156,7 +159,7 @@ struct Negotiation<'a, C> {
     needs_padding: bool,
     has_structured_replies: bool,
     /// The selected metadata contexts, and the name of their export.
-    selection: Option<(Vec<u8>, Vec<MetadataContext>)>,
+    selection: Option<(Vec<u8>, SelectionResult)>,
     output: Vec<u8>,
 }
 
@@ -250,7 +253,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
             .map_err(|message| OptionError::new(option_reply::ERR_UNKNOWN, message))?;
         let has_structured_replies = self.has_structured_replies;
         let contexts = match &self.selection {
-            Some((selected_name, contexts)) if selected_name == name => contexts.clone(),
+            Some((selected_name, contexts)) if selected_name == name => contexts.clone()?,
             _ => Vec::new(),
         };
         Ok(SessionParameters { export, has_structured_replies, contexts })
@@ -299,7 +302,13 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         let queries: Vec<_> =
             (0..query_count).map(|_| take_string(&mut payload)).collect::<Result<_, _>>()?;
         check_empty(payload)?;
-        let bitmap_names = self.find_export(name).await?.export.dirty_bitmap_names;
+        let export = self.find_export(name).await.inspect_err(|error| {
+            // Clients ignore this error. If the export appeared next, they would open it without contexts.
+            if !is_listing {
+                self.selection = Some((name.to_vec(), Err(error.clone())));
+            }
+        });
+        let bitmap_names = export?.export.dirty_bitmap_names;
         let contexts: Vec<_> = iter::once(MetadataContext::Allocation)
             .chain(bitmap_names.into_iter().map(MetadataContext::DirtyBitmap))
             .filter(|context| {
@@ -313,7 +322,7 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
             self.push_reply(option, option_reply::META_CONTEXT, &reply);
         }
         if !is_listing {
-            self.selection = Some((name.to_vec(), contexts));
+            self.selection = Some((name.to_vec(), Ok(contexts)));
         }
         Ok(())
     }

@@ -114,6 +114,26 @@ async fn rejects_block_status_when_context_was_selected_for_another_export() {
 }
 
 #[tokio::test]
+async fn opens_export_that_appeared_after_context_selection_only_with_new_selection() {
+    run_with_server(async |server| {
+        let mut client = RawClient::connect(&server.unix_address).await;
+        client.send_option(OPT_STRUCTURED_REPLY, &[]).await;
+        let query = encode_context_query("disk", &["base:allocation"]);
+        server.has_exports.set(false);
+        assert_eq!(client.send_option(OPT_SET_META_CONTEXT, &query).await, [REP_ERR_UNKNOWN]);
+        server.has_exports.set(true);
+
+        let replies = client.send_option(OPT_GO, &encode_export_query(b"disk")).await;
+
+        assert_eq!(replies, [REP_ERR_UNKNOWN]);
+        let replies = client.send_option(OPT_SET_META_CONTEXT, &query).await;
+        assert_eq!(replies, [REP_META_CONTEXT, REP_ACK]);
+        client.select_export("disk").await;
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn reports_server_message_when_connecting_to_unknown_export() {
     run_with_server(async |server| {
         let error = NbdClient::connect(&server.tcp_address, "missing").await.unwrap_err();

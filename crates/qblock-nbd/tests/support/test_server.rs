@@ -1,6 +1,6 @@
 //! A server on the test's own thread that exports one memory device as `disk` and `read-only`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
@@ -29,6 +29,8 @@ pub struct TestServer {
     pub unix_address: Address,
     pub tcp_address: Address,
     pub tls_acceptor: RefCell<Option<TlsAcceptor>>,
+    /// Whether the exports can be found.
+    pub has_exports: Cell<bool>,
     pub shutdown: CancellationToken,
     write_tracker: WriteTracker,
 }
@@ -45,6 +47,7 @@ pub async fn run_with_server(test: impl AsyncFnOnce(&TestServer)) {
         unix_address: Address::Unix(socket_path),
         tcp_address: Address::Tcp(tcp_listener.local_addr().unwrap()),
         tls_acceptor: RefCell::default(),
+        has_exports: Cell::new(true),
         shutdown: CancellationToken::new(),
         write_tracker: WriteTracker::default(),
     });
@@ -113,7 +116,7 @@ impl ExportCatalog for TestServer {
     }
 
     async fn find_export(&self, name: &str) -> Result<ExportInfo, String> {
-        if !matches!(name, "disk" | "read-only") {
+        if !self.has_exports.get() || !matches!(name, "disk" | "read-only") {
             return Err(format!("no export is named {name:?}"));
         }
         Ok(ExportInfo {
