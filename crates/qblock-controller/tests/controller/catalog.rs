@@ -8,7 +8,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::{LayerId, MAX_VOLUME_BYTES, Role};
 use qblock_rpc::{Refusal, RpcError};
 
-use crate::harness::{GIB, Peer, TestCluster, build_creation, describe_node, run_test};
+use crate::harness::{GIB, Peer, TestCluster, TestNode, build_creation, describe_node, run_test};
 
 const DELETE: VolumeCommand = VolumeCommand::Delete { is_forced: false };
 
@@ -52,6 +52,22 @@ async fn refuses_new_volume_before_state_exceeds_journal_of_node() {
         assert!((MAX_STATE_BYTES / 2..MAX_STATE_BYTES).contains(&state_bytes), "{state_bytes}");
         cluster.change_volume(&format!("{:0100}", 0), DELETE).await.unwrap();
         create_volume(0).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn creates_volume_although_node_without_groups_cannot_store_state() {
+    run_test(async {
+        let cluster = TestCluster::start(3, 4).await;
+        let node = TestNode::register(&cluster.network, describe_node(3)).await;
+        let mut heartbeat = node.create_heartbeat(Default::default());
+        heartbeat.report.max_state_bytes = Some(1);
+        node.peer.call_leader(&heartbeat).await.unwrap();
+
+        let result = cluster.run_command(build_creation("disk", false)).await;
+
+        assert!(result.is_ok(), "result={result:?}");
     })
     .await;
 }
