@@ -191,6 +191,7 @@ impl ReplicatedLog for ControllerView {
             is_leader: leader_index.get() == Some(index),
             is_voter: true,
             is_reachable: Some(server_counts[index].get() > 0),
+            is_disk_hung: false,
         });
         ControllerList { controllers: controllers.collect() }
     }

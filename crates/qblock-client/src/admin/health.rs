@@ -154,8 +154,12 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         reasons.extend(names.map(|names| format!("{description}: {names}")));
     };
     let controllers = || status.controllers.iter();
-    let unreachable = controllers().filter(|controller| controller.is_reachable == Some(false));
-    add_reason("unreachable controllers", format_names(unreachable.map(|info| &info.name)));
+    let down = |is_disk_hung| {
+        let down = controllers().filter(|info| info.is_reachable == Some(false));
+        format_names(down.filter(|info| info.is_disk_hung == is_disk_hung).map(|info| &info.name))
+    };
+    add_reason("unreachable controllers", down(false));
+    add_reason("controllers whose disk is hung", down(true));
     let learners = controllers().filter(|controller| !controller.is_voter);
     add_reason("controllers that are catching up", format_names(learners.map(|info| &info.name)));
     add_reason(

@@ -56,9 +56,11 @@ impl RaftLog {
                 is_leader: metrics.current_leader == Some(raft_id),
                 is_voter: voter_ids.contains(&raft_id),
                 is_reachable: metrics.heartbeat.as_ref().map(|contacts| {
-                    raft_id == metrics.id
-                        || is_contact_recent(contacts.get(&raft_id).copied().flatten())
+                    let contact_time = contacts.get(&raft_id).copied().flatten();
+                    (raft_id == metrics.id || is_contact_recent(contact_time))
+                        && !self.peers.is_disk_hung(raft_id)
                 }),
+                is_disk_hung: self.peers.is_disk_hung(raft_id),
             });
             let mut controllers: Vec<_> = controllers.collect();
             controllers.sort_by(|first, second| first.name.cmp(&second.name));

@@ -144,6 +144,7 @@ async fn run_until_rollback(
         _ = wait.metrics(|metrics| metrics.running_state.is_err(), "fatal error") => {}
         () = service.serve_with_router(router, Box::new(listener)) => {}
         () = membership.run_maintenance() => {}
+        never = storage.run_disk_probes() => match never {},
     }
     // Only a rollback may return `Ok`, because the caller then discards the database.
     if !peers.is_rolled_back() {

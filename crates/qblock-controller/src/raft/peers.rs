@@ -1,7 +1,7 @@
 //! Connections to the other controllers, and the rollback check on every message between them.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ pub(super) struct DiskReport {
     pub raft_id: RaftId,
     history: DiskHistory,
     witnesses: BTreeMap<RaftId, LogPosition>,
+    is_hung: bool,
 }
 
 pub(super) struct Peers {
@@ -30,6 +31,8 @@ pub(super) struct Peers {
     connections: RefCell<BTreeMap<String, Connection>>,
     /// The addresses that this controller and those that answered a probe advertise.
     addresses: RefCell<BTreeMap<RaftId, String>>,
+    /// The other controllers whose latest report shows a hung disk.
+    hung_ids: RefCell<BTreeSet<RaftId>>,
     /// Set once this disk has been compared with every reachable controller's witness.
     compared: SetOnce<()>,
     rolled_back: SetOnce<()>,
@@ -37,9 +40,9 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(network: Rc<dyn Network>, storage: Rc<Storage>, own_address: String) -> Self {
-        let (connections, compared, rolled_back) = Default::default();
+        let (connections, hung_ids, compared, rolled_back) = Default::default();
         let addresses = RefCell::new([(storage.raft_id(), own_address)].into());
-        Self { network, storage, connections, addresses, compared, rolled_back }
+        Self { network, storage, connections, addresses, hung_ids, compared, rolled_back }
     }
 
     pub fn record_address(&self, raft_id: RaftId, address: String) {
@@ -62,12 +65,18 @@ impl Peers {
             raft_id: self.raft_id(),
             history: self.storage.get_durable_history(),
             witnesses,
+            is_hung: self.storage.is_disk_hung(),
         }
     }
 
     /// Returns whether neither this controller's disk nor the sender's is known to be rolled back,
     /// and if so records the sender's position.
     pub fn verify_report(&self, report: &DiskReport) -> bool {
+        if report.is_hung {
+            self.hung_ids.borrow_mut().insert(report.raft_id);
+        } else {
+            self.hung_ids.borrow_mut().remove(&report.raft_id);
+        }
         let mut metadata = self.storage.borrow_metadata();
         let own_witness = report.witnesses.get(&metadata.raft_id);
         if own_witness.is_some_and(|&witness| !metadata.history.is_consistent_with(witness)) {
@@ -83,6 +92,13 @@ impl Peers {
         }
         *witness = position.max(*witness);
         !self.is_rolled_back()
+    }
+
+    pub fn is_disk_hung(&self, raft_id: RaftId) -> bool {
+        if raft_id == self.raft_id() {
+            return self.storage.is_disk_hung();
+        }
+        self.hung_ids.borrow().contains(&raft_id)
     }
 
     pub fn is_rolled_back(&self) -> bool {

@@ -1,10 +1,12 @@
 //! A copy of the database in memory, and the task that makes its changes durable in batches.
 
-use std::cell::{Ref, RefCell, RefMut};
+use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, mem};
 
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
@@ -12,11 +14,16 @@ use qblock_protocol::message::session::LogPosition;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::{spawn_blocking, spawn_local};
+use tokio::time::{Instant, sleep};
 
 use super::database::{Contents, Database, DatabaseError, Mutation};
 use super::history::DiskHistory;
 use super::{RaftId, TypeConfig};
 use crate::encoding::{decode_value, encode_value};
+
+/// A disk on which one transaction has run for this long is hung.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Every transaction writes the current value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -40,6 +47,8 @@ pub(super) struct Storage {
     durable_metadata: RefCell<Metadata>,
     contents: RefCell<Contents>,
     queue: RefCell<WriteQueue>,
+    /// Set while a transaction runs.
+    transaction_start_time: Cell<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -72,6 +81,7 @@ impl Storage {
             metadata: RefCell::new(metadata),
             contents: RefCell::new(contents),
             queue: RefCell::default(),
+            transaction_start_time: Cell::default(),
         }))
     }
 
@@ -117,6 +127,20 @@ impl Storage {
         }
     }
 
+    pub fn is_disk_hung(&self) -> bool {
+        self.transaction_start_time.get().is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
+    }
+
+    /// Rewrites the metadata periodically, so that an idle controller notices a hung disk too.
+    pub async fn run_disk_probes(self: &Rc<Self>) -> Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if !self.queue.borrow().is_writer_running {
+                self.enqueue_write(Vec::new(), Box::new(drop));
+            }
+        }
+    }
+
     fn enqueue_write(self: &Rc<Self>, mutations: Vec<Mutation>, callback: Callback) {
         let mut queue = self.queue.borrow_mut();
         queue.mutations.extend(mutations);
@@ -148,7 +172,10 @@ impl Storage {
         let (database, encoded_metadata) = (self.database.clone(), encode_value(&metadata));
         let transaction =
             spawn_blocking(move || database.write_batch(&encoded_metadata, mutations));
+        self.transaction_start_time.set(Some(Instant::now()));
+        // A failed transaction leaves it set, because no later one succeeds.
         transaction.await?.map_err(io::Error::other)?;
+        self.transaction_start_time.set(None);
         self.durable_metadata.replace(metadata);
         Ok(())
     }

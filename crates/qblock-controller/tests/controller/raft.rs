@@ -13,7 +13,7 @@ use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{Method, Revision, Role};
 use qblock_rpc::{Connection, MemoryNetwork};
 use tempfile::TempDir;
-use tokio::task::{JoinSet, LocalSet};
+use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 
 use crate::harness::{CONTROLLER_NAMES, TestAdmin, TestNode, describe_node, run_test, wait_until};
 
@@ -114,6 +114,28 @@ impl RaftCluster {
         self.admin.create_volume("last").await;
         self.wait_for_volumes(&old.name, volume_count + 1).await;
     }
+}
+
+#[test]
+fn reports_controllers_as_down_while_their_transactions_hang() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_time().max_blocking_threads(1).build().unwrap().block_on(run_test(async {
+        let cluster = RaftCluster::start().await;
+        let leader = cluster.find_controller(|controller| controller.is_leader).await;
+        let are_all_listed_as = async |is_hung: bool| {
+            let list = cluster.call_controller(&leader.name, &ListControllers).await.unwrap();
+            (list.controllers.iter())
+                .all(|info| (info.is_disk_hung, info.is_reachable) == (is_hung, Some(!is_hung)))
+        };
+
+        // All transactions wait for the only thread that could run them.
+        let (blocker, receiver) = std::sync::mpsc::channel::<()>();
+        spawn_blocking(move || receiver.recv());
+
+        wait_until("all disks are hung", async || are_all_listed_as(true).await).await;
+        drop(blocker);
+        wait_until("all disks work", async || are_all_listed_as(false).await).await;
+    }));
 }
 
 #[tokio::test]

@@ -75,6 +75,7 @@ pub struct ControllerInfo {
     pub is_leader: bool,
     /// False while the controller catches up as a learner.
     pub is_voter: bool,
-    /// Whether it has answered the leader in the last few seconds. Only the leader knows.
+    /// Whether it has answered the leader in the last few seconds, and its disk works. Only the leader knows.
     pub is_reachable: Option<bool>,
+    pub is_disk_hung: bool,
 }
