@@ -71,8 +71,8 @@ gets `EIO` until that holder returns, as R9 requires.
 | A read during the end of a flatten could return discarded data. [The simulator found it](flatten.md) in 3 of a million schedules; 90 flattens under faults did not | Fixed by 25fe311 |
 | After [a snapshot's deletion that no node has heard of](signed-entries.md), reads can get `EIO`. No partition of the audit cut all nodes off from the controllers while a gateway reached both | Fixed by signed updates |
 | The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
-| A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Open |
-| A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Open; no wrong map is returned |
+| A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Fixed. A transaction of 10 s makes it count as down, and an idle controller writes every 5 s |
+| A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Fixed. Clients ignore the error of their selection, so opening the export now repeats it |
 | On the seven machines, the usable space in `status` varied between 872 and 955 MiB with all nodes up, and stayed at 894 MiB for 26 s after the load | Open; the cause was not examined |
 | The upgrade run could read a starting process's `pid` file before it was written | Fixed by 595d0e3 |
 

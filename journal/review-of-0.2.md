@@ -31,8 +31,8 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | The healing check no longer bounds `retained_slots`, and `check_slots` tests only their minimum. Slots that stay retained for a former partner would pass every schedule. Only unit tests of `Grantor` cover that. It should require at most the sum of the current partners' limits | Fixed. A partner counts with its limit, or with the higher count that it last reported |
 | No test loses 50 commit marks at once any more, which would exceed the pending limits | Fixed, on nodes whose limits exceed 50 |
 | `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | Open |
-| Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` does not mention the relay | Open |
-| A relayed link stays open when a full mailbox discards its frame, so the call ends only by its timeout | Open |
+| Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` did not say so | Documented |
+| A relayed link stays open when a full mailbox discards its frame, so the call ends only by its timeout | Fixed. Both ends close |
 | `decrypt_record` accepts 239 bytes more content than RFC 8446, section 5.4, permits. The peer is authenticated and the buffer suffices | Open |
 | Each owner holds `Replica`, and so reaches the store, the journal and the identity. It reaches another subsystem only if `wiring.rs` passes it | Open |
 
@@ -45,7 +45,7 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | Healing, leaked slots | Was weaker, now fixed: see the findings |
 | `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored. Open |
 | `check_slots`, `votes.rs` | New, and as strict. A reply now says whether it is a vote |
-| `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority. Open |
+| `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority. **Fixed:** it requires success, and the tests without a majority require that error |
 | Unlocks in schedules and `qblock-faults` | As strict. They let writers return as before. The lock itself has a scenario and the mutant `fencing.revert-without-lock` |
 | `retention.rs`, now `pending_limits.rs` | As strict, judged by the cases' names and mutants. Eleven cases of a deleted mechanism became ten, with power loss, lowered quota and ended connections, and `check_slots` runs in every schedule without a damaged disk |
 | `…lost_their_credits_in_restart`, 130 blocks | As strict. With the 16 blocks of the setup, repair could still leave fewer than the 14 slots that the reader needs, of 150 |
@@ -67,3 +67,18 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | Flatten under load (5f48144) | As strict. The command runs longer between observations, and the test still asserts that it is unfinished at each fault |
 | At least one fault step (5f48144) | Stricter |
 | Mutants: 16 of 158 removed, 76 added | As strict. Twelve concerned slot retention, credits and staged payload, and eleven new ones cover R15. `R1.unverified-recovery` gave way to those of R17. The three special cases before `ENOSPC` became one rule, with `discard.no-minimum-wait` and `stall.refuses-despite-work-in-flight` |
+
+## The epoch of a fenced write (3f52472)
+
+A second reader, who did not write it, compared the history check before and after. **It is as strict for every correct bound.** A write
+violates R5 if it takes effect after a request whose lower bound exceeds the write's upper bound, so only a higher upper bound or a lower lower bound can hide a fault.
+
+| Case | Effect |
+| --- | --- |
+| Fenced, and the gateway holds a later epoch | Stricter: the upper bound falls from that epoch to the write's own. The gateway's later reads still start above it |
+| Fenced, and another client holds the volume | The upper bound rises from the gateway's last accept to the write's own epoch. The former bound was wrong: it forbade a write to follow the reads of its own attachment |
+| Any other error | Unchanged |
+| An accept is sent after the write has failed | Stricter: `limit_write_levels` only takes minima. It lowers a lower bound only to keep the range nonempty, as the recording did before |
+
+The check now takes an epoch from the product's error. The first accept on the wire caps it, so a wrong one hides nothing, except for a discard,
+which has no value to find there. Its bound came from the product's cached state before, too.
