@@ -71,8 +71,13 @@ impl RateLimiter {
         }
         for (paid_time, (rate, amount)) in self.paid_times.iter_mut().zip(charges) {
             if let Some(rate) = rate {
+                let debt = paid_time.map_or(Duration::ZERO, |time| time - now);
+                assert!(
+                    amount == 0 || debt < BURST_DURATION,
+                    "debt={debt:?} at rate={rate} is not below {BURST_DURATION:?}"
+                );
                 let duration = Duration::from_secs_f64(amount as f64 / rate.max(1) as f64);
-                *paid_time = Some(paid_time.map_or(now, |time| time.max(now)) + duration);
+                *paid_time = Some(now + debt + duration);
             }
         }
         Ok(())
@@ -107,7 +112,12 @@ pub(crate) struct AdmissionPermit<'a> {
 
 impl Drop for AdmissionPermit<'_> {
     fn drop(&mut self) {
-        self.lane.started_bytes.update(|bytes| bytes - self.work_bytes);
+        let (started_bytes, work_bytes) = (self.lane.started_bytes.get(), self.work_bytes);
+        assert!(
+            work_bytes <= started_bytes,
+            "work_bytes={work_bytes} exceeds started_bytes={started_bytes}"
+        );
+        self.lane.started_bytes.set(started_bytes - work_bytes);
         if self.lane.waiting_count.get() > 0 {
             self.lane.request_ended.notify_one();
         }
@@ -122,7 +132,9 @@ pub(crate) struct QueuePosition {
 
 impl Drop for QueuePosition {
     fn drop(&mut self) {
-        self.volume.admission.get_lane(self.cost).waiting_count.update(|count| count - 1);
+        let waiting_count = &self.volume.admission.get_lane(self.cost).waiting_count;
+        waiting_count
+            .update(|count| count.checked_sub(1).expect("waiting_count includes this position"));
     }
 }
 
@@ -138,7 +150,12 @@ impl Lane {
     }
 
     fn start_request(&self, work_bytes: usize) -> AdmissionPermit<'_> {
-        self.started_bytes.update(|bytes| bytes + work_bytes);
+        let started_bytes = self.started_bytes.get();
+        assert!(
+            self.has_capacity(),
+            "started_bytes={started_bytes} is not below {MAX_STARTED_BYTES}"
+        );
+        self.started_bytes.set(started_bytes + work_bytes);
         AdmissionPermit { lane: self, work_bytes }
     }
 }

@@ -48,7 +48,8 @@ impl HeavyVolumeLimiter {
 
     /// Returns the part of `running_cost` that belongs to the heaviest volume, by its recent share.
     pub fn estimate_heaviest_cost(&self, running_cost: usize) -> usize {
-        running_cost * (self.max_recent_cost + 1) / (self.total_recent_cost + 1)
+        let share = (self.max_recent_cost + 1) as f64 / (self.total_recent_cost + 1) as f64;
+        (running_cost as f64 * share) as usize
     }
 
     pub fn record_reply(&mut self, volume_id: VolumeId, cost: usize, delay: Duration) {
