@@ -1,0 +1,32 @@
+# Missed copies in a healthy cluster
+
+## Problem
+
+A healthy cluster at saturation missed 26 to 102 copies in each run of `qblock bench overload saturation`, although no gateway
+skipped any. We had guessed at skips and timeouts, and had only changed the counter to ignore superseded writes.
+
+A log line for each miss showed the same symptom every time: the third member refused a *patch* because it lacked the base. The
+gateway then tried to build the whole block, but the other members had already replaced that version. Every patch queued behind it
+lacked its base too, so one refusal became a dozen misses. A second log line, on the node, gave three causes.
+
+| Cause | Fix | Misses afterwards |
+| --- | --- | --- |
+| None fixed | | 56 |
+| A handler that waited for a slot, or read the base of a large patch, was overtaken by the next patch of its block. Only the write of a whole block kept the order | One first-in, first-out lock for each key (`node/src/service/key_order.rs`) | 9; 100 with larger windows |
+| A node checked the log's share for patches, wrote the request's whole blocks, and then found the share taken | It checks after its last wait, and stores whole blocks instead | 62 |
+| A lagging member's digests always differ, also at the second comparison. It installed the newer records without payload, which dropped the bases of its queued patches, and then fetched whole blocks | It reads those keys again after 1.5 s, if it still lacks the listed version | 0 |
+
+The counts are single runs on tmpfs and a busy machine. The last row also includes the size of the other blocks' entries in the check
+of the log's share. The last fix also ended the superseded writes, 23 to 176 per run before, and the repairs that they caused.
+
+## What failed
+
+- Taking the key lock before the queue for log space sent a waiting commit mark to the end of that queue. A resumed node then held
+  its whole backlog as pending versions. An existing test found it.
+- Waiting before the repair made a node list the same buckets of both partners. It now lists a group once per round.
+
+## What remains
+
+- A third copy that is still queued when its group's epoch changes is refused (R6), and repaired. That needs a relocation under load.
+- A member that is full refuses new blocks, as designed. The fill of `bench pressure` with nodes of 1 GiB reaches that.
+- A process that gets no CPU time for a second counts as silent, and is skipped.
