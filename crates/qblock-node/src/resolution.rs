@@ -23,10 +23,14 @@ use crate::repair::synchronize_keys;
 use crate::replica::Replica;
 
 const CONCURRENT_RESOLUTIONS: usize = 16;
+/// Syncs for which a live writer's record can stay pending: those of a block and its record in two phases.
+const SYNCS_PER_WRITE: u32 = 4;
 
 /// Decides which unsettled entries the node resolves itself.
 struct ResolutionPlanner {
     pending_timeout: Duration,
+    /// The longest recent wait for the log. It loses an eighth in each round.
+    sync_duration: Duration,
     /// The highest ballot of each unsettled entry, and the time at which it was first seen.
     first_seen: BTreeMap<BlockKey, (Ballot, Instant)>,
     previous_first_seen: BTreeMap<BlockKey, (Ballot, Instant)>,
@@ -45,7 +49,16 @@ struct Round {
 
 impl ResolutionPlanner {
     fn new(pending_timeout: Duration) -> Self {
-        Self { pending_timeout, first_seen: BTreeMap::new(), previous_first_seen: BTreeMap::new() }
+        Self {
+            pending_timeout,
+            sync_duration: Duration::ZERO,
+            first_seen: BTreeMap::new(),
+            previous_first_seen: BTreeMap::new(),
+        }
+    }
+
+    fn record_sync(&mut self, duration: Duration) {
+        self.sync_duration = duration.min(2 * self.pending_timeout).max(self.sync_duration * 7 / 8);
     }
 
     /// Forgets the entries that the previous round did not see.
@@ -74,13 +87,16 @@ impl ResolutionPlanner {
         }
     }
 
-    /// A retry shows that the writer is alive, and that its previous attempt needed more time.
+    /// A retry shows that the writer is alive, and that its previous attempt needed more time. So
+    /// does a write on a slow disk.
     fn compute_retry_timeout(&self, ballot: Ballot) -> Duration {
-        match ballot.get_rejection_count() {
-            0 => Duration::ZERO,
-            1 => self.pending_timeout * RETRY_TIMEOUT_FACTORS[0],
-            _ => self.pending_timeout * RETRY_TIMEOUT_FACTORS[1],
-        }
+        let write_duration = self.sync_duration * SYNCS_PER_WRITE;
+        write_duration
+            + match ballot.get_rejection_count() {
+                0 => self.pending_timeout,
+                1 => self.pending_timeout * RETRY_TIMEOUT_FACTORS[0],
+                _ => self.pending_timeout * RETRY_TIMEOUT_FACTORS[1],
+            }
     }
 }
 
@@ -110,6 +126,9 @@ pub(crate) async fn run_resolution(replica: Rc<Replica>) {
 
 /// Returns whether an unclean mark exists or an entry is unsettled, so that another round is due.
 async fn resolve_due_entries(replica: &Replica, planner: &mut ResolutionPlanner) -> bool {
+    let start_time = Instant::now();
+    replica.log.wait_until_all_durable().await;
+    planner.record_sync(start_time.elapsed());
     // The fences of this state refuse the dead writers before the entries are listed.
     let unclean_epochs = list_unclean_epochs(replica);
     let report = if unclean_epochs.is_empty() { None } else { create_report(replica) };
@@ -309,6 +328,16 @@ mod tests {
     fn defers_prepare_above_retry_unless_its_writer_is_detached() {
         assert_eq!([0, 1, 2, 9].map(|count| measure_deferral(count, 2)), [0, 8, 32, 32].map(Some));
         assert_eq!(measure_deferral(2, 3), Some(0));
+    }
+
+    #[test]
+    fn defers_prepare_for_several_syncs_of_slow_disk() {
+        let mut planner = ResolutionPlanner::new(TIMEOUT);
+        let ballot = Version { attach_epoch: AttachEpoch::new(3), sequence: 1 }.to_ballot();
+
+        planner.record_sync(Duration::from_secs(3));
+
+        assert_eq!(planner.compute_retry_timeout(ballot), Duration::from_secs(14));
     }
 
     #[test]

@@ -24,6 +24,8 @@ pub const PENDING_TIMEOUT: Duration = Duration::from_secs(2);
 pub const RETRY_TIMEOUT_FACTORS: [u32; 2] = [4, 16];
 /// Age at which a node revokes credits that are recalled, or spent without a request.
 pub const CREDIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A node that answers none of a connection's requests for this long reports that it is working.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Time without progress after which a call fails.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Age at which a node may drop staged blocks.
@@ -61,6 +63,8 @@ const _: () = assert!(is_ascending(&[
 ]));
 // A reachable witness has connected to a restarted node before that node votes.
 const _: () = assert!(is_ascending(&[MAX_RECONNECT_DELAY.saturating_mul(2), WITNESS_TIMEOUT]));
+// The first notice of progress takes up to two intervals.
+const _: () = assert!(is_ascending(&[PROGRESS_INTERVAL.saturating_mul(2), CALL_TIMEOUT]));
 // A write that waits for a silent member keeps what it has staged on the others.
 const _: () = assert!(is_ascending(&[CALL_TIMEOUT, STAGE_TIMEOUT]));
 // The space of a failed client is free again before a write that waits for it gives up.

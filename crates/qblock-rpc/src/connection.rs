@@ -24,6 +24,7 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::call::{Call, CallId, PendingCall, ReplyCallback, create_reply_callback};
 use crate::flow::{Feedback, FlowStatus, FlowTotals, LagTicket, Scheduler, SchedulerAction};
 use crate::frame::HEADER_BYTES;
+use crate::responder::PROGRESS_CALL_ID;
 use crate::segments::{Segments, count_body_bytes, encode_body};
 use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcError};
 
@@ -358,6 +359,9 @@ impl State {
     fn handle_reply(&mut self, frame: &mut Frame<Segments>) -> Option<ReplyCallback> {
         let call_id = frame.call_id;
         self.last_reply_time = Instant::now();
+        if call_id == PROGRESS_CALL_ID {
+            self.scheduler.last_progress_time = Some(self.last_reply_time);
+        }
         if self.scheduler.is_in_flight(call_id) {
             let feedback = (frame.kind == FrameKind::Reply)
                 .then(|| Feedback::take_trailer(&mut frame.body))

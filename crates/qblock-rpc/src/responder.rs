@@ -21,6 +21,11 @@ const HANDLER_COST_BYTES: usize = 4096;
 /// A connection is not read while more than this much of its replies is unsent.
 const MAX_UNSENT_BYTES: usize = 8 << 20;
 
+/// The reply to this call, which no client makes, says that the server is working on requests.
+pub(crate) const PROGRESS_CALL_ID: u64 = 0;
+/// Notices after which a server that still answers nothing leaves its client to time out.
+const MAX_PROGRESS_NOTICES: u32 = 10;
+
 /// The server's handle to an accepted connection.
 #[derive(Clone)]
 pub struct ServerConnection(Rc<ServerState>);
@@ -32,6 +37,10 @@ struct ServerState {
     closed: Notify,
     unfinished_bytes: Cell<usize>,
     receive_waker: RefCell<Waker>,
+    /// Number of unanswered requests with a demand.
+    running_count: Cell<usize>,
+    /// Calls of `report_progress` since one of them was answered, or the first one arrived.
+    silent_count: Cell<u32>,
 }
 
 impl ServerConnection {
@@ -43,6 +52,8 @@ impl ServerConnection {
             closed: Notify::new(),
             unfinished_bytes: Cell::new(0),
             receive_waker: RefCell::new(Waker::noop().clone()),
+            running_count: Cell::new(0),
+            silent_count: Cell::new(0),
         }))
     }
 
@@ -66,6 +77,17 @@ impl ServerConnection {
     pub async fn wait_until_closed(&self) {
         if !self.is_closed() {
             self.0.closed.notified().await;
+        }
+    }
+
+    /// Call it every `PROGRESS_INTERVAL`. If a whole one has passed without a reply, it tells the
+    /// client that its requests are slow and not lost. A node with a hung disk closes its connections.
+    pub(crate) fn report_progress(&self) {
+        let state = &self.0;
+        let silent_count = state.silent_count.replace(state.silent_count.get().saturating_add(1));
+        if state.running_count.get() > 0 && (1..=MAX_PROGRESS_NOTICES).contains(&silent_count) {
+            let (kind, body) = (FrameKind::Reply, encode_body(&()));
+            state.link.send_segments(Frame { kind, method_id: 0, call_id: PROGRESS_CALL_ID, body });
         }
     }
 
@@ -102,7 +124,11 @@ impl<M: Method> Responder<M> {
     pub(crate) fn new(mut request: UnfinishedRequest, message: &M, role: Role) -> Self {
         let arrival = message.get_demand().map(|demand| {
             request.add_cost(if demand.is_write() { 0 } else { demand.payload_bytes });
-            let mut grantor = request.connection.0.grantor.borrow_mut();
+            let state = &request.connection.0;
+            if state.running_count.replace(state.running_count.get() + 1) == 0 {
+                state.silent_count.set(0);
+            }
+            let mut grantor = state.grantor.borrow_mut();
             grantor.record_arrival(&demand, role != Role::Node, Instant::now())
         });
         Self { request, arrival, method: PhantomData }
@@ -111,10 +137,12 @@ impl<M: Method> Responder<M> {
     /// Appends the node's feedback if the request was subject to flow control.
     pub fn send_reply(self, reply: &M::Reply) {
         let Self { request, arrival, .. } = self;
-        let grantor = &request.connection.0.grantor;
+        let state = &request.connection.0;
         let body = match arrival {
             Some(arrival) => {
-                let feedback = grantor.borrow_mut().record_reply(arrival, Instant::now());
+                state.running_count.update(|count| count - 1);
+                state.silent_count.set(0);
+                let feedback = state.grantor.borrow_mut().record_reply(arrival, Instant::now());
                 encode_body(&(reply, feedback.to_trailer()))
             }
             None if request.call_id.is_none() => return,

@@ -5,14 +5,16 @@ use std::future::poll_fn;
 use std::rc::Rc;
 
 use futures::FutureExt;
+use qblock_protocol::timeouts::PROGRESS_INTERVAL;
 use qblock_protocol::{Method, Role};
 use rustc_hash::FxHashMap;
 use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{MissedTickBehavior, interval};
 
 use crate::flow::WindowGrantor;
 use crate::responder::UnfinishedRequest;
 use crate::segments::decode_body;
-use crate::{Frame, Link, Listener, PeerIdentity, Refusal, Responder, Segments, ServerConnection};
+use crate::{Frame, Listener, PeerIdentity, Refusal, Responder, Segments, ServerConnection};
 
 /// Decodes a request from a peer with the given role, and starts its handler.
 type Route<S> = Box<dyn Fn(&Rc<S>, Role, UnfinishedRequest, Segments)>;
@@ -97,17 +99,28 @@ impl<S: 'static> Router<S> {
     /// Serves `listener` and never returns. Dropping the future closes all its connections.
     pub async fn serve(self, mut listener: Box<dyn Listener>) {
         let router = Rc::new(self);
-        let mut connections = JoinSet::new();
+        let (mut tasks, mut connections) = (JoinSet::new(), Vec::new());
+        let mut progress_timer = interval(PROGRESS_INTERVAL);
+        progress_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let link = poll_fn(|context| listener.poll_accept(context)).await;
-            while connections.try_join_next().is_some() {}
-            connections.spawn_local(router.clone().serve_link(link));
+            tokio::select! {
+                biased;
+                _ = progress_timer.tick() => {
+                    connections.retain(|connection: &ServerConnection| !connection.is_closed());
+                    connections.iter().for_each(ServerConnection::report_progress);
+                }
+                link = poll_fn(|context| listener.poll_accept(context)) => {
+                    while tasks.try_join_next().is_some() {}
+                    let connection = ServerConnection::new(link, Rc::clone(&router.grantor));
+                    connections.push(connection.clone());
+                    tasks.spawn_local(router.clone().serve_connection(CloseOnDrop(connection)));
+                }
+            }
         }
     }
 
-    async fn serve_link(self: Rc<Self>, link: Rc<dyn Link>) {
-        let CloseOnDrop(connection) =
-            &CloseOnDrop(ServerConnection::new(link, Rc::clone(&self.grantor)));
+    async fn serve_connection(self: Rc<Self>, guard: CloseOnDrop) {
+        let connection = &guard.0;
         let session = Rc::new((self.create_session)(connection.clone()));
         while let Some(frame) = poll_fn(|context| connection.poll_request(context)).await {
             self.dispatch_request(connection, &session, frame);

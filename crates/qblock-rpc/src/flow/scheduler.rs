@@ -129,7 +129,8 @@ pub(crate) struct Scheduler<T> {
     last_reply_time: Instant,
     /// The latest time at which the node's disk was known to work.
     pub disk_progress_time: Instant,
-    last_queued_reply_time: Option<Instant>,
+    /// The latest sign that the node is working through a long queue, which extends all timeouts.
+    pub last_progress_time: Option<Instant>,
     last_ticket_id: u64,
     actions: VecDeque<SchedulerAction<T>>,
 }
@@ -204,7 +205,7 @@ impl<T> Scheduler<T> {
             latency: Duration::ZERO,
             last_reply_time: now,
             disk_progress_time: now,
-            last_queued_reply_time: None,
+            last_progress_time: None,
             last_ticket_id: 0,
             actions: VecDeque::new(),
         }
@@ -300,7 +301,7 @@ impl<T> Scheduler<T> {
         self.last_reply_time = now;
         self.progress[usize::from(request.is_write)].time = now;
         if latency >= QUEUED_REPLY_LATENCY {
-            self.last_queued_reply_time = Some(now);
+            self.last_progress_time = Some(now);
         }
         if let Some(Feedback { window_bytes, service_time, is_degraded }) = feedback {
             (self.granted_bytes, self.is_degraded) =
@@ -350,13 +351,13 @@ impl<T> Scheduler<T> {
             None if is_flow_controlled => self.last_reply_time.max(start_time),
             None => start_time,
         };
-        self.last_queued_reply_time.map_or(own_time, |time| time.max(own_time))
+        self.last_progress_time.map_or(own_time, |time| time.max(own_time))
     }
 
     /// Frees the windows of the requests that have made no progress for `timeout`, which the node
     /// or the network must have lost.
     pub fn expire_requests(&mut self, timeout: Duration, now: Instant) {
-        if self.last_queued_reply_time.is_some_and(|time| now < time + timeout) {
+        if self.last_progress_time.is_some_and(|time| now < time + timeout) {
             return;
         }
         let is_expired = |_: &u64, request: &mut SentRequest| now >= request.send_time + timeout;
@@ -546,7 +547,17 @@ impl<T> Scheduler<T> {
             self.ready_volumes.extend(volume.ready_key);
         }
         if cost.is_none() && volume.in_flight_cost == 0 {
+            assert!(
+                !volume.queue.is_awaited(),
+                "a write waits for the empty queue of volume_id={volume_id}"
+            );
             self.volumes.remove(&volume_id);
+            let costs =
+                [self.scheduled_cost, self.unscheduled_cost, self.queued_cost, self.lag_cost];
+            assert!(
+                !self.volumes.is_empty() || costs == [0; 4],
+                "an idle connection has costs={costs:?}"
+            );
         }
     }
 

@@ -239,6 +239,22 @@ fn repeats_no_write_that_is_queued_longer_than_call_timeout() {
 }
 
 #[test]
+fn repeats_no_write_whose_disk_operations_together_exceed_call_timeout() {
+    run_testbed(3, 1, 1, async |testbed| {
+        let connection_count = count_connections(testbed);
+        for name in testbed.cluster.list_node_names() {
+            testbed.cluster.get_disk(&name).set_latency(3 * SECOND..=3 * SECOND);
+        }
+
+        let reports = testbed.run_loads(&[create_writes(MIB, 1)], SECOND).await;
+
+        assert!(reports[0].get_percentile(100) > CALL_TIMEOUT);
+        assert_eq!(count_connections(testbed), connection_count);
+        assert_eq!(testbed.sum_counter(|counters| counters.write_retry_count), 0);
+    });
+}
+
+#[test]
 fn fails_only_lost_call_while_node_answers_others() {
     run_testbed(3, 1, 1, async |testbed| {
         let (network, connection_count) = (testbed.cluster.network(), count_connections(testbed));
