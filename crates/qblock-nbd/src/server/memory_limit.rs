@@ -8,10 +8,11 @@ use super::request::{has_payload, is_modification};
 use crate::wire::{MAX_PAYLOAD_BYTES, RequestHeader};
 
 /// A connection that holds less may start a request, whatever the others hold.
-const OWN_BYTES: usize = 2 << 20;
+const OWN_BYTES: usize = 512 << 10;
 const MAX_CONNECTION_BYTES: usize = 64 << 20;
-/// Limit of what all connections hold beyond [`OWN_BYTES`].
-const MAX_SHARED_BYTES: usize = 512 << 20;
+/// Limit of what all connections hold beyond [`OWN_BYTES`]. A volume starts at most 16 MiB, so more
+/// would only move the wait out of the socket.
+const MAX_SHARED_BYTES: usize = 128 << 20;
 /// The state of a request, without its payload.
 const REQUEST_BYTES: usize = 4 << 10;
 /// A trim has 1 KiB of state for each block of 64 KiB.
@@ -100,8 +101,8 @@ mod tests {
             .map(|account| fill_account(account, command::READ, 1 << 20))
             .collect();
 
-        assert_eq!((counts[0], counts[239]), (64, 2));
-        assert!(counts.iter().sum::<usize>() <= 512 + 240 * 2, "counts={counts:?}");
+        assert_eq!((counts[0], counts[239]), (64, 1));
+        assert!(counts.iter().sum::<usize>() <= 128 + 240, "counts={counts:?}");
         drop(accounts);
         assert_eq!(SHARED_BYTES.load(Relaxed), 0);
     }
