@@ -64,6 +64,10 @@ impl PathWindow {
         self.window.bytes()
     }
 
+    pub fn restart(&mut self) {
+        self.window.restart();
+    }
+
     /// Adds to a granted window the requests that are in transit, and so occupy no node.
     pub fn extend_grant(&self, granted_bytes: usize) -> usize {
         let transit_seconds = (self.transit_seconds - LOCAL_TRANSIT_SECONDS).max(0.0);

@@ -220,7 +220,7 @@ impl<T> Scheduler<T> {
     }
 
     pub fn get_status(&self) -> FlowStatus {
-        let stall_duration = (self.latency * STALL_LATENCY_FACTOR).max(MIN_STALL_TIME);
+        let stall_duration = self.get_stall_duration();
         FlowStatus {
             granted_bytes: self.granted_bytes,
             path_window_bytes: self.path.bytes(),
@@ -255,6 +255,11 @@ impl<T> Scheduler<T> {
         now: Instant,
     ) -> Option<T> {
         let (volume_id, cost) = (demand.volume_id, demand.compute_cost());
+        // A node that has become slow would otherwise receive full windows from all connections, and
+        // could lower its grant only after seconds of work.
+        if self.get_silence_start().is_some_and(|time| now >= time + self.get_stall_duration()) {
+            self.path.restart();
+        }
         let has_connection_window = self.ready_volumes.is_empty() && self.has_window(1);
         let volume = self.volumes.entry(volume_id).or_default();
         let is_scheduled = has_connection_window
@@ -452,6 +457,10 @@ impl<T> Scheduler<T> {
             self.actions.push_back(SchedulerAction::Skip { call_id: request.call_id });
         }
         self.update_volume(volume_id);
+    }
+
+    fn get_stall_duration(&self) -> Duration {
+        (self.latency * STALL_LATENCY_FACTOR).max(MIN_STALL_TIME)
     }
 
     fn get_stall_start(&self) -> Option<Instant> {

@@ -330,3 +330,20 @@ fn spreads_lag_of_stall_over_following_writes() {
     assert_eq!(connection.released_tickets, [ticket.unwrap()]);
     assert!(connection.scheduler.get_status().lag_cost > 38 * MIB);
 }
+
+#[test]
+fn lowers_window_of_connection_whose_node_has_stalled() {
+    let mut connection = Connection::new(usize::MAX);
+    for index in 0..4 {
+        connection.now += 200 * MILLISECOND;
+        connection.submit_request(create_write(1, index, PAGE_BYTES));
+        connection.answer_request(MIB);
+    }
+    connection.submit_request(create_write(1, 0, PAGE_BYTES));
+    assert_eq!(connection.scheduler.get_status().path_window_bytes, 3 * MIB);
+    connection.now += 30 * MILLISECOND;
+
+    connection.submit_request(create_write(1, 1, PAGE_BYTES));
+
+    assert_eq!(connection.scheduler.get_status().path_window_bytes, MIB);
+}

@@ -28,6 +28,11 @@ impl AdaptiveWindow {
         self.bytes
     }
 
+    /// Forgets what a path that has stalled could carry.
+    pub fn restart(&mut self) {
+        self.bytes = self.bytes.min(INITIAL_WINDOW_BYTES);
+    }
+
     /// Ends an interval with a queueing delay of `delay`, in which up to `used_bytes` of the window
     /// were in use. Competing windows converge to the ratio of their `step_bytes`.
     pub fn adjust(&mut self, delay: Duration, used_bytes: usize, step_bytes: usize) {
