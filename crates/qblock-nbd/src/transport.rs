@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -13,6 +14,7 @@ use tokio_util::io::poll_read_buf;
 
 const INPUT_BUFFER_BYTES: usize = 256 << 10;
 const MIN_READ_BYTES: usize = 8 << 10;
+const MAX_HEADER_BYTES: usize = 64;
 const MAX_SLICES_PER_WRITE: usize = 256;
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
@@ -26,14 +28,19 @@ pub fn poll_input(
     input: &mut BytesMut,
     frame_bytes: Option<usize>,
 ) -> Poll<io::Result<usize>> {
-    let missing_bytes = frame_bytes.map_or(MIN_READ_BYTES, |bytes| bytes - input.len());
+    let required_bytes = frame_bytes.unwrap_or(input.len() + MAX_HEADER_BYTES);
     if input.is_empty() {
         // Once no request uses the buffer, its start is more likely to be cached than its rest.
         let _ = input.try_reclaim(INPUT_BUFFER_BYTES);
     }
-    if input.capacity() - input.len() < missing_bytes {
+    if input.capacity() < required_bytes {
         // The surplus receives the next header, which saves one system call per large frame.
-        input.reserve((missing_bytes + MIN_READ_BYTES).max(INPUT_BUFFER_BYTES));
+        let capacity_bytes = (required_bytes + MIN_READ_BYTES).max(INPUT_BUFFER_BYTES);
+        if !input.try_reclaim(capacity_bytes - input.len()) {
+            // `reserve` would take twice the frame, all of which its payload keeps allocated.
+            let previous = mem::replace(input, BytesMut::with_capacity(capacity_bytes));
+            input.extend_from_slice(&previous);
+        }
     }
     poll_read_buf(Pin::new(stream), context, input)
 }
@@ -116,5 +123,39 @@ impl OutputQueue {
             length -= buffer.len();
             self.buffers.pop_front();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::{Buf, BytesMut, Context, INPUT_BUFFER_BYTES, MIN_READ_BYTES, poll_input};
+
+    #[test]
+    fn allocates_little_more_than_payload_for_each_frame_of_backlog() {
+        const HEADER_BYTES: usize = 28;
+        let data = vec![1; 8 * (HEADER_BYTES + INPUT_BUFFER_BYTES)];
+        let (mut stream, mut input) = (&data[..], BytesMut::new());
+        let mut fill_input = |input: &mut BytesMut, length_bytes, frame_bytes| {
+            while input.len() < length_bytes {
+                let context = &mut Context::from_waker(Waker::noop());
+                assert!(poll_input(&mut stream, context, input, frame_bytes).is_ready());
+                let capacity_bytes = input.capacity();
+                assert!(
+                    capacity_bytes <= INPUT_BUFFER_BYTES + MIN_READ_BYTES,
+                    "capacity_bytes={capacity_bytes}"
+                );
+            }
+        };
+
+        let payloads = [(); 8].map(|()| {
+            fill_input(&mut input, HEADER_BYTES, None);
+            input.advance(HEADER_BYTES);
+            fill_input(&mut input, INPUT_BUFFER_BYTES, Some(INPUT_BUFFER_BYTES));
+            input.split_to(INPUT_BUFFER_BYTES)
+        });
+
+        assert!(payloads.iter().all(|payload| payload[..] == data[..INPUT_BUFFER_BYTES]));
     }
 }
