@@ -43,14 +43,14 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | Rollback excuse (2bca75e) | Stricter. Only the first start after a replaced disk may have a short log, and a flipped bit is no longer an excuse |
 | Healing, tombstones of clones | As strict. It exempts only tombstones over blocks that the checker's own history shows empty in all ancestors, as it did for other volumes. Members may differ on those during a purge |
 | Healing, leaked slots | Was weaker, now fixed: see the findings |
-| `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored. Open |
+| `check_rows` | Stricter in what the node keeps, which is now only granted rows. **Weaker** in that claimed rows are not counted until their key is stored. [**Fixed**](layer-overwrites.md#two-checks-that-had-become-weaker) |
 | `check_slots`, `votes.rs` | New, and as strict. A reply now says whether it is a vote |
 | `end_attachment` | As strict for the data. **Slightly weaker:** it accepts a committed `FenceFailed` also where every group has a majority. **Fixed:** it requires success, and the tests without a majority require that error |
 | Unlocks in schedules and `qblock-faults` | As strict. They let writers return as before. The lock itself has a scenario and the mutant `fencing.revert-without-lock` |
 | `retention.rs`, now `pending_limits.rs` | As strict, judged by the cases' names and mutants. Eleven cases of a deleted mechanism became ten, with power loss, lowered quota and ended connections, and `check_slots` runs in every schedule without a damaged disk |
 | `…lost_their_credits_in_restart`, 130 blocks | As strict. With the 16 blocks of the setup, repair could still leave fewer than the 14 slots that the reader needs, of 150 |
 | `findings.rs`, two tests of a full member | Stricter in comparing values and requiring that the keys were missed. **Weaker** in load: 12 writes within the granted rows, instead of 20 with ignored results. **Fixed:** 20 writes again, of which at least 12 must be stored |
-| `bounds_rows_while_200_clones…` | Not in the release. **Weaker** than its first form: the bound holds for two capacities of discards per second, no longer for any rate. Open |
+| `bounds_rows_while_200_clones…` | Not in the release. **Weaker** than its first form: the bound holds for two capacities of discards per second, no longer for any rate. **Fixed:** it is unpaced again |
 | `recovers_lost_commit_marks…` | **Weaker:** the same exact counts, but 5 pending blocks at a time instead of 50. **Fixed:** all 50 are pending at once on each node |
 | `discard_space` | Stricter. The fault lasts 3.5 s instead of 0.3 s, which is beyond the minimum wait |
 | `full_table` | As strict. The refusal that it expected was a fault. 960 writes must now succeed, and `row_grants` and the store test the refusal |

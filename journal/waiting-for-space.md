@@ -46,7 +46,7 @@ pool quota's rule, `is_freed_by_overwrite`.
 
 The cost: repair can use that margin too, and a lowered quota removes it. Such a node still refuses these overwrites.
 A discard of such blocks needs no slot, but all its rows at once up to 32 MiB. One request for 36 blocks exceeded the grant of 34 rows
-on simulated nodes of 48 slots and was refused, so the test discards the whole volume, which proceeds by stripe.
+on simulated nodes of 48 slots and was refused, so the test discarded the whole volume. [Both were fixed later](layer-overwrites.md).
 
 ## Tombstones fill the record table during an outage
 
