@@ -14,6 +14,7 @@ mod placement;
 #[cfg(feature = "raft")]
 mod raft;
 mod recovery;
+mod replacement_budget;
 mod service;
 mod validation;
 mod witness;

@@ -164,6 +164,7 @@ fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) {
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
     replica.cluster.merge_state(whole_state.unwrap_or(reply.update));
     sender.missing_copies.handle_assignment(reply.space.missing_copy_bytes);
+    replica.pacer.assign_replacement_rate(reply.replacement_bytes_per_second);
     sender.planning.record_cluster_space(reply.space);
     replica.events.purge_needed.notify_one();
 }

@@ -2,6 +2,7 @@
 //!
 //! Each kind of transfer has a guaranteed rate. Above it, the rate rises until this node's clients
 //! or the transfers themselves are delayed. The latter shows queues in the network and at the source.
+//! A replacement involves the whole cluster, so the controllers assign its rate instead.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -22,9 +23,8 @@ const MAX_BURST: Duration = Duration::from_millis(4);
 const MAX_BACKLOG: Duration = Duration::from_millis(100);
 /// Without a client's request for this long, there is nothing to yield to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// Factors by which transfers may raise their own latency, and a replacement that of clients.
+/// Factor by which transfers may raise their own latency.
 const MAX_TRANSFER_DELAY_FACTOR: f64 = 1.5;
-const MAX_FOREGROUND_DELAY_FACTOR: f64 = 1.25;
 /// Fraction by which a base latency rises per second, so that it follows lasting changes.
 const BASE_DRIFT_PER_SECOND: f64 = 0.01;
 /// A replacement on a node of `FULL_RATE_CAPACITY_BYTES` runs at this multiple of the configured
@@ -32,7 +32,7 @@ const BASE_DRIFT_PER_SECOND: f64 = 0.01;
 const REPLACEMENT_RATE_FACTOR: f64 = 4.0;
 /// A smaller node meets the same time with a smaller guaranteed rate, down to `MIN_CAPACITY_RATIO`.
 const FULL_RATE_CAPACITY_BYTES: f64 = 4e12;
-const MIN_CAPACITY_RATIO: f64 = 1.0 / 8.0;
+const MIN_CAPACITY_RATIO: f64 = 1.0 / 1024.0;
 
 /// A last copy, and the work that a write or a group waits for, is not paced at all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,12 +60,24 @@ impl Pacer {
     /// Waits until the transfer of one block may start.
     pub async fn wait_for_turn(&self, kind: TransferKind) {
         let _guard = self.queues[kind as usize].lock().await;
-        let capacity_bytes = u64::from(self.store.get_usage().capacity_slots) * BLOCK_BYTES as u64;
-        let now = Instant::now();
+        let (capacity_bytes, now) = (self.get_capacity_bytes(), Instant::now());
         let start_time = self.rates.borrow_mut().schedule_block(kind, capacity_bytes, now);
         if start_time > now {
             sleep_until(start_time).await;
         }
+    }
+
+    pub fn assign_replacement_rate(&self, bytes_per_second: u64) {
+        self.rates.borrow_mut().assigned_bytes_per_second = bytes_per_second as f64;
+    }
+
+    /// Returns the rate that a receiver of this node's size may use for a replacement, if it can.
+    pub fn get_permitted_replacement_rate(&self) -> f64 {
+        self.rates.borrow().get_permitted_replacement_rate(self.get_capacity_bytes())
+    }
+
+    fn get_capacity_bytes(&self) -> u64 {
+        u64::from(self.store.get_usage().capacity_slots) * BLOCK_BYTES as u64
     }
 
     /// Returns whether `block_count` blocks take longer than `MAX_BACKLOG` at the present rate.
@@ -127,9 +139,10 @@ struct RateController {
     latency_target: Duration,
     min_bytes_per_second: f64,
     max_bytes_per_second: f64,
+    /// For a replacement, from the latest heartbeat.
+    assigned_bytes_per_second: f64,
     /// Indexed by [`TransferKind`].
     lanes: [Lane; 3],
-    foreground: Latency,
     transfer: Latency,
     /// The end of the latest request of a client.
     request_time: Option<Instant>,
@@ -152,7 +165,7 @@ impl RateController {
                 request_count: 0,
                 slow_request_count: 0,
             }),
-            foreground: Latency::default(),
+            assigned_bytes_per_second: 0.0,
             transfer: Latency::default(),
             request_time: None,
             base_time: now,
@@ -161,7 +174,6 @@ impl RateController {
 
     fn handle_foreground_request(&mut self, latency: Duration, now: Instant) {
         self.request_time = Some(now);
-        self.foreground.add_sample(latency);
         for lane in &mut self.lanes {
             lane.request_count += 1;
             lane.slow_request_count += u64::from(latency > self.latency_target);
@@ -172,7 +184,7 @@ impl RateController {
     fn schedule_block(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) -> Instant {
         let lane = &self.lanes[kind as usize];
         if lane.bytes_per_second == 0.0 || now >= lane.adjustment_time + ADJUSTMENT_INTERVAL {
-            self.update_bases(now);
+            self.update_base_latency(now);
             self.adjust_rate(kind, capacity_bytes, now);
         }
         let lane = &mut self.lanes[kind as usize];
@@ -188,52 +200,49 @@ impl RateController {
         lane.bytes_per_second > 0.0 && now < lane.next_start_time + IDLE_TIMEOUT
     }
 
-    fn update_bases(&mut self, now: Instant) {
+    fn update_base_latency(&mut self, now: Instant) {
         let drift = 1.0 + BASE_DRIFT_PER_SECOND * (now - self.base_time).as_secs_f64();
         self.base_time = now;
-        let (foreground, transfer) = (self.foreground.mean, self.transfer.mean);
+        let transfer = self.transfer.mean;
         if self.transfer.sample_count >= Latency::AVERAGED_COUNT / 4 {
             self.transfer.base =
                 Some(self.transfer.base.map_or(transfer, |base| transfer.min(base * drift)));
         }
-        self.foreground.base = match self.foreground.base {
-            Some(base) if self.is_active(TransferKind::Replacement, now) => Some(base * drift),
-            _ => (self.foreground.sample_count > 0).then_some(foreground),
-        };
     }
 
-    fn adjust_rate(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) {
+    fn get_permitted_replacement_rate(&self, capacity_bytes: u64) -> f64 {
+        let ratio = (capacity_bytes as f64 / FULL_RATE_CAPACITY_BYTES).clamp(MIN_CAPACITY_RATIO, 1.0);
+        (self.min_bytes_per_second * REPLACEMENT_RATE_FACTOR * ratio).max(self.assigned_bytes_per_second)
+    }
+
+    /// Returns the next rate of a kind that yields to the delays on this node.
+    fn compute_local_rate(&self, kind: TransferKind, now: Instant) -> f64 {
         let is_idle = self.request_time.is_none_or(|time| now >= time + IDLE_TIMEOUT);
         let lane = &self.lanes[kind as usize];
-        let is_foreground_slow = lane.slow_request_count * 100 > lane.request_count;
-        let (mut min_rate, mut max_rate) = (self.min_bytes_per_second, self.max_bytes_per_second);
-        let is_foreground_delayed = match kind {
-            TransferKind::Repair => is_foreground_slow,
-            TransferKind::Replacement => {
-                let ratio =
-                    if is_idle { 1.0 } else { capacity_bytes as f64 / FULL_RATE_CAPACITY_BYTES };
-                min_rate *= REPLACEMENT_RATE_FACTOR * ratio.clamp(MIN_CAPACITY_RATIO, 1.0);
-                max_rate *= REPLACEMENT_RATE_FACTOR;
-                // Its guaranteed rate can be low, so it does not yield to latency that has another cause.
-                is_foreground_slow && self.foreground.exceeds_base(MAX_FOREGROUND_DELAY_FACTOR)
-            }
-            TransferKind::Relocation => {
-                is_foreground_slow
-                    || self.is_active(TransferKind::Repair, now)
-                    || self.is_active(TransferKind::Replacement, now)
-            }
-        };
-        let is_path_delayed = !is_idle && self.transfer.exceeds_base(MAX_TRANSFER_DELAY_FACTOR);
+        let must_yield = lane.slow_request_count * 100 > lane.request_count
+            || (!is_idle && self.transfer.exceeds_base(MAX_TRANSFER_DELAY_FACTOR))
+            || (kind == TransferKind::Relocation
+                && (self.is_active(TransferKind::Repair, now)
+                    || self.is_active(TransferKind::Replacement, now)));
         let factor = match lane.is_limiting {
             _ if !self.is_active(kind, now) => 0.0,
-            _ if is_foreground_delayed || is_path_delayed => DECREASE_FACTOR,
+            _ if must_yield => DECREASE_FACTOR,
             true => INCREASE_FACTOR,
             // A rate that is not used says nothing about the delay that it would cause.
             false => 1.0 / INCREASE_FACTOR,
         };
+        (lane.bytes_per_second * factor).clamp(self.min_bytes_per_second, self.max_bytes_per_second)
+    }
+
+    fn adjust_rate(&mut self, kind: TransferKind, capacity_bytes: u64, now: Instant) {
+        let bytes_per_second = match kind {
+            TransferKind::Replacement => (self.get_permitted_replacement_rate(capacity_bytes))
+                .min(self.max_bytes_per_second * REPLACEMENT_RATE_FACTOR),
+            _ => self.compute_local_rate(kind, now),
+        };
         self.lanes[kind as usize] = Lane {
-            bytes_per_second: (lane.bytes_per_second * factor).clamp(min_rate, max_rate),
-            next_start_time: lane.next_start_time,
+            bytes_per_second,
+            next_start_time: self.lanes[kind as usize].next_start_time,
             adjustment_time: now,
             is_limiting: false,
             request_count: 0,
@@ -302,18 +311,22 @@ mod tests {
 
     #[test]
     fn guarantees_replacement_rate_in_proportion_to_capacity() {
-        let rates = [LARGE_BYTES, SMALL_BYTES].map(|capacity_bytes| {
-            let mut fixture = Fixture::new(capacity_bytes);
-            fixture.measure_rate(TransferKind::Replacement, [1, 1]);
-            fixture.measure_rate(TransferKind::Replacement, [10, 1])
+        let rates = [LARGE_BYTES, 500_000_000_000].map(|capacity_bytes| {
+            Fixture::new(capacity_bytes).measure_rate(TransferKind::Replacement, [10, 1])
         });
 
         assert_eq!(rates, [64, 8]);
     }
 
     #[test]
-    fn raises_replacement_rate_if_clients_were_as_slow_before() {
-        assert!(Fixture::new(SMALL_BYTES).measure_rate(TransferKind::Replacement, [10, 1]) > 1000);
+    fn replaces_at_assigned_rate_whatever_local_latencies() {
+        let mut fixture = Fixture::new(SMALL_BYTES);
+        fixture.rates.assigned_bytes_per_second = (100 << 20).into();
+
+        let rates = [[1, 1], [10, 10]]
+            .map(|latencies| fixture.measure_rate(TransferKind::Replacement, latencies));
+
+        assert_eq!(rates, [100, 100]);
     }
 
     #[test]

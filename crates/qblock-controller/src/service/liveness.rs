@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use super::leader::Leader;
 use super::rates::RateEstimator;
 use crate::missing_copies::assign_missing_copies;
+use crate::replacement_budget::ReplacementBudget;
 
 #[derive(Default)]
 pub(super) struct NodeMonitor {
@@ -22,6 +23,7 @@ pub(super) struct NodeMonitor {
     /// Computed together with `space_summary`.
     missing_copy_bytes: BTreeMap<NodeId, u64>,
     pub rates: RateEstimator,
+    pub replacement_budget: ReplacementBudget,
 }
 
 impl NodeMonitor {
@@ -35,12 +37,17 @@ impl NodeMonitor {
         }
         if let Some(earlier) = self.reports.get(&node_id) {
             self.rates.record_difference(earlier, &report);
+            self.replacement_budget.handle_node_reports(node_id, [earlier, &report], Instant::now());
         }
         self.reports.insert(node_id, report);
     }
 
     pub fn get_report(&self, node_id: NodeId) -> Option<&NodeReport> {
         self.reports.get(&node_id)
+    }
+
+    pub fn get_replacement_rate(&self) -> u64 {
+        self.replacement_budget.get_receiver_rate(self.reports.len())
     }
 
     pub fn expire_space_summary(&mut self) {

@@ -1,5 +1,7 @@
 //! The leader's periodic work. An idle cluster commits nothing.
 
+use tokio::time::Instant;
+
 use super::HandlerResult;
 use super::leader::Leader;
 use crate::machine::Command;
@@ -10,6 +12,7 @@ impl Leader {
         self.borrow_machine().check_not_lost()?;
         self.nodes.borrow_mut().expire_space_summary();
         self.nodes.borrow_mut().rates.take_sample();
+        self.nodes.borrow_mut().replacement_budget.handle_tick(Instant::now());
         self.remove_ended_sessions();
         for plan_command in [
             Self::plan_placement,

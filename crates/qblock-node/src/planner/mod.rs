@@ -194,6 +194,7 @@ impl Planning {
             space: self.get_store_space(),
             observations: *self.observations.borrow(),
             depleted_grantor_ids: self.rows.list_depleted_grantors(),
+            replacement_rate: replica.pacer.get_permitted_replacement_rate(),
             queries: replica,
         })
     }

@@ -31,6 +31,8 @@ const TYPICAL_COORDINATOR_COUNT: f64 = 32.0;
 /// One with a larger share makes up to this multiple, if the cluster has the receivers.
 const MAX_OFFER_FACTOR: f64 = 4.0;
 const NODES_PER_OFFER_FACTOR: f64 = 8.0;
+/// At a lower rate for each receiver, more offers would only divide the cluster's budget further.
+const FULL_OFFER_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 
 /// The best prospect of each reason for which this node could start no further offer.
 pub(super) type BlockedReasons = BTreeMap<ChangeReason, BlockedReason>;
@@ -221,6 +223,12 @@ impl Planner {
             if is_last_offer && is_last_copy_waiting && !has_last_copy {
                 break;
             }
+            if demand.goal.reason == ChangeReason::Replacement
+                && !has_last_copy
+                && self.is_replacement_rate_used(view)
+            {
+                continue;
+            }
             // A receiver below high water that is only busy is worth waiting for.
             if demand.goal.is_fallback
                 && blocked_reasons.get(&demand.goal.reason) >= Some(&BlockedReason::SpaceWithheld)
@@ -256,6 +264,12 @@ impl Planner {
         let count = count_replacement_offers(share, self.config.max_concurrent_batches, node_count);
         let previous_count = if slot_count > 0 { self.replacement_offer_count } else { 0 };
         self.replacement_offer_count = count.max(previous_count);
+    }
+
+    /// Returns whether the offers in progress use up the rate that is permitted for replacements.
+    fn is_replacement_rate_used(&self, view: &NodeView<'_>) -> bool {
+        let share = (view.replacement_rate / FULL_OFFER_BYTES_PER_SECOND).min(1.0);
+        self.offers.in_progress().len() as f64 >= self.replacement_offer_count as f64 * share
     }
 
     fn get_max_offer_count(&self, view: &NodeView<'_>, reason: ChangeReason) -> usize {

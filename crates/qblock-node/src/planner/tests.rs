@@ -110,6 +110,7 @@ impl Fixture {
             },
             observations: self.observations,
             depleted_grantor_ids: [].into(),
+            replacement_rate: f64::INFINITY,
             queries: &EqualGroups,
         })
     }

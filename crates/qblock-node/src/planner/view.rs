@@ -67,6 +67,8 @@ pub(super) struct NodeView<'a> {
     pub observations: Observations,
     /// Partners whose rows for new keys are running out (R16).
     pub depleted_grantor_ids: BTreeSet<NodeId>,
+    /// Bytes per second that each receiver of a replacement may copy.
+    pub replacement_rate: f64,
     pub queries: &'a dyn NodeQueries,
 }
 

@@ -56,6 +56,8 @@ pub struct HeartbeatReply {
     /// As in the reply to [`FetchWitnesses`].
     pub witnesses: Vec<Witness>,
     pub space: SpaceSummary,
+    /// The rate up to which the node may copy the groups of lost nodes.
+    pub replacement_bytes_per_second: u64,
 }
 
 /// Asks any controller for the highest position that it has seen in each of `member`'s latest
