@@ -88,8 +88,10 @@ impl ReplacementBudget {
             later.unwrap_or(&0).saturating_sub(*earlier.unwrap_or(&0))
         };
         let Interval { client_bytes, replaced_bytes, .. } = &mut self.interval;
-        *client_bytes =
-            CLIENT_COUNTERS.map(compute_increase).into_iter().fold(*client_bytes, u64::saturating_add);
+        *client_bytes = CLIENT_COUNTERS
+            .map(compute_increase)
+            .into_iter()
+            .fold(*client_bytes, u64::saturating_add);
         if let increase_bytes @ 1.. = compute_increase(REPLACED_COUNTER) {
             *replaced_bytes = replaced_bytes.saturating_add(increase_bytes);
             self.receiver_times.insert(node_id, now);
@@ -164,7 +166,8 @@ mod tests {
         }
 
         fn report_counter(&mut self, node_index: u32, name: &str, value: u64) {
-            let later = NodeReport { counters: [(name.into(), value)].into(), ..Default::default() };
+            let later =
+                NodeReport { counters: [(name.into(), value)].into(), ..Default::default() };
             let reports = [&NodeReport::default(), &later];
             self.budget.handle_node_reports(NodeId::new(node_index), reports, self.time);
         }
@@ -226,7 +229,8 @@ mod tests {
     fn sets_no_limit_only_while_clients_are_idle() {
         let mut fixture = Fixture::new();
 
-        let rates = [&[][..], &[16]].map(|milliseconds| fixture.run_replacement(50, milliseconds, 1));
+        let rates =
+            [&[][..], &[16]].map(|milliseconds| fixture.run_replacement(50, milliseconds, 1));
 
         assert_eq!(rates, [u64::MAX / MIB, 1700 / 16]);
     }

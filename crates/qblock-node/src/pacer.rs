@@ -211,8 +211,10 @@ impl RateController {
     }
 
     fn get_permitted_replacement_rate(&self, capacity_bytes: u64) -> f64 {
-        let ratio = (capacity_bytes as f64 / FULL_RATE_CAPACITY_BYTES).clamp(MIN_CAPACITY_RATIO, 1.0);
-        (self.min_bytes_per_second * REPLACEMENT_RATE_FACTOR * ratio).max(self.assigned_bytes_per_second)
+        let ratio =
+            (capacity_bytes as f64 / FULL_RATE_CAPACITY_BYTES).clamp(MIN_CAPACITY_RATIO, 1.0);
+        (self.min_bytes_per_second * REPLACEMENT_RATE_FACTOR * ratio)
+            .max(self.assigned_bytes_per_second)
     }
 
     /// Returns the next rate of a kind that yields to the delays on this node.

@@ -30,7 +30,8 @@ impl Leader {
     ) -> HandlerResult<ControllerList> {
         let (role, name) = (connection.peer().role, connection.peer().name.clone());
         let (identity, is_present) = ((role, name.clone()), report.is_some());
-        if let Some((_, ProcessReport { gateway: Some(earlier), .. })) = self.processes.borrow().get(&identity)
+        if let Some((_, ProcessReport { gateway: Some(earlier), .. })) =
+            self.processes.borrow().get(&identity)
             && let Some(ProcessReport { gateway: Some(later), .. }) = &report
         {
             self.nodes.borrow_mut().replacement_budget.handle_gateway_reports(earlier, later);

@@ -1,9 +1,10 @@
-//! Makes a joining node's entries for one group the highest of both remaining members' (R8).
+//! Makes a joining node's entries for each group the highest of both remaining members' (R8).
 //!
 //! The same pass serves the background copy and the last difference. It compares the members with
 //! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
 
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -14,6 +15,7 @@ use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, PageMask, Pages, PayloadStatus,
     RecordKind, VolumeId,
 };
+use qblock_quorum::CallError;
 use qblock_store::{
     DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
 };
@@ -33,14 +35,26 @@ const KEYS_PER_CHUNK: usize = 4096;
 /// A fetch is repeated only if the member's state changed to one without an intact payload.
 pub(super) const MAX_FETCH_COUNT: usize = 8;
 
+/// Groups whose floors are requested at once, and groups that are copied at once in the background.
+const CONCURRENT_SURVEY_COUNT: usize = 64;
+const CONCURRENT_GROUP_COUNT: usize = 8;
+
 type Floors = BTreeMap<VolumeId, AttachEpoch>;
 /// A key's entry on each remaining member.
 type SourceStates = [Option<BlockState>; 2];
 
+/// What a pass learns about a group before it lists the entries.
+struct Survey {
+    /// Of each remaining member.
+    floors: [Floors; 2],
+    /// The buckets in which a remaining member's entries may differ from this node's.
+    bucket_mask: u64,
+}
+
 pub(super) struct CatchUp<'a> {
     replica: &'a Replica,
     join: &'a Join<'a>,
-    header: GroupHeader,
+    pub header: GroupHeader,
     /// Whether the change has begun, so that the group waits for this pass.
     is_last_pass: bool,
     /// The two remaining members.
@@ -71,7 +85,7 @@ impl<'a> CatchUp<'a> {
     /// `group` must contain the offer's leaving member.
     pub fn new(join: &'a Join<'a>, group_id: GroupId, group: GroupEntry) -> Self {
         let mut members = group.members;
-        members.sort_by_key(|&member| member == join.offer.change.leaving);
+        members.sort_by_key(|&member| (member == join.offer.change.leaving, member));
         Self {
             replica: join.replica,
             join,
@@ -81,13 +95,66 @@ impl<'a> CatchUp<'a> {
         }
     }
 
-    /// Returns the number of blocks copied. The result is not yet durable.
-    pub async fn run_pass(&self) -> Result<usize, JoinError> {
-        let ((first_floors, first_mask), (second_floors, second_mask)) =
-            try_join(self.survey_source(self.sources[0]), self.survey_source(self.sources[1]))
-                .await?;
-        let floors = [first_floors, second_floors];
-        let bucket_mask = first_mask | second_mask | self.find_unsettled_local_buckets().await;
+    /// Makes one pass over each group, and returns those that succeed with the number of blocks
+    /// copied. The result is not yet durable.
+    pub async fn run_passes(catch_ups: Vec<Self>) -> Vec<(Self, usize)> {
+        let Some(&Self { join, is_last_pass, .. }) = catch_ups.first() else { return Vec::new() };
+        let survey_group = async |catch_up: Self| {
+            Some((join.record_result(catch_up.survey_unsettled_entries().await)?, catch_up))
+        };
+        let mut surveys: Vec<_> = (stream::iter(catch_ups).map(survey_group))
+            .buffer_unordered(CONCURRENT_SURVEY_COUNT)
+            .flat_map(stream::iter)
+            .collect()
+            .await;
+        surveys.sort_by_key(|(_, catch_up)| catch_up.sources);
+        let mut results = Vec::new();
+        for surveys in surveys.chunk_by(|(_, first), (_, second)| first.sources == second.sources) {
+            let headers = Vec::from_iter(surveys.iter().map(|(_, catch_up)| catch_up.header));
+            match surveys[0].1.compare_digests(&headers).await {
+                Ok(masks) => results.extend(masks.into_iter().map(|mask| join.record_result(mask))),
+                Err(error) => {
+                    join.record_result::<()>(Err(error.into()));
+                    results.extend(repeat_n(None, headers.len()));
+                }
+            }
+        }
+        let copy_group = async |((mut survey, catch_up), mask): ((Survey, Self), Option<u64>)| {
+            survey.bucket_mask |= mask?;
+            let copied_count = join.record_result(catch_up.copy_differences(survey).await)?;
+            Some((catch_up, copied_count))
+        };
+        let concurrent_count = if is_last_pass { usize::MAX } else { CONCURRENT_GROUP_COUNT };
+        (stream::iter(surveys.into_iter().zip(results)).map(copy_group))
+            .buffer_unordered(concurrent_count)
+            .flat_map(stream::iter)
+            .collect()
+            .await
+    }
+
+    /// Returns the buckets that differ on either source, for groups that have this one's sources.
+    async fn compare_digests(
+        &self,
+        headers: &[GroupHeader],
+    ) -> Result<Vec<Result<u64, JoinError>>, CallError> {
+        let [first_id, second_id] = self.sources.map(|source| source.node_id);
+        let (first, second) = try_join(
+            find_different_buckets(self.replica, first_id, headers),
+            find_different_buckets(self.replica, second_id, headers),
+        )
+        .await?;
+        let masks =
+            first.bucket_masks.into_iter().zip(second.bucket_masks).map(|(first, second)| {
+                Ok(first.ok_or(JoinError::MemberUnavailable(first_id))?
+                    | second.ok_or(JoinError::MemberUnavailable(second_id))?)
+            });
+        Ok(masks.collect())
+    }
+
+    /// Returns the number of blocks copied.
+    async fn copy_differences(&self, survey: Survey) -> Result<usize, JoinError> {
+        let Survey { floors, bucket_mask } = survey;
+        let bucket_mask = bucket_mask | self.find_unsettled_local_buckets().await;
 
         let mut copied_count = 0;
         for chunk_mask in self.split_buckets(bucket_mask) {
@@ -112,8 +179,15 @@ impl<'a> CatchUp<'a> {
         Ok(copied_count)
     }
 
-    /// Returns the member's floors, and the buckets in which its entries may differ from this
-    /// node's. The replies also carry the member's fences.
+    async fn survey_unsettled_entries(&self) -> Result<Survey, JoinError> {
+        let ((first_floors, first_mask), (second_floors, second_mask)) =
+            try_join(self.survey_source(self.sources[0]), self.survey_source(self.sources[1]))
+                .await?;
+        Ok(Survey { floors: [first_floors, second_floors], bucket_mask: first_mask | second_mask })
+    }
+
+    /// Returns the member's floors, and the buckets of its unsettled entries. The replies also carry
+    /// the member's fences.
     ///
     /// The floors are read before any entry. A later floor could outrank a record that was
     /// committed after the listing, and so make this node vote that the block is absent.
@@ -126,13 +200,7 @@ impl<'a> CatchUp<'a> {
             floors.extend(page.floors);
             page.entries.iter().for_each(|entry| bucket_mask |= get_bucket_bit(entry.key));
         }
-        let differences =
-            find_different_buckets(self.replica, source.node_id, &[self.header]).await?;
-        let different_mask = differences.bucket_masks.into_iter().flatten().next();
-        Ok((
-            floors,
-            bucket_mask | different_mask.ok_or(JoinError::MemberUnavailable(source.node_id))?,
-        ))
+        Ok((floors, bucket_mask))
     }
 
     /// Returns the buckets in which this node lacks a commit mark or a payload.
@@ -152,7 +220,8 @@ impl<'a> CatchUp<'a> {
     }
 
     fn split_buckets(&self, bucket_mask: u64) -> Vec<u64> {
-        let slot_count = self.join.offer.count_slots() as usize / self.join.offer.groups.len();
+        let offered = self.join.offer.groups.iter().find(|(id, _)| *id == self.header.group_id);
+        let slot_count = offered.map_or(0, |&(_, slot_count)| slot_count as usize);
         let buckets_per_chunk = (KEYS_PER_CHUNK * DIGEST_BUCKET_COUNT).div_ceil(slot_count.max(1));
         let bits = (0..DIGEST_BUCKET_COUNT).map(|bucket_index| bucket_mask & (1 << bucket_index));
         let bits: Vec<u64> = bits.filter(|&bit| bit != 0).collect();

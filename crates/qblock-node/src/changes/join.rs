@@ -3,9 +3,9 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::mem;
 
 use futures::future::{join, join_all, try_join};
-use futures::{StreamExt, stream};
 use qblock_protocol::message::change::{ChangeId, ExtendChanges, Offer};
 use qblock_protocol::message::control::{BeginChanges, ChangeRefusal, ChangeRequest, ControlError};
 use qblock_protocol::message::repair::GroupHeader;
@@ -30,7 +30,6 @@ const MAX_ATTEMPT_COUNT: u32 = 4;
 /// last pass, during which the group has only two voters, short.
 const MAX_BACKGROUND_PASS_COUNT: usize = 4;
 const MAX_BLOCKS_IN_LAST_PASS: usize = 256;
-const CONCURRENT_GROUP_COUNT: usize = 4;
 pub(super) const CONCURRENT_BLOCK_COUNT: usize = 8;
 /// Step 3 is abandoned after this multiple of `change_timeout`.
 const MAX_CHANGE_TIMEOUT_COUNT: u32 = 20;
@@ -135,23 +134,48 @@ impl<'a> Join<'a> {
     }
 
     /// A failure in one group does not stop the others of the batch.
-    fn record_result<T>(&self, result: Result<T, JoinError>) -> Option<T> {
+    pub fn record_result<T>(&self, result: Result<T, JoinError>) -> Option<T> {
         result.map_err(|error| self.last_error.replace(Some(error))).ok()
     }
 
     /// Step 1: copies the groups while all three members vote.
     async fn copy_groups(&self) -> Vec<ChangeRequest> {
-        let copies = stream::iter(self.list_remaining_groups()).map(async |(group_id, group)| {
-            self.record_result(self.copy_group(group_id, group).await)
+        let (mut pending, mut copied) = (Vec::new(), Vec::new());
+        let mut absent_sources = BTreeSet::new();
+        for (group_id, group) in self.list_remaining_groups() {
+            let result = self.start_catch_up(group_id, group, &mut absent_sources).await;
+            pending.extend(self.record_result(result));
+        }
+        for _ in 0..MAX_BACKGROUND_PASS_COUNT {
+            for (catch_up, copied_count) in CatchUp::run_passes(mem::take(&mut pending)).await {
+                let is_copied = copied_count <= MAX_BLOCKS_IN_LAST_PASS;
+                if is_copied { &mut copied } else { &mut pending }.push(catch_up);
+            }
+        }
+        copied.extend(pending);
+        // From step 2 on, the remaining members spend this node's rows on new keys (R16).
+        for source in BTreeSet::from_iter(copied.iter().flat_map(|catch_up| catch_up.sources)) {
+            if !self.changes.rows.grant_rows(source).await {
+                self.last_error.replace(Some(JoinError::MemberUnavailable(source.node_id)));
+                copied.retain(|catch_up| !catch_up.sources.contains(&source));
+            }
+        }
+        self.replica.log.wait_until_all_durable().await;
+        let requests = copied.into_iter().map(|catch_up| ChangeRequest {
+            group_id: catch_up.header.group_id,
+            expected_epoch: catch_up.header.group_epoch,
+            change: self.offer.change,
         });
-        copies.buffer_unordered(CONCURRENT_GROUP_COUNT).flat_map(stream::iter).collect().await
+        requests.collect()
     }
 
-    async fn copy_group(
+    /// `absent_sources` collects the members that did not reply, so that a batch asks each once.
+    async fn start_catch_up(
         &self,
         group_id: GroupId,
         group: GroupEntry,
-    ) -> Result<ChangeRequest, JoinError> {
+        absent_sources: &mut BTreeSet<Member>,
+    ) -> Result<CatchUp<'_>, JoinError> {
         let (replica, change) = (self.replica, self.offer.change);
         // While a change is in progress, an earlier activation of this node may still be decided.
         if group.change.is_some()
@@ -163,24 +187,14 @@ impl<'a> Join<'a> {
         let catch_up = CatchUp::new(self, group_id, group);
         for source in catch_up.sources {
             if !replica.identity.is_compared(source)
-                && compare_with_partner(replica, source.node_id).await != Some(source)
+                && (absent_sources.contains(&source)
+                    || compare_with_partner(replica, source.node_id).await != Some(source))
             {
+                absent_sources.insert(source);
                 return Err(JoinError::MemberUnavailable(source.node_id));
             }
         }
-        for _ in 0..MAX_BACKGROUND_PASS_COUNT {
-            if catch_up.run_pass().await? <= MAX_BLOCKS_IN_LAST_PASS {
-                break;
-            }
-        }
-        // From step 2 on, the remaining members spend this node's rows on new keys (R16).
-        for source in catch_up.sources {
-            if !self.changes.rows.grant_rows(source).await {
-                return Err(JoinError::MemberUnavailable(source.node_id));
-            }
-        }
-        replica.log.wait_until_all_durable().await;
-        Ok(ChangeRequest { group_id, expected_epoch: group.epoch, change })
+        Ok(catch_up)
     }
 
     /// Fails if a remaining member is slow. Every quorum includes it until the change ends (R7).
@@ -227,10 +241,7 @@ impl<'a> Join<'a> {
         let replica = self.replica;
         track_changes(replica, change_ids);
         let activation = async {
-            let passes = change_ids.iter().map(async |&change_id| {
-                self.record_result(self.run_last_pass(change_id).await).map(|()| change_id)
-            });
-            let ready_ids: Vec<_> = join_all(passes).await.into_iter().flatten().collect();
+            let ready_ids = self.run_last_passes(change_ids).await;
             let (grants, ()) =
                 join(self.obtain_row_grants(&ready_ids), replica.log.wait_until_all_durable())
                     .await;
@@ -251,10 +262,15 @@ impl<'a> Join<'a> {
         timeout(replica.config.membership.reply_timeout, record_outcomes(replica)).await.ok();
     }
 
-    async fn run_last_pass(&self, change_id @ (group_id, _): ChangeId) -> Result<(), JoinError> {
-        let group = get_undecided_group(self.replica, change_id)
-            .ok_or(JoinError::GroupChanged(group_id))?;
-        CatchUp::new(self, group_id, group).run_pass().await.map(drop)
+    /// Returns the changes whose groups this node now holds in full.
+    async fn run_last_passes(&self, change_ids: &[ChangeId]) -> Vec<ChangeId> {
+        let catch_ups = change_ids.iter().filter_map(|&change_id @ (group_id, _)| {
+            let group = get_undecided_group(self.replica, change_id);
+            let group = self.record_result(group.ok_or(JoinError::GroupChanged(group_id)))?;
+            Some(CatchUp::new(self, group_id, group))
+        });
+        let passes = CatchUp::run_passes(catch_ups.collect()).await.into_iter();
+        passes.map(|(CatchUp { header, .. }, _)| (header.group_id, header.group_epoch)).collect()
     }
 
     /// Replaces any grant from an earlier partnership, whose rows are no longer kept free (R16).

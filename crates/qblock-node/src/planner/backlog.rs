@@ -1,7 +1,5 @@
 //! What the planner has yet to move, and why it waits, for the operator.
 
-use std::collections::BTreeSet;
-
 use qblock_protocol::NodeMode;
 use qblock_protocol::message::change::ChangeReason;
 
@@ -26,13 +24,16 @@ impl Planner {
     ) -> Backlog {
         let list_group_ids =
             |demand: &Demand| view.groups.replica_sets()[&demand.members].iter().copied();
-        let group_ids: BTreeSet<_> = (demands.iter())
+        let whole_sets = (demands.iter())
             .filter(|demand| {
                 matches!(demand.goal.reason, ChangeReason::Replacement | ChangeReason::Drain)
             })
-            .flat_map(list_group_ids)
-            .chain(self.offers.iter_group_ids())
-            .collect();
+            .map(|demand| &view.groups.replica_sets()[&demand.members]);
+        let whole_sets = Vec::from_iter(whole_sets);
+        let other_ids = (self.offers.iter_group_ids())
+            .filter(|group_id| !whole_sets.iter().any(|group_ids| group_ids.contains(group_id)));
+        let group_count =
+            whole_sets.iter().map(|group_ids| group_ids.len()).sum::<usize>() + other_ids.count();
 
         let mut wait_reasons: Vec<_> = blocked_reasons
             .iter()
@@ -48,7 +49,7 @@ impl Planner {
         wait_reasons
             .extend(failure.map(|reason| format!("will retry a move that failed: {reason}")));
         wait_reasons.extend(self.describe_unhealthy_groups(view));
-        Backlog { group_count: group_ids.len(), wait_reasons }
+        Backlog { group_count, wait_reasons }
     }
 
     /// Explains the groups that cannot change because of their other members (R7, R9).

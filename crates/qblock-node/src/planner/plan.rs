@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::change::{ChangeReason, Offer};
 use qblock_protocol::message::control::Candidate;
-use qblock_protocol::{FailureDomains, GroupId, Liveness, NodeMode};
+use qblock_protocol::{FailureDomains, GroupId, Liveness, NodeMode, REPLICA_COUNT};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -303,6 +303,8 @@ impl Planner {
             group,
             groups: &groups,
             source: self.get_local_space(view),
+            node_group_count: view.state.group_count() as usize * REPLICA_COUNT
+                / view.state.iter_nodes().count(),
             is_source_refusing_writes: self.is_refusing_writes(view),
             settings: state.settings(),
             domains: FailureDomains::new(state),

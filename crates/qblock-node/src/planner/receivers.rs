@@ -22,7 +22,8 @@ const NEW_PARTNER_WEIGHT: f64 = 1e-3;
 /// Factor on the weight of a receiver that is fuller than the mean.
 const ABOVE_MEAN_WEIGHT: f64 = 0.1;
 /// Batches are small, so that the groups of one node spread over many receivers.
-const MAX_BATCH_GROUP_COUNT: usize = 16;
+const BATCHES_PER_GROUP_COUNT: usize = 128;
+const BATCH_GROUP_LIMITS: [usize; 2] = [16, 256];
 const MAX_BATCH_BYTES: u64 = 256 << 20;
 const BATCHES_PER_CAPACITY: u64 = 64;
 /// A replacement ends with its slowest batch.
@@ -79,6 +80,8 @@ pub(super) struct OfferRequest<'a> {
     /// The movable groups with their slot counts, in order of preference. Not empty.
     pub groups: &'a [(GroupId, u32)],
     pub source: LocalSpace,
+    /// The groups of an average node.
+    pub node_group_count: usize,
     pub is_source_refusing_writes: bool,
     pub settings: &'a Settings,
     pub domains: FailureDomains<'a>,
@@ -148,10 +151,13 @@ impl OfferRequest<'_> {
         };
         let max_bytes = MAX_BATCH_BYTES.min(receiver.space.capacity_bytes / batch_count);
         let excess_slots = self.demand.goal.excess_slots.unwrap_or(u32::MAX);
+        let [min_count, max_count] = BATCH_GROUP_LIMITS;
+        let group_count =
+            (self.node_group_count / BATCHES_PER_GROUP_COUNT).clamp(min_count, max_count);
         let (mut batch, mut batch_slots) = (Vec::new(), 0);
         for &(group_id, slot_count) in self.groups {
             let total_slots = batch_slots + slot_count;
-            if batch.len() < MAX_BATCH_GROUP_COUNT
+            if batch.len() < group_count
                 && total_slots <= excess_slots
                 && (batch_slots == 0 || convert_slots_to_bytes(total_slots) <= max_bytes)
                 && self.is_admitted(receiver, total_slots)
