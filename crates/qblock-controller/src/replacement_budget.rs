@@ -3,7 +3,7 @@
 //! It follows the latency that the gateways measure, which includes every link and machine that
 //! the copies share with clients. See `journal/repair-pacing.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -13,8 +13,10 @@ use tokio::time::Instant;
 
 /// Gateways and nodes report once in this time.
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A node counts as a receiver for this long after it has reported a copy.
-const RECEIVER_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A replacement has ended after this many intervals without a receiver.
+const MAX_PAUSE_INTERVAL_COUNT: u32 = 2;
+/// Clients that have paused for longer than this many intervals are not expected back soon.
+const MAX_IDLE_INTERVAL_COUNT: u32 = 4;
 const MIN_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// A replacement starts with this share of what the clients have left of their highest traffic.
 const INITIAL_SHARE: f64 = 1.0 / 16.0;
@@ -35,12 +37,16 @@ const CLIENT_COUNTERS: [&str; 2] = ["written_bytes", "read_bytes"];
 
 #[derive(Default)]
 pub(crate) struct ReplacementBudget {
-    /// `None` while no client sends requests.
+    /// `None` while the clients are idle.
     bytes_per_second: Option<f64>,
     peak_client_rate: f64,
     /// Of the latest intervals without a replacement, or with one at its lowest budget.
     base_latencies: VecDeque<Duration>,
-    receiver_times: BTreeMap<NodeId, Instant>,
+    /// `None` while no replacement runs.
+    receiver_count: Option<usize>,
+    /// The latest consecutive intervals without a receiver, and those without a request.
+    pause_interval_count: u32,
+    idle_interval_count: u32,
     interval: Interval,
     interval_start_time: Option<Instant>,
 }
@@ -51,6 +57,7 @@ struct Interval {
     latencies: Vec<Duration>,
     client_bytes: u64,
     replaced_bytes: u64,
+    receiver_ids: BTreeSet<NodeId>,
 }
 
 fn find_median(mut latencies: Vec<Duration>) -> Option<Duration> {
@@ -62,10 +69,7 @@ impl ReplacementBudget {
     /// Returns the bytes per second of each receiver. Before the first reports, any of the
     /// `node_count` nodes can be one.
     pub fn get_receiver_rate(&self, node_count: usize) -> u64 {
-        let receiver_count = match self.receiver_times.len() {
-            0 => node_count.max(1),
-            receiver_count => receiver_count,
-        };
+        let receiver_count = self.receiver_count.unwrap_or(node_count).max(1);
         self.bytes_per_second.map_or(u64::MAX, |rate| rate as u64 / receiver_count as u64)
     }
 
@@ -77,25 +81,18 @@ impl ReplacementBudget {
     }
 
     /// Takes two successive reports of one node.
-    pub fn handle_node_reports(
-        &mut self,
-        node_id: NodeId,
-        [earlier, later]: [&NodeReport; 2],
-        now: Instant,
-    ) {
+    pub fn handle_node_reports(&mut self, node_id: NodeId, [earlier, later]: [&NodeReport; 2]) {
         let compute_increase = |name: &str| {
             let [earlier, later] = [earlier, later].map(|report| report.counters.get(name));
             later.unwrap_or(&0).saturating_sub(*earlier.unwrap_or(&0))
         };
-        let Interval { client_bytes, replaced_bytes, .. } = &mut self.interval;
+        let Interval { client_bytes, replaced_bytes, receiver_ids, .. } = &mut self.interval;
         *client_bytes = CLIENT_COUNTERS
             .map(compute_increase)
             .into_iter()
             .fold(*client_bytes, u64::saturating_add);
-        if let increase_bytes @ 1.. = compute_increase(REPLACED_COUNTER) {
-            *replaced_bytes = replaced_bytes.saturating_add(increase_bytes);
-            self.receiver_times.insert(node_id, now);
-        }
+        *replaced_bytes = replaced_bytes.saturating_add(compute_increase(REPLACED_COUNTER));
+        receiver_ids.extend(later.is_replacing.then_some(node_id));
     }
 
     pub fn handle_tick(&mut self, now: Instant) {
@@ -104,24 +101,45 @@ impl ReplacementBudget {
             return;
         }
         self.interval_start_time = Some(now);
-        self.receiver_times.retain(|_, time| now < *time + RECEIVER_TIMEOUT);
-        let Interval { latencies, client_bytes, replaced_bytes } = mem::take(&mut self.interval);
+        let Interval { latencies, client_bytes, replaced_bytes, receiver_ids } =
+            mem::take(&mut self.interval);
         let [client_rate, replaced_rate] =
             [client_bytes, replaced_bytes].map(|bytes| bytes as f64 / duration.as_secs_f64());
         self.peak_client_rate = self.peak_client_rate.max(client_rate);
-        let initial_rate = (self.peak_client_rate - client_rate) * INITIAL_SHARE;
-        let previous_rate = self.bytes_per_second.filter(|_| !self.receiver_times.is_empty());
-        self.bytes_per_second = find_median(latencies).map(|latency| {
-            // At the lowest budget, a delay has another cause than the replacement.
-            if previous_rate.is_none_or(|rate| rate == MIN_BYTES_PER_SECOND) {
-                self.add_base_latency(latency);
-            }
-            let rate = previous_rate.map_or(initial_rate, |rate| {
-                (rate * self.compute_step_factor(latency))
-                    .min(rate.max(replaced_rate * MAX_UNUSED_FACTOR))
-            });
-            rate.max(MIN_BYTES_PER_SECOND)
-        });
+        self.update_receiver_count(receiver_ids.len(), replaced_bytes > 0);
+        if let Some(latency) = find_median(latencies) {
+            self.idle_interval_count = 0;
+            self.adjust_budget(latency, client_rate, replaced_rate);
+        } else if self.idle_interval_count < MAX_IDLE_INTERVAL_COUNT {
+            self.idle_interval_count += 1;
+        } else {
+            self.bytes_per_second = None;
+        }
+    }
+
+    /// Receivers that `have_copied` can all be between two batches when they report.
+    fn update_receiver_count(&mut self, receiver_count: usize, have_copied: bool) {
+        if receiver_count > 0 || have_copied {
+            (self.receiver_count, self.pause_interval_count) = (Some(receiver_count), 0);
+        } else if self.pause_interval_count < MAX_PAUSE_INTERVAL_COUNT {
+            self.pause_interval_count += 1;
+        } else {
+            self.receiver_count = None;
+        }
+    }
+
+    fn adjust_budget(&mut self, latency: Duration, client_rate: f64, replaced_rate: f64) {
+        let previous_rate = self.bytes_per_second.filter(|_| self.receiver_count.is_some());
+        // At the lowest budget, a delay has another cause than the replacement.
+        if previous_rate.is_none_or(|rate| rate == MIN_BYTES_PER_SECOND) {
+            self.add_base_latency(latency);
+        }
+        let rate = match previous_rate {
+            None => (self.peak_client_rate - client_rate) * INITIAL_SHARE,
+            Some(rate) => (rate * self.compute_step_factor(latency))
+                .min(rate.max(replaced_rate * MAX_UNUSED_FACTOR)),
+        };
+        self.bytes_per_second = Some(rate.max(MIN_BYTES_PER_SECOND));
     }
 
     fn add_base_latency(&mut self, latency: Duration) {
@@ -166,10 +184,13 @@ mod tests {
         }
 
         fn report_counter(&mut self, node_index: u32, name: &str, value: u64) {
-            let later =
-                NodeReport { counters: [(name.into(), value)].into(), ..Default::default() };
+            let later = NodeReport {
+                counters: [(name.into(), value)].into(),
+                is_replacing: name == REPLACED_COUNTER,
+                ..Default::default()
+            };
             let reports = [&NodeReport::default(), &later];
-            self.budget.handle_node_reports(NodeId::new(node_index), reports, self.time);
+            self.budget.handle_node_reports(NodeId::new(node_index), reports);
         }
 
         fn end_interval(&mut self, gateway_milliseconds: &[u64]) {
@@ -199,6 +220,7 @@ mod tests {
         assert_eq!(fixture.budget.get_receiver_rate(NODE_COUNT), 100 * MIB / 16);
 
         (0..2).for_each(|node_index| fixture.report_counter(node_index, REPLACED_COUNTER, 1));
+        fixture.end_interval(&[]);
 
         assert_eq!(fixture.budget.get_receiver_rate(NODE_COUNT), 100 * MIB / 2);
     }
@@ -229,9 +251,9 @@ mod tests {
     fn sets_no_limit_only_while_clients_are_idle() {
         let mut fixture = Fixture::new();
 
-        let rates =
-            [&[][..], &[16]].map(|milliseconds| fixture.run_replacement(50, milliseconds, 1));
+        let rates = [(&[][..], 4), (&[], 1), (&[16], 1)]
+            .map(|(milliseconds, count)| fixture.run_replacement(50, milliseconds, count));
 
-        assert_eq!(rates, [u64::MAX / MIB, 1700 / 16]);
+        assert_eq!(rates, [100, u64::MAX / MIB, 1700 / 16]);
     }
 }

@@ -37,11 +37,7 @@ impl NodeMonitor {
         }
         if let Some(earlier) = self.reports.get(&node_id) {
             self.rates.record_difference(earlier, &report);
-            self.replacement_budget.handle_node_reports(
-                node_id,
-                [earlier, &report],
-                Instant::now(),
-            );
+            self.replacement_budget.handle_node_reports(node_id, [earlier, &report]);
         }
         self.reports.insert(node_id, report);
     }

@@ -3,8 +3,7 @@
 //! The same pass serves the background copy and the last difference. It compares the members with
 //! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
 
-use std::collections::BTreeMap;
-use std::iter::repeat_n;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,10 +11,9 @@ use qblock_protocol::message::block::ReadCopy;
 use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentBlock};
 use qblock_protocol::message::repair::{GroupHeader, Selection};
 use qblock_protocol::{
-    AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, PageMask, Pages, PayloadStatus,
-    RecordKind, VolumeId,
+    AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, NodeId, PageMask, Pages,
+    PayloadStatus, RecordKind, VolumeId,
 };
-use qblock_quorum::CallError;
 use qblock_store::{
     DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
 };
@@ -27,7 +25,7 @@ use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
 use crate::floor_votes::{has_floor_space, replace_floors};
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::pacer::TransferKind;
-use crate::repair::{EntryPager, find_different_buckets};
+use crate::repair::{EntryPager, find_different_buckets, find_settled_groups};
 use crate::replica::Replica;
 
 /// Approximate number of keys that are listed and held in memory at once.
@@ -36,7 +34,7 @@ const KEYS_PER_CHUNK: usize = 4096;
 pub(super) const MAX_FETCH_COUNT: usize = 8;
 
 /// Groups whose floors are requested at once, and groups that are copied at once in the background.
-const CONCURRENT_SURVEY_COUNT: usize = 64;
+const CONCURRENT_SURVEY_COUNT: usize = 16;
 const CONCURRENT_GROUP_COUNT: usize = 8;
 
 type Floors = BTreeMap<VolumeId, AttachEpoch>;
@@ -51,6 +49,7 @@ struct Survey {
     bucket_mask: u64,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct CatchUp<'a> {
     replica: &'a Replica,
     join: &'a Join<'a>,
@@ -97,58 +96,57 @@ impl<'a> CatchUp<'a> {
 
     /// Makes one pass over each group, and returns those that succeed with the number of blocks
     /// copied. The result is not yet durable.
-    pub async fn run_passes(catch_ups: Vec<Self>) -> Vec<(Self, usize)> {
-        let Some(&Self { join, is_last_pass, .. }) = catch_ups.first() else { return Vec::new() };
-        let survey_group = async |catch_up: Self| {
-            Some((join.record_result(catch_up.survey_unsettled_entries().await)?, catch_up))
-        };
-        let mut surveys: Vec<_> = (stream::iter(catch_ups).map(survey_group))
-            .buffer_unordered(CONCURRENT_SURVEY_COUNT)
-            .flat_map(stream::iter)
-            .collect()
-            .await;
-        surveys.sort_by_key(|(_, catch_up)| catch_up.sources);
-        let mut results = Vec::new();
-        for surveys in surveys.chunk_by(|(_, first), (_, second)| first.sources == second.sources) {
-            let headers = Vec::from_iter(surveys.iter().map(|(_, catch_up)| catch_up.header));
-            match surveys[0].1.compare_digests(&headers).await {
-                Ok(masks) => results.extend(masks.into_iter().map(|mask| join.record_result(mask))),
-                Err(error) => {
-                    join.record_result::<()>(Err(error.into()));
-                    results.extend(repeat_n(None, headers.len()));
-                }
-            }
+    pub async fn run_passes(mut catch_ups: Vec<Self>) -> Vec<(Self, usize)> {
+        catch_ups.sort_by_key(|catch_up| catch_up.sources);
+        let mut passes = Vec::new();
+        for batch in catch_ups.chunk_by(|first, second| first.sources == second.sources) {
+            let Self { join, is_last_pass, .. } = batch[0];
+            let surveys = join.record_result(Self::survey_groups(batch).await).unwrap_or_default();
+            let copies = stream::iter(surveys).map(async |(catch_up, survey): (Self, _)| {
+                Some((catch_up, join.record_result(catch_up.copy_differences(survey).await)?))
+            });
+            let concurrent_count = if is_last_pass { batch.len() } else { CONCURRENT_GROUP_COUNT };
+            let copies = copies.buffer_unordered(concurrent_count).flat_map(stream::iter);
+            passes.extend(copies.collect::<Vec<_>>().await);
         }
-        let copy_group = async |((mut survey, catch_up), mask): ((Survey, Self), Option<u64>)| {
-            survey.bucket_mask |= mask?;
-            let copied_count = join.record_result(catch_up.copy_differences(survey).await)?;
-            Some((catch_up, copied_count))
-        };
-        let concurrent_count = if is_last_pass { usize::MAX } else { CONCURRENT_GROUP_COUNT };
-        (stream::iter(surveys.into_iter().zip(results)).map(copy_group))
-            .buffer_unordered(concurrent_count)
-            .flat_map(stream::iter)
-            .collect()
-            .await
+        passes
     }
 
-    /// Returns the buckets that differ on either source, for groups that have this one's sources.
-    async fn compare_digests(
-        &self,
-        headers: &[GroupHeader],
-    ) -> Result<Vec<Result<u64, JoinError>>, CallError> {
-        let [first_id, second_id] = self.sources.map(|source| source.node_id);
-        let (first, second) = try_join(
-            find_different_buckets(self.replica, first_id, headers),
-            find_different_buckets(self.replica, second_id, headers),
+    /// Takes groups with equal sources, and leaves out those that a source refuses. A group without
+    /// floors and unsettled entries needs no request of its own.
+    async fn survey_groups(batch: &[Self]) -> Result<Vec<(Self, Survey)>, JoinError> {
+        let Self { replica, join, sources, .. } = batch[0];
+        let [first_id, second_id] = sources.map(|source| source.node_id);
+        let headers = Vec::from_iter(batch.iter().map(|catch_up| catch_up.header));
+        let (first_settled, second_settled) = try_join(
+            find_settled_groups(replica, first_id, &headers),
+            find_settled_groups(replica, second_id, &headers),
         )
         .await?;
-        let masks =
-            first.bucket_masks.into_iter().zip(second.bucket_masks).map(|(first, second)| {
-                Ok(first.ok_or(JoinError::MemberUnavailable(first_id))?
-                    | second.ok_or(JoinError::MemberUnavailable(second_id))?)
-            });
-        Ok(masks.collect())
+        let listings = stream::iter(batch).map(async |catch_up| {
+            let result = try_join(
+                catch_up.list_unsettled_entries(first_id, &first_settled),
+                catch_up.list_unsettled_entries(second_id, &second_settled),
+            );
+            join.record_result(result.await)
+        });
+        let listings: Vec<_> = listings.buffered(CONCURRENT_SURVEY_COUNT).collect().await;
+        let (first, second) = try_join(
+            find_different_buckets(replica, first_id, &headers),
+            find_different_buckets(replica, second_id, &headers),
+        )
+        .await?;
+        let surveys = listings.into_iter().enumerate().filter_map(|(index, listing)| {
+            let ((first_floors, first_mask), (second_floors, second_mask)) = listing?;
+            let mut bucket_mask = first_mask | second_mask;
+            for (node_id, differences) in [(first_id, &first), (second_id, &second)] {
+                let mask = differences.bucket_masks[index];
+                bucket_mask |=
+                    join.record_result(mask.ok_or(JoinError::MemberUnavailable(node_id)))?;
+            }
+            Some((batch[index], Survey { floors: [first_floors, second_floors], bucket_mask }))
+        });
+        Ok(surveys.collect())
     }
 
     /// Returns the number of blocks copied.
@@ -179,23 +177,22 @@ impl<'a> CatchUp<'a> {
         Ok(copied_count)
     }
 
-    async fn survey_unsettled_entries(&self) -> Result<Survey, JoinError> {
-        let ((first_floors, first_mask), (second_floors, second_mask)) =
-            try_join(self.survey_source(self.sources[0]), self.survey_source(self.sources[1]))
-                .await?;
-        Ok(Survey { floors: [first_floors, second_floors], bucket_mask: first_mask | second_mask })
-    }
-
     /// Returns the member's floors, and the buckets of its unsettled entries. The replies also carry
     /// the member's fences.
     ///
     /// The floors are read before any entry. A later floor could outrank a record that was
     /// committed after the listing, and so make this node vote that the block is absent.
-    async fn survey_source(&self, source: Member) -> Result<(Floors, u64), JoinError> {
+    async fn list_unsettled_entries(
+        &self,
+        source_id: NodeId,
+        settled_ids: &BTreeSet<GroupId>,
+    ) -> Result<(Floors, u64), JoinError> {
         let (mut floors, mut bucket_mask) = (Floors::new(), 0);
+        if settled_ids.contains(&self.header.group_id) {
+            return Ok((floors, bucket_mask));
+        }
         // Digests leave out promises, so the entries that can hold one are always compared.
-        let mut pager =
-            EntryPager::new(self.replica, source.node_id, self.header, Selection::Unsettled);
+        let mut pager = EntryPager::new(self.replica, source_id, self.header, Selection::Unsettled);
         while let Some(page) = pager.fetch_page().await? {
             floors.extend(page.floors);
             page.entries.iter().for_each(|entry| bucket_mask |= get_bucket_bit(entry.key));

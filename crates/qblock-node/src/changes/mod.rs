@@ -92,6 +92,7 @@ impl Changes {
 
     pub fn extend_report(&self, report: &mut NodeReport) {
         report.change_backlog_count += self.replica.groups.borrow().count_joining_groups() as u64;
+        report.is_replacing = self.replica.groups.borrow().count_replacement_slots() > 0;
         for (reason, &received_bytes) in self.received_bytes.borrow().iter() {
             let name = match reason {
                 ChangeReason::Replacement => "replacement",

@@ -1,11 +1,12 @@
 //! Reads a partner's entries and applies them to this node's.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use qblock_protocol::message::repair::{
-    Entry, EntryPage, GroupHeader, ListEntries, ReadEntries, Selection,
+    Entry, EntryPage, FindSettledGroups, GroupHeader, ListEntries, ReadEntries, Selection,
 };
-use qblock_protocol::{Ballot, BlockKey, NodeId, RecordKind, Revision};
+use qblock_protocol::{Ballot, BlockKey, GroupId, NodeId, RecordKind, Revision};
 use qblock_quorum::CallError;
 use qblock_store::WriteError;
 use tokio::task::yield_now;
@@ -52,6 +53,23 @@ impl<'a> EntryPager<'a> {
         self.request.take_if(|request| request.after.is_none());
         Ok(Some(page))
     }
+}
+
+/// Returns the groups in which the partner has no floor and no unsettled entry. Merges its newer
+/// cluster state.
+pub(crate) async fn find_settled_groups(
+    replica: &Replica,
+    partner_id: NodeId,
+    headers: &[GroupHeader],
+) -> Result<BTreeSet<GroupId>, CallError> {
+    let cluster = &replica.cluster;
+    let request =
+        FindSettledGroups { known_revision: cluster.state().revision(), groups: headers.to_vec() };
+    let group_ids = Vec::from_iter(headers.iter().map(|header| header.group_id));
+    let connection = cluster.connect_node(partner_id)?;
+    let reply = cluster.call_with_state(&connection, &request, &group_ids, &[]).await?;
+    cluster.merge_state(reply.update);
+    Ok(reply.group_ids)
 }
 
 /// Returns whether `entry` may restore a key that all members have purged since it was requested, at

@@ -22,7 +22,9 @@ use qblock_store::WriteError;
 
 pub(crate) use self::digests::{find_different_buckets, run_digest_comparison};
 pub(crate) use self::hints::HintSender;
-pub(crate) use self::listing::{EntryPager, apply_partner_listing, synchronize_keys};
+pub(crate) use self::listing::{
+    EntryPager, apply_partner_listing, find_settled_groups, synchronize_keys,
+};
 pub(crate) use self::payload::PayloadRepairer;
 pub(crate) use self::scrub::run_scrub;
 use crate::replica::Replica;
@@ -50,6 +52,7 @@ pub(crate) fn add_routes<S: 'static>(router: Router<S>, replica: &Rc<Replica>) -
     router
         .route(bind_handler(replica, source::handle_compare_digests))
         .route(bind_handler(replica, source::handle_list_entries))
+        .route(bind_handler(replica, source::handle_find_settled_groups))
         .route(bind_handler(replica, source::handle_read_entries))
         .route(bind_handler(replica, hints::handle_report_missed))
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::block::VoteError;
 use qblock_protocol::message::repair::{
-    CompareDigests, DigestComparison, DigestReply, EntryPage, EntryReply, GroupHeader, ListEntries,
-    ReadEntries, Selection,
+    CompareDigests, DigestComparison, DigestReply, EntryPage, EntryReply, FindSettledGroups,
+    GroupHeader, ListEntries, ReadEntries, Selection, SettledGroups,
 };
 use qblock_protocol::{GroupId, Revision, StateUpdate};
 use qblock_store::Scope;
@@ -73,6 +73,27 @@ pub(super) async fn handle_list_entries(
     };
     replica.log.wait_until_all_durable().await;
     Ok(page)
+}
+
+pub(super) async fn handle_find_settled_groups(
+    replica: &Replica,
+    request: FindSettledGroups,
+) -> Result<SettledGroups, VoteError> {
+    let mut group_ids = BTreeSet::new();
+    for header @ GroupHeader { group_id, .. } in request.groups {
+        match replica.voter.check_group(header) {
+            Err(VoteError::NodeBehind) => return Err(VoteError::NodeBehind),
+            Err(_) => {}
+            Ok(()) => {
+                let is_settled = replica.store.get_group_counts(group_id).pending_count == 0
+                    && replica.journal.floors().list_floors(group_id).is_empty();
+                group_ids.extend(is_settled.then_some(group_id));
+            }
+        }
+    }
+    let update = create_update(replica, request.known_revision, BTreeSet::new());
+    replica.log.wait_until_all_durable().await;
+    Ok(SettledGroups { update, group_ids })
 }
 
 pub(super) async fn handle_read_entries(replica: &Replica, request: ReadEntries) -> EntryReply {

@@ -4,6 +4,8 @@
 //! what it reports is durable (R1, R6). Each `update` holds the partner's state entries above
 //! `known_revision`, which include its fences. The caller merges it before it uses the reply.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::block::VoteError;
@@ -17,6 +19,7 @@ define_methods! {
     201: ListEntries => Result<EntryPage, VoteError>, [Node];
     202: ReadEntries => EntryReply, [Node];
     203: ReportMissed => Vec<BlockKey>, [Node];
+    204: FindSettledGroups => Result<SettledGroups, VoteError>, [Node];
 }
 
 /// A group in one epoch.
@@ -103,6 +106,21 @@ pub struct EntryPage {
     pub entries: Vec<Entry>,
     /// The next request's `after`; `None` at the end.
     pub next: Option<BlockKey>,
+}
+
+/// Asks for which of many groups a listing of `Selection::Unsettled` would have neither an entry nor
+/// a floor. It is refused only if the node is behind in a group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindSettledGroups {
+    pub known_revision: Revision,
+    pub groups: Vec<GroupHeader>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SettledGroups {
+    pub update: StateUpdate,
+    /// Leaves out the groups in whose given epoch the node does not vote.
+    pub group_ids: BTreeSet<GroupId>,
 }
 
 /// Reads the entries of keys in any groups.

@@ -84,6 +84,8 @@ pub struct NodeReport {
     pub queueing_delay_microseconds: u64,
     /// Groups that the node has yet to relocate, join or find a replacement member for.
     pub change_backlog_count: u64,
+    /// Whether the node is copying groups of a lost member.
+    pub is_replacing: bool,
     /// Groups of which the node is a member and in which it does not vote at present.
     pub abstaining_group_count: u64,
     /// Whether the node has refused a write with no reclamation expected, and freed no space since.
