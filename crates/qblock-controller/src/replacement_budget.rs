@@ -42,6 +42,8 @@ pub(crate) struct ReplacementBudget {
     peak_client_rate: f64,
     /// Of the latest intervals without a replacement, or with one at its lowest budget.
     base_latencies: VecDeque<Duration>,
+    /// Before the first reports of a replacement, any node can be a receiver.
+    node_count: usize,
     /// `None` while no replacement runs.
     receiver_count: Option<usize>,
     /// The latest consecutive intervals without a receiver, and those without a request.
@@ -66,10 +68,9 @@ fn find_median(mut latencies: Vec<Duration>) -> Option<Duration> {
 }
 
 impl ReplacementBudget {
-    /// Returns the bytes per second of each receiver. Before the first reports, any of the
-    /// `node_count` nodes can be one.
-    pub fn get_receiver_rate(&self, node_count: usize) -> u64 {
-        let receiver_count = self.receiver_count.unwrap_or(node_count).max(1);
+    /// Returns the bytes per second of each receiver.
+    pub fn get_receiver_rate(&self) -> u64 {
+        let receiver_count = self.receiver_count.unwrap_or(self.node_count).max(1);
         self.bytes_per_second.map_or(u64::MAX, |rate| rate as u64 / receiver_count as u64)
     }
 
@@ -95,7 +96,8 @@ impl ReplacementBudget {
         receiver_ids.extend(later.is_replacing.then_some(node_id));
     }
 
-    pub fn handle_tick(&mut self, now: Instant) {
+    pub fn handle_tick(&mut self, node_count: usize, now: Instant) {
+        self.node_count = node_count;
         let duration = now - *self.interval_start_time.get_or_insert(now);
         if duration < INTERVAL {
             return;
@@ -117,10 +119,13 @@ impl ReplacementBudget {
         }
     }
 
-    /// Receivers that `have_copied` can all be between two batches when they report.
+    /// A receiver that starts late or is between two batches is missing from `receiver_count`, so
+    /// the estimate falls by at most half.
     fn update_receiver_count(&mut self, receiver_count: usize, have_copied: bool) {
         if receiver_count > 0 || have_copied {
-            (self.receiver_count, self.pause_interval_count) = (Some(receiver_count), 0);
+            let min_count = self.receiver_count.unwrap_or(self.node_count) / 2;
+            self.receiver_count = Some(receiver_count.max(min_count));
+            self.pause_interval_count = 0;
         } else if self.pause_interval_count < MAX_PAUSE_INTERVAL_COUNT {
             self.pause_interval_count += 1;
         } else {
@@ -163,7 +168,6 @@ mod tests {
         ReplacementBudget,
     };
 
-    const NODE_COUNT: usize = 16;
     const MIB: u64 = 1 << 20;
 
     struct Fixture {
@@ -173,9 +177,9 @@ mod tests {
 
     impl Fixture {
         /// The clients have had 1,700 MiB/s, and now have 100 MiB/s at a p99 of 16 ms.
-        fn new() -> Self {
+        fn new(node_count: usize) -> Self {
             let mut fixture = Self { budget: ReplacementBudget::default(), time: Instant::now() };
-            fixture.budget.handle_tick(fixture.time);
+            fixture.budget.handle_tick(node_count, fixture.time);
             for client_mib in [1700, 100, 100, 100, 100] {
                 fixture.report_counter(0, "written_bytes", client_mib * MIB);
                 fixture.end_interval(&[16]);
@@ -200,42 +204,45 @@ mod tests {
                 self.budget.handle_gateway_reports(&GatewayReport::default(), &later);
             }
             self.time += INTERVAL;
-            self.budget.handle_tick(self.time);
+            self.budget.handle_tick(self.budget.node_count, self.time);
         }
 
         /// Returns the MiB/s of a single receiver, which copies up to `max_mib` in each interval.
         fn run_replacement(&mut self, max_mib: u64, milliseconds: &[u64], count: usize) -> u64 {
             for _ in 0..count {
-                let replaced_bytes = self.budget.get_receiver_rate(1).min(max_mib * MIB);
+                let replaced_bytes = self.budget.get_receiver_rate().min(max_mib * MIB);
                 self.report_counter(0, REPLACED_COUNTER, replaced_bytes);
                 self.end_interval(milliseconds);
             }
-            self.budget.get_receiver_rate(NODE_COUNT) / MIB
+            self.budget.get_receiver_rate() / MIB
         }
     }
 
     #[test]
     fn divides_share_of_unused_traffic_among_all_nodes_and_then_among_receivers() {
-        let mut fixture = Fixture::new();
-        assert_eq!(fixture.budget.get_receiver_rate(NODE_COUNT), 100 * MIB / 16);
+        let mut fixture = Fixture::new(8);
 
-        (0..2).for_each(|node_index| fixture.report_counter(node_index, REPLACED_COUNTER, 1));
-        fixture.end_interval(&[]);
+        let rates = [(); 4].map(|()| {
+            let rate = fixture.budget.get_receiver_rate();
+            (0..2).for_each(|node_index| fixture.report_counter(node_index, REPLACED_COUNTER, 1));
+            fixture.end_interval(&[]);
+            rate
+        });
 
-        assert_eq!(fixture.budget.get_receiver_rate(NODE_COUNT), 100 * MIB / 2);
+        assert_eq!(rates, [8, 4, 2, 2].map(|receiver_count| 100 * MIB / receiver_count));
     }
 
     #[test]
     fn follows_latency_of_median_gateway() {
         let rates = [[16, 16, 500], [16, 64, 64]]
-            .map(|milliseconds| Fixture::new().run_replacement(u32::MAX.into(), &milliseconds, 2));
+            .map(|milliseconds| Fixture::new(1).run_replacement(u32::MAX.into(), &milliseconds, 2));
 
         assert_eq!(rates, [225, 25]);
     }
 
     #[test]
     fn rises_again_if_latency_stays_high_at_lowest_budget() {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::new(1);
 
         let rates = [4, 6].map(|count| fixture.run_replacement(u32::MAX.into(), &[64], count));
 
@@ -244,12 +251,12 @@ mod tests {
 
     #[test]
     fn stays_near_measured_rate_while_something_else_limits_it() {
-        assert_eq!(Fixture::new().run_replacement(50, &[16], 20), 200);
+        assert_eq!(Fixture::new(1).run_replacement(50, &[16], 20), 200);
     }
 
     #[test]
     fn sets_no_limit_only_while_clients_are_idle() {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::new(1);
 
         let rates = [(&[][..], 4), (&[], 1), (&[16], 1)]
             .map(|(milliseconds, count)| fixture.run_replacement(50, milliseconds, count));

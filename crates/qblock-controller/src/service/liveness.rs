@@ -46,8 +46,9 @@ impl NodeMonitor {
         self.reports.get(&node_id)
     }
 
-    pub fn get_replacement_rate(&self) -> u64 {
-        self.replacement_budget.get_receiver_rate(self.reports.len())
+    pub fn handle_tick(&mut self) {
+        self.rates.take_sample();
+        self.replacement_budget.handle_tick(self.reports.len(), Instant::now());
     }
 
     pub fn expire_space_summary(&mut self) {

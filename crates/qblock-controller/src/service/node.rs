@@ -65,7 +65,11 @@ impl Leader {
             encoded_state,
             witnesses: self.replica.list_witnesses(witness.member),
             space: self.get_node_space_summary(witness.member.node_id),
-            replacement_bytes_per_second: self.nodes.borrow().get_replacement_rate(),
+            replacement_bytes_per_second: self
+                .nodes
+                .borrow()
+                .replacement_budget
+                .get_receiver_rate(),
         })
     }
 

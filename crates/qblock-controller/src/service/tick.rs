@@ -1,7 +1,5 @@
 //! The leader's periodic work. An idle cluster commits nothing.
 
-use tokio::time::Instant;
-
 use super::HandlerResult;
 use super::leader::Leader;
 use crate::machine::Command;
@@ -11,8 +9,7 @@ impl Leader {
     pub async fn run_tick(&self) -> HandlerResult<()> {
         self.borrow_machine().check_not_lost()?;
         self.nodes.borrow_mut().expire_space_summary();
-        self.nodes.borrow_mut().rates.take_sample();
-        self.nodes.borrow_mut().replacement_budget.handle_tick(Instant::now());
+        self.nodes.borrow_mut().handle_tick();
         self.remove_ended_sessions();
         for plan_command in [
             Self::plan_placement,

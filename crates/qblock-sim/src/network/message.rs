@@ -84,7 +84,7 @@ impl fmt::Display for Message {
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,
                 ReportOpenVolumes;
-            repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+            repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
             rows: GrantRows, RequestRows;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,

@@ -2,7 +2,7 @@
 
 use qblock_protocol::ReplicaSetChange;
 use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferStatus};
-use qblock_protocol::message::repair::ListEntries;
+use qblock_protocol::message::repair::FindSettledGroups;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
@@ -65,7 +65,7 @@ fn refuses_relocation_that_reaches_fill_of_source() {
 fn counts_admitted_slots_as_used_during_transfer() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         let roles = create_volume_and_assign_roles(&cluster).await;
-        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<ListEntries>);
+        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<FindSettledGroups>);
 
         assert_eq!(offer_group(&cluster, &roles, 100, 1.0).await, OfferStatus::InProgress);
 
@@ -112,7 +112,7 @@ fn queues_second_replacement_only_if_sender_accepts_busy_receiver() {
     Cluster::run(ClusterOptions { group_count: 8, ..Default::default() }, async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
         sleep(OBSERVATION_PERIOD).await;
-        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<ListEntries>);
+        cluster.network().add_rule(RuleAction::Hold, Message::is_request::<FindSettledGroups>);
         let joining = cluster.borrow_state().find_node("node-0").unwrap().to_member();
         let groups = Vec::from_iter(
             (cluster.borrow_state().iter_groups())

@@ -5,7 +5,7 @@ use qblock_protocol::message::change::{FetchCurrentBlock, OfferGroups, VoteOnCha
 use qblock_protocol::message::control::{
     BeginChanges, RecordOutcomes, ReportResolved, VolumeCommand,
 };
-use qblock_protocol::message::repair::ListEntries;
+use qblock_protocol::message::repair::{FindSettledGroups, ListEntries};
 use qblock_protocol::{AttachEpoch, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
@@ -146,7 +146,9 @@ fn aborts_change_when_one_remaining_member_lists_nothing_in_new_epoch() {
             drain_node(&cluster, &roles.leaving).await;
             change_begun.await;
 
-            drop_requests::<ListEntries>(&cluster, [&roles.first, &roles.second][silent_index]);
+            let silent_name = [&roles.first, &roles.second][silent_index];
+            drop_requests::<FindSettledGroups>(&cluster, silent_name);
+            drop_requests::<ListEntries>(&cluster, silent_name);
 
             wait_until_true(|| sum_counters(&cluster, "aborted_changes") > 0).await;
             sleep(OBSERVATION_PERIOD).await;

@@ -59,7 +59,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
         PrepareRebuild, RestoreState, RemoveController;
-    repair: CompareDigests, ListEntries, ReadEntries, ReportMissed;
+    repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
