@@ -27,6 +27,29 @@ A drain costs 1.5 ms per group, which only shows on a nearly empty node: a full 
 4,096 offers of 16 groups were the cost. With up to 256 groups per offer the drain took 82 s, on a busier machine, so that
 change was taken back.
 
+## The cost of a group in a change
+
+That guess was right, and its test was spoiled by three costs that grew with the batch. A profile and a trace of each join found them:
+
+| Cost | Change |
+| --- | --- |
+| A join granted rows after each group, and each grant counted all offered groups: quadratic in the batch | Once for each source |
+| Each group compared digests with both sources in both passes, after a sync of the log | One comparison for the batch |
+| Each group listed its unsettled entries. The source scanned those of all groups, and every reply carried the same map update, whose decoding led the profile. In the last pass each request was also refused once, because the source lacked the new epoch | `FindSettledGroups` names the groups that have nothing to list |
+
+A batch now has up to a 128th of a node's groups, between 16 and 256. The planner also no longer builds a set of all groups for every plan.
+An empty group needs no request of its own, and one with data needs two listings besides its blocks.
+
+| Drain of one of six nodes, with 0.5 GB, on tmpfs; single runs | Seconds | CPU seconds of the three controllers; of a receiver, with the fill |
+| --- | --- | --- |
+| Before, at a load of about 100 | 82 | 23; 9.3 |
+| Grants and digests for each batch, and 256 groups | 24 to 54 | 5.3; 6.5 |
+| And `FindSettledGroups` | 24 | 5.2; 3.8 |
+| 512 groups, for comparison | 3.7 | 1.5; 2.0 |
+QUIET
+
+Under that load, 9 to 24 batches of each run were postponed because a remaining member seemed slow (R7), which dominates the time.
+
 ## How groups would split
 
 This is a design, and was not built. A stripe's group is its hash modulo the count. Doubling the count sends each stripe of

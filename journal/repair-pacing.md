@@ -82,4 +82,45 @@ isolate its cause.
 
 The floor was first 2 MiB/s. A test on real processes then failed once: under load, the one node that could replace a lost rack ran at that
 floor, and 360 MiB took more than 3 minutes. The floor is now 8 MiB/s, which changes only nodes below 500 GB. The figures above
-and those of the studio run were measured before, and the cost in p99 is not measured.
+and those of the studio run were measured before. The next section has its cost, and its replacement.
+
+## One budget for the cluster
+
+The floor of 8 MiB/s turned out to be expensive, and the receivers' own feedback made the tail. We traced every adjustment
+on 7 machines with ten nodes of 640 MiB each, under 52 MB/s of the main workload. That is the studio's 0.5 GB/s for each machine.
+
+- **The floor alone saturated a machine.** Ten receivers at 8 MiB/s take 84 MB/s, where the clients sent 22. Almost every adjustment
+  found a delay and stayed at the floor, while a fetch rose from 6 ms to between 50 and 130.
+- **A receiver's bases were noise.** Its clients' base was a moving average of 16 requests at one instant: 0.7 ms on one node, and
+  12.6 on another. The base of its fetches was their lowest average, from whichever source was nearest. With an unlucky base a receiver stayed
+  at the floor, and at the earlier 2 MiB/s a batch of 29 MB takes 14 s. That fits the tail of 35 MB/s on 60 machines, which we had blamed on the group count.
+- Coordinators that searched for an idle receiver sent 2,577 offers per second, more than there were fetches.
+
+| Option | Outcome |
+| --- | --- |
+| Let a base rise while its receiver is at the floor | Not built. A receiver has about 140 blocks to copy, too few to detect a rise of a fifth |
+| A rate for each coordinator, from its share of the lost node | Not built. It meets a deadline, but cannot use spare capacity |
+| The leader keeps one budget, from the p99 that the gateways report (chosen) | It measures the target itself, over all requests and with the network. Its loop takes about 2 s |
+
+Each second the budget is multiplied by the square of 1.3 times the earlier p99 over the present one, within 0.5 and 1.5. The p99 is the
+median gateway's, so one slow hypervisor decides nothing. The budget starts at a sixteenth of the traffic that the cluster has carried before and does not carry
+now, and is at least 16 MiB/s. The guaranteed rate of a receiver remains 64 MiB/s for 4 TB, now in proportion down to 64 KiB/s. A coordinator
+makes fewer offers while a receiver's share is below 16 MiB/s. Last copies are exempt from both.
+
+| One of 7 racks lost, single runs | Copied | p99 before; during; in the worst second, ms |
+| --- | --- | --- |
+| Receivers' feedback, floor of 8 MiB/s | 3.9 GB at 310 MB/s | 22; 242; 469 |
+| The budget, first version | 1.9 GB at 48 MB/s | 14; 29; 104 |
+| The same in another run | 1.7 GB at 105 MB/s | 19; 154; 385 |
+| With the first two corrections below | 1.7 GB at 118 MB/s | 12; 14; 20 |
+
+Three mistakes, each found by a run:
+
+- One second without a request lifted the limit. The benchmark pauses for 2 s between phases, so each repair began at full speed. It now takes 5 s.
+- Every node that had copied within 2.5 s counted as a receiver. With short batches that count grew with the rate, and the last 90 MB of a node
+  took 10 s. Nodes now report whether they are copying.
+- The first reports name only a few receivers, which then got the whole budget each: 400 MB in 0.6 s, and a p99 of 35 ms after 6. The
+  count now falls by at most half in a second.
+
+On these machines the two targets exclude each other. 4 TB in 20 minutes is 3.1 GB/s, as much traffic as 1 GB/s of client writes, which alone
+more than doubles the p99. Full-sized nodes resolve that in favor of redundancy, through their guaranteed rate.
