@@ -158,8 +158,13 @@ impl State {
         tail: LogBoundary,
         page_indexes: &[u32],
     ) -> Vec<TablePageWrite> {
-        let is_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget();
-        let is_far_over_budget = self.log.overlay.rows.len() > self.get_dirty_row_budget() * 3 / 2;
+        let (row_count, row_budget) = (self.log.overlay.rows.len(), self.get_dirty_row_budget());
+        // Each row of a large table has its own page, so writing them all takes seconds. A pass
+        // leaves the rest to later ones before the log runs out of space.
+        let is_deferred = self.log.count_available_bytes() < self.get_max_grant_bytes() / 2
+            && (row_budget + 1..=self.count_loggable_rows()).contains(&row_count);
+        let is_over_budget = row_count > row_budget;
+        let is_far_over_budget = row_count > row_budget * 3 / 2;
         let mut writes = Vec::new();
         for &page_index in page_indexes {
             let page_rows: SmallVec<[_; ROWS_PER_PAGE as usize]> = (page_index * ROWS_PER_PAGE
@@ -175,10 +180,8 @@ impl State {
             if page_rows.is_empty() || (expiring.is_empty() && !is_far_over_budget) {
                 continue;
             }
-            if is_over_budget
-                || page_rows.len() >= MIN_DIRTY_ROWS_PER_WRITE
-                || !self.can_log_rows_again(expiring.len())
-            {
+            let is_worthwhile = is_over_budget || page_rows.len() >= MIN_DIRTY_ROWS_PER_WRITE;
+            if (is_worthwhile && !is_deferred) || !self.can_log_rows_again(expiring.len()) {
                 let position = self.log.get_head().position;
                 writes.push(TablePageWrite { page_index, rows: copy_rows(u64::MAX), position });
                 continue;
@@ -216,8 +219,13 @@ impl State {
     }
 
     /// Returns the number of dirty rows that may be logged again. They take under a fifth of the log.
+    fn count_loggable_rows(&self) -> usize {
+        (self.log.log_bytes() / 1024) as usize
+    }
+
+    /// Returns the number of dirty rows above which compaction prefers to write them.
     fn get_dirty_row_budget(&self) -> usize {
-        (self.log.log_bytes() / 1024).min(32 << 10) as usize
+        self.count_loggable_rows().min(32 << 10)
     }
 }
 

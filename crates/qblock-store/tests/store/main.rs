@@ -5,6 +5,7 @@ mod crash;
 mod damage;
 mod drops;
 mod journal;
+mod large_table;
 mod last_write;
 mod listing;
 mod loan;
