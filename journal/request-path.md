@@ -81,7 +81,8 @@ because third members are then late, which sends the marks early. One full membe
 
 **Polling.** The worker polls only while one request is in flight at a time, each is answered within 400 µs, and the next follows within 200 µs. With
 a limit of 1 ms, 4 KiB writes at depth 1 gained 7% (1,882, 1,615, 1,463 against 1,700, 1,499, 1,518) for 60% more CPU time, so we lowered it. Only
-`--busy-poll` on all processes comes near the targets at depth 1: reads 1.5x, and writes 1.4x, at four times the CPU time.
+`--busy-poll` on all processes came near the targets at depth 1: reads 1.5x, and writes 1.4x, at four times the CPU time.
+[The nodes now poll too](#polling-for-a-synchronous-client), which changed that limit.
 
 ## Questions settled
 
@@ -105,12 +106,111 @@ a limit of 1 ms, 4 KiB writes at depth 1 gained 7% (1,882, 1,615, 1,463 against 
 | One code generation unit (second series) | 28.6, 24.2, 25.5 |
 | A network thread from 40% of a core, at 10,000 requests/s (second series) | 28.0, 26.5, 25.8 against 22.9, 22.5, 21.5, and no lower p99 in the two undisturbed rounds |
 
-Not built, with the share of all CPU time that the profile gives them: one timer per connection instead of one per call (0.5%), decrypting
+Not built, with the share of all CPU time that the profile gives them: decrypting
 straight into the payload's buffer (1%), and encoding log frames straight into the write arena (1.5%). Leaving the third reply unread until the next
 wake-up would save about 4%, but flow control measures each reply's delay.
 
+## The redesign: a request runs to completion
+
+The profile above was flat, so we suspected the chain of tasks, timers and notifications that each request passes, and rebuilt the
+node's and the RPC layer's half without them. **That was a wrong guess too: the chain was 2% of a node's time.**
+
+Figures from here on are from builds without link-time optimization, on 20 vCPUs of a guest whose other cores were busy. Two runs of
+one binary differ by up to 25% there. To compare two binaries, we therefore ran both in one cluster, on three nodes each, and divided
+the CPU times of the nodes' threads. That ratio repeats within 1%. Even and odd nodes differ by about as much.
+
+### What a request cost
+
+At 47b0809, with the main workload at 8,000 requests/s (238 MB/s) on the disk, a node's thread was 55% busy, and 70% under `perf`. For each
+client write with its third of a read, all nodes together made 13.8 system calls (4.9 `epoll_wait`, 3.7 receives, 3.1 sends, 2.0 `io_uring_enter`),
+slept 2.3 times, wrote 1.2 frames and took no page fault. The rest is by reading the code:
+
+| For one patch on one node | 47b0809 | Now |
+| --- | --- | --- |
+| Tasks spawned | 1 | 0 |
+| Wake-ups of tasks that wait for a sync | Each of them, at every frame | 1 for each frame, and 1 if the queue was empty |
+| Timers on the caller's side | 1 for each call | 1 for each connection, reset once in a timeout's duration |
+| Tree lookups for the pending version, with its commit mark | About 10 | Hash lookups |
+| Copies in user space; checksum passes | 4; 2 (page and sector) | Not changed here |
+
+| Share of the thread's samples | % |
+| --- | --- |
+| Sends. Half is the interrupt that wakes the gateway's vCPU | 16 |
+| `epoll_wait`, with sleeping and waking | 13 |
+| Submitting disk requests | 13 |
+| Receives, with 2.8 for the acknowledgements of large messages | 7 |
+| Commit marks in the store: 12 µs each | 9 |
+| Accepts in the store | 6 |
+| Compaction; sealing and writing frames | 5; 5 |
+| Cipher; page checksums | 4; 1 |
+| Reassembling and decoding messages | 4 |
+| The router, the handlers' checks and the replies | 6 |
+| Spawning and waking the requests' tasks | 2 |
+
+### Where the slow requests wait
+
+We recorded every turn of the event loop with its samples. No step recurs that takes over 300 µs by itself: heartbeats, digests, demotion, scrub
+and page faults do not appear in the long turns, and compaction has 7 to 9% of their samples. A long turn is a batch of ordinary work. Turns over 1 ms took 2% of
+the time on tmpfs and 8% on the disk. We then traced each call, at the same rate. Writes of up to 16 KiB, in ms:
+
+| | tmpfs p50 | p99 | Disk p50 | p99 |
+| --- | --- | --- | --- | --- |
+| From NBD request to reply (up to 64 KiB) | 0.82 | 2.29 | 2.69 | 13.5 |
+| From the first call to the second reply | 0.41 | 1.15 | 2.18 | 10.9 |
+| Of that, inside the node | 0.16 | 0.57 | 1.79 | 8.4 |
+| Share of the slowest writes that began within 2 ms of a 1 MiB write; of all writes | 62%; 8% | | 27%; 9% | |
+
+**On the disk the wait for the sync is two thirds of the p99, and the node's thread at most 0.6 ms of it.** Six runs on tmpfs also had a longest
+write of 22 to 24 ms, and a p99.9 of 7 to 14 ms against 2 ms for the calls. That suggests a timer of 20 ms in the gateway. The one run that traced it was
+disturbed, so the cause is not known.
+
+### Changes
+
+| Change | Commit | Its own gain |
+| --- | --- | --- |
+| A call is a callback in a table. One task for each connection decodes the replies, runs the callbacks and has the only timer | c119983 | Not measured alone. The timers were 0.5% of all CPU time. It lets the gateway count votes without a task |
+| A handler returns once it has changed the store. Its vote waits in a queue, ordered by log sequence, which one task sends after each sync | 485358d, 90a1c99 | CPU time 0.997 and 0.985 of that before on the disk, and 1.009 on tmpfs: within the noise |
+| The reader of a large frame lets the runtime poll for I/O after each 256 KiB | fe78bed | Not measured alone. Before, a 1 MiB message could hide all other sockets and disk completions for about 0.6 ms, because tokio does not poll between the runs of a task that wakes itself |
+| Pending versions in hash tables, no search in a full stripe or in the demotion queue | 076e3e1 | Not measured alone. The index had 4.7% of the samples |
+
+We kept the vote queue although it saves no time: a request in flight now holds a closure instead of a task with the handler's whole future, and a frame
+wakes one task however many votes it releases. There is no second path. The same `async fn` runs inline, and gets a task only when it is suspended, for a
+whole block's write, a read that misses the cache, log space or a key's earlier request. Writing those waits as a state machine would save less than the 2% above.
+
+| Rejected | CPU time against without |
+| --- | --- |
+| Non-temporal stores into the write arena, so that payload does not evict the index from the L2 cache (`experiments/cache-footprint.patch`) | 1.009 |
+| Reading 80 KiB at a time instead of 288, for the same reason (same patch) | 1.011 |
+
+### Polling for a synchronous client
+
+At depth 1 the wake-ups are a third of the latency, and no change of the code between them reaches the targets. Against the release, with `--busy-poll 1500us`:
+
+| Rate at depth 1, median of three | No polling on nodes | Nodes | Nodes and gateway |
+| --- | --- | --- | --- |
+| 4 KiB write | 0.99 | 1.20 | 1.44 |
+| 64 KiB write | 0.85 | 1.00 | 1.06 |
+| 4 KiB read | 1.15 | 1.81 | 1.84 |
+
+[An earlier default](copies-and-polling.md#busy-polling) failed because a node polled whenever messages were frequent, also on a machine without spare cores. A node
+cannot tell a synchronous client from a light open-loop load, but the gateway can. A worker that polls for such a client now sends a 16-byte hint before each
+request, and polls for requests of up to 2.5 ms. A node polls while four in five of its requests are hinted and follow within 4 ms. Either stops for a second if
+it gets less than 90% of a core. The main workload has no synchronous client, and in a large cluster a node sees such a client too seldom unless it is sequential.
+
+With a limit of 1.5 ms in the gateway (049006e has 2.5), requests per second and CPU time per request:
+
+| | Release | Before | With hints | CPU, µs, before; after |
+| --- | --- | --- | --- | --- |
+| 4 KiB write | 1,157, 979, 1,359 | 1,191, 1,207, 1,320 | 2,004, 1,655, 1,883 | 866; 3,172 |
+| 64 KiB write | 839, 917, 886 | 760, 725, 706 | 699, 715, 740 | 1,401; 1,719 |
+| 4 KiB read | 2,153, 2,248, 2,077 | 3,498, 3,310, 2,338 | 2,539, 4,016, 4,153 | 451; 1,571 |
+| 4 KiB write, all processes on 8 vCPUs | | 748, 720 | 887, 940 | 897; 786 |
+| The same on 4 | | 1,113, 1,331 | 1,086, 1,353 | 651; 703 |
+
+**The cost is 3.5 times the CPU time for that client, taken from idle cores.** Writes of 64 KiB took about as long as the limit, which is why we raised it.
+
 ## What limits it now
 
-A node's thread spends half of its time in user space, where the largest items are copies (8%), the cipher (7%), checksums (4%) and allocation (3%).
-A third goes to wake-ups, sends and receives, and a sixth to submitting disk requests. Each further step in this layer is worth about 1%. A large one
-needs fewer wake-ups for each request, which means polling on dedicated cores, or fewer messages than rules R1 and R4 allow.
+Half of a node's time is in the kernel, in the four rows at the top of the profile, and a quarter in the store, mostly in cache misses. The RPC layer and
+the handlers together have a tenth. The main figure is limited by the latency of a sync, and not by this path. A large step in CPU time needs fewer wake-ups for
+each request, which means polling on dedicated cores, or fewer messages than rules R1 and R4 allow.
