@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{Ballot, BlockKey, BlockState, PageMask, Pages};
+use qblock_protocol::{Ballot, BlockKey, BlockState, PAGE_BYTES, PageMask, Pages};
 use smallvec::SmallVec;
 
 use super::State;
@@ -176,6 +176,7 @@ impl State {
             let version = state.record.version;
             self.log.append(LogEntry::ApplyPatch { key, version, row_index, slot_index });
             self.payload_cache.invalidate_pages(slot_index, changed);
+            self.loan.patch_bytes += (changed.iter().count() * PAGE_BYTES) as u64;
         }
     }
 

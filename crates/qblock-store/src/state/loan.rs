@@ -23,6 +23,8 @@ const MIN_FREE_SLOTS: u32 = 16;
 pub(crate) struct Loan {
     /// Time and position of the log's head when the log last ran out of space.
     last_shortage: Option<(Instant, u64)>,
+    /// Length of the patches that were committed since the last loan.
+    pub(super) patch_bytes: u64,
     /// Whether the log returns all slots, because the node is idle.
     is_ending: bool,
 }
@@ -80,10 +82,12 @@ impl State {
         let retention = (now - last_time)
             .mul_f64(self.log.capacity_bytes() as f64 / (position - last_position).max(1) as f64);
         let slot_counts = self.get_loan_slots();
+        // Only patches gain from a loan, so formatting it must not write more than they did.
+        let is_amortized = self.loan.patch_bytes >= u64::from(slot_counts.end) * BLOCK_BYTES as u64;
         // A loan splits one extent and adds another, and a truncation can add a third.
         let should_grow = retention < MAX_RETENTION
             && !slot_counts.is_empty()
-            && !self.log.overlay.slots.is_empty()
+            && is_amortized
             && self.log.extents().len() + 3 <= MAX_LOG_EXTENTS
             && !self.is_above_quota();
         if !should_grow {
@@ -104,6 +108,7 @@ impl State {
         let run = run.start.max(1)..run.end;
         (run.len() as u32 >= slot_counts.start).then(|| {
             run.clone().for_each(|index| allocator.lend(index));
+            self.loan.patch_bytes = 0;
             self.layout.compute_data_bytes(run.start)..self.layout.compute_data_bytes(run.end)
         })
     }

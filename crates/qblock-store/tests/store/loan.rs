@@ -97,6 +97,27 @@ fn borrows_nothing_for_slow_traffic() {
 }
 
 #[test]
+fn formats_no_more_than_its_patches_while_whole_blocks_fill_the_log() {
+    run_test(async {
+        let (store, _) = open_store(&MemoryDisk::new(1), create_loan_config(48)).await;
+        let sequence = patch_blocks(&store, 0, Duration::ZERO).await;
+        let round_count = 20;
+
+        for index in 0..round_count {
+            let key = create_key(index);
+            let patch = create_patch(key, sequence, PageMask::from_range(0..1), sequence + 1);
+            write_content(&store, key, sequence + 1, Some(patch)).await.unwrap();
+            for block_index in BLOCK_COUNT..BLOCK_COUNT + 4 {
+                write_block(&store, create_key(block_index), index + 1).await.unwrap();
+            }
+        }
+
+        assert_eq!(store.count_borrowed_slots(), 0);
+        assert!(store.get_counters().compaction_count > 2, "the log ran out of space repeatedly");
+    });
+}
+
+#[test]
 fn returns_slots_when_idle_and_when_quota_is_lowered() {
     run_test(async {
         for is_idle in [true, false] {
