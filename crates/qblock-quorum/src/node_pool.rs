@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::session::{ReportWitnesses, Witness};
 use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
-use qblock_protocol::{GroupEntry, Method, NodeId, Role, VolumeId};
+use qblock_protocol::{ClusterState, GroupEntry, Method, NodeId, NodeMode, Role, VolumeId};
 use qblock_rpc::{Connection, FlowStatus, FlowTotals};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout};
@@ -187,9 +187,15 @@ impl Peer {
 async fn reconnect_as_witness(cluster: Weak<Cluster>, node_id: NodeId) -> Option<NodeConnection> {
     sleep(MAX_RECONNECT_DELAY).await;
     let cluster = cluster.upgrade()?;
-    cluster
-        .get_witness(node_id)
-        .filter(|witness| !cluster.state().is_member_lost(witness.member))?;
+    cluster.get_witness(node_id)?;
+    // A rolled-back node does not know that it was removed, and can vote until it is replaced.
+    let is_gone = |state: &ClusterState| {
+        state.get_node(node_id).is_some_and(|node| node.mode == NodeMode::Removed)
+            && !state.iter_groups().any(|(_, group)| group.involves_node(node_id))
+    };
+    if is_gone(&cluster.state()) {
+        return None;
+    }
     // This fails only after a later connection has ended, which causes its own attempt.
     cluster.connect_node(node_id).ok()
 }

@@ -4,7 +4,7 @@ use std::cell::{Ref, RefCell};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::message::session::Witness;
+use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{Member, Revision, SignedUpdate, StateUpdate};
 use qblock_rpc::Network;
 use tokio::sync::{Mutex, Notify};
@@ -108,9 +108,14 @@ impl Replica {
     pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
         let (machine, received) = (self.borrow_machine(), self.witnesses.borrow());
         let committed = machine.witnesses().iter_member(member);
+        // A disk can be rolled back to an incarnation that has since been replaced.
+        let successor = (machine.cluster().get_node(member.node_id))
+            .map(|node| node.to_member())
+            .filter(|&current| current > member);
         committed
             .filter(|&witness| !received.covers(witness))
             .chain(received.iter_member(member))
+            .chain(successor.map(|member| Witness { member, position: LogPosition::default() }))
             .collect()
     }
 }

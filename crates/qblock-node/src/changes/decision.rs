@@ -11,7 +11,7 @@ use qblock_protocol::{ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, StateUpdat
 use tokio::time::timeout;
 
 use super::outcome::publish_outcomes;
-use crate::membership::{Decision, MetadataChange};
+use crate::membership::{Decision, MetadataChange, record_witness};
 use crate::replica::Replica;
 
 type Proposal = (ChangeId, Option<ChangeOutcome>);
@@ -31,7 +31,7 @@ pub(super) async fn handle_vote_on_changes(
 ) -> Option<ChangeVotes> {
     let VoteOnChanges { update, witness, ballot, proposals } = request;
     replica.cluster.merge_state(update);
-    witness.into_iter().for_each(|witness| replica.cluster.record_witness(witness));
+    witness.into_iter().for_each(|witness| record_witness(replica, witness));
     let member = replica.identity.get_member()?;
     let registers =
         proposals.iter().map(|&proposal| cast_vote(replica, ballot, proposal)).collect();

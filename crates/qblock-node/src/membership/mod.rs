@@ -19,7 +19,8 @@ pub(crate) use self::identity::{
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;
 pub(crate) use self::witness::{
-    compare_with_partner, load_witnesses, run_rollback_check, save_witnesses,
+    compare_with_partner, get_position_for, load_witnesses, record_witness, run_rollback_check,
+    save_witnesses,
 };
 use crate::partners::list_partners;
 use crate::replica::Replica;

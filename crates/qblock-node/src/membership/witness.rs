@@ -8,6 +8,7 @@ use std::rc::Rc;
 use futures::future::{join, join_all};
 use qblock_protocol::message::change::CompareWitnesses;
 use qblock_protocol::message::control::FetchWitnesses;
+use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use tokio::time::{sleep, timeout};
@@ -117,9 +118,29 @@ async fn apply_comparison(replica: &Replica, comparison: CompareWitnesses) {
     replica.identity.handle_event(IdentityEvent::Compared(comparison.sender));
 }
 
+/// Records a position that has not come over a connection of this node, and opens one. The end of
+/// that connection tells this node to present the witness, also to a node that has forgotten it.
+pub(crate) fn record_witness(replica: &Replica, witness: Witness) {
+    replica.cluster.record_witness(witness);
+    if !replica.identity.is_own_node(witness.member.node_id) {
+        // A failed attempt is repeated in the background.
+        replica.cluster.connect_node(witness.member.node_id).ok();
+    }
+}
+
+/// Returns this node's position once `partner` may have it, because it replaces the partner's
+/// witness of earlier starts. Returns `None` if that witness cannot be compared now.
+pub(crate) async fn get_position_for(replica: &Replica, partner: Member) -> Option<LogPosition> {
+    let identity = &replica.identity;
+    if identity.needs_rollback_check() && !identity.is_compared(partner) {
+        compare_with_partner(replica, partner.node_id).await?;
+    }
+    identity.get_member().map(|_| identity.get_position())
+}
+
 pub(crate) fn load_witnesses(replica: &Replica) {
     for &witness in replica.journal.metadata().witnesses.values() {
-        replica.cluster.record_witness(witness);
+        record_witness(replica, witness);
     }
 }
 

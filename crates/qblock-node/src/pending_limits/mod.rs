@@ -29,6 +29,7 @@ use self::grantor::{Action, Grantor, SlotBudget};
 pub(crate) use self::ledger::HeldLimit;
 pub(crate) use self::ledger::{IssuedLimit, LimitChange, LimitLedger};
 use crate::journal::Change;
+use crate::membership::{get_position_for, record_witness};
 use crate::replica::Replica;
 
 /// The limits borrow at most this fraction of the free slots. So that they allocate little of an
@@ -152,7 +153,7 @@ impl PendingLimits {
         let SetPendingLimit { grantor, grantee, position, .. } = request;
         cluster.state().get_node(grantor.node_id)?;
         identity.get_checked_member().filter(|&member| member == grantee)?;
-        cluster.record_witness(Witness { member: grantor, position });
+        record_witness(&self.replica, Witness { member: grantor, position });
         let held = self.grantee.borrow_mut().handle_set_limit(request)?;
         self.replica.journal.append(Change::Limits(LimitChange::SetHeld(held)));
         let report = LimitReport {
@@ -299,7 +300,7 @@ async fn send_limit(
 ) -> (IssuedLimit, Option<LimitReport>) {
     let IssuedLimit { grantor, grantee, expected_sequence, .. } = issued;
     replica.log.wait_until_metadata_durable().await;
-    let position = replica.identity.get_position();
+    let Some(position) = get_position_for(&replica, grantee).await else { return (issued, None) };
     let request = SetPendingLimit { grantor, grantee, position, expected_sequence, limit };
     let vote = replica.cluster.call_node(grantee.node_id, &request).await.ok().flatten();
     let report = vote.map(|Vote { position, value }| {

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Rows;
 use super::grantor::GroupCounts;
 use super::missing_keys::{MIN_DELAY_DIVISOR, count_missing_keys};
+use crate::membership::{get_position_for, record_witness};
 use crate::partners::count_shared_groups;
 use crate::replica::Replica;
 use crate::route::bind_handler;
@@ -71,7 +72,7 @@ impl Rows {
         {
             return None;
         }
-        replica.cluster.record_witness(Witness { member: grantor, position });
+        record_witness(replica, Witness { member: grantor, position });
         let grant = self.update_grantee(|grantee| grantee.handle_grant(sequence, grant));
         Some(replica.voter.cast_vote(LogSequence::default(), grant).await)
     }
@@ -146,9 +147,14 @@ impl Rows {
         assert!(grant.limit <= kept_limit, "R16: grant={grant:?} exceeds kept_limit={kept_limit}");
         log.wait_until_metadata_durable().await;
 
-        let request = GrantRows { sequence, position: identity.get_position(), grant };
-        let reply = cluster.call_node(grantee.node_id, &request).await;
-        let held = reply.ok().flatten().map(|Vote { position, value }| {
+        let call = async {
+            let position = get_position_for(&self.replica, grantee).await?;
+            cluster
+                .call_node(grantee.node_id, &GrantRows { sequence, position, grant })
+                .await
+                .ok()?
+        };
+        let held = call.await.map(|Vote { position, value }| {
             cluster.record_witness(Witness { member: grantee, position });
             value
         });

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::message::change::{CompareWitnesses, OfferGroups};
+use qblock_protocol::message::control::{Heartbeat, NodeCommand};
+use qblock_protocol::message::session::{Hello, ReportWitnesses};
 use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    OBSERVATION_PERIOD, READER, WRITER, create_volume_and_assign_roles, kill_controllers,
-    read_block, sum_counters, wait_until_true, write_block,
+    GROUP_ID, OBSERVATION_PERIOD, READER, WRITER, create_volume_and_assign_roles, drain_node,
+    kill_controllers, read_block, sum_counters, wait_until_true, write_block,
 };
 
 /// Receives the name of the rolled-back node.
@@ -102,6 +105,101 @@ fn relays_witness_of_write_whose_third_member_answers_only_another_write() {
         });
         let commit = timeout(2 * ClusterConfig::default().commit_delay, commit).await.unwrap();
         assert_eq!(commit.decode_request::<Commit>().unwrap().witnesses.len(), 2);
+    });
+}
+
+#[test]
+fn detects_rollback_of_removed_node_that_hears_nothing_from_controllers() {
+    let report = Cluster::run(create_options(0), async |cluster| {
+        let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
+        let controller_names = cluster.list_controller_names();
+        controller_names.iter().for_each(|name| cluster.start_process(name));
+        let node_name = name.clone();
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<OfferGroups>()
+                || message.is_request::<ReportWitnesses>()
+                || (message.is_from(&node_name) && message.receiver.starts_with("controller"))
+        });
+        cluster.remove_node(&name).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+
+        cluster.start_process(&name);
+
+        wait_for_detection(&cluster).await;
+    });
+    assert_eq!(report.undetected_rollback, None);
+}
+
+#[test]
+fn detects_rollback_to_replaced_incarnation_without_heartbeats() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let name = create_volume_and_assign_roles(&cluster).await.first;
+        let snapshot = cluster.get_disk(&name).take_snapshot();
+        cluster.kill_process(&name);
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Heartbeat>() || message.is_request::<Hello>()
+        });
+        // Only the controllers learn of the second incarnation, and they get no position of it.
+        cluster.wipe_disk(&name);
+        cluster.start_process(&name);
+        wait_until_true(|| cluster.get_node(&name).is_some_and(|node| node.get_member().is_some()))
+            .await;
+
+        cluster.roll_back_disk(&name, &snapshot);
+        cluster.start_process(&name);
+
+        wait_for_detection(&cluster).await;
+    });
+}
+
+/// Rolls back a member whose only witness is the returned partner, and stops all other processes.
+async fn leave_partner_as_witness(cluster: &Rc<Cluster>) -> (String, String) {
+    let roles = create_volume_and_assign_roles(cluster).await;
+    let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+    write_block(cluster, 0).await;
+    sleep(Duration::from_secs(3)).await;
+    cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+    cluster.roll_back_disk(&roles.first, &snapshot);
+    cluster.start_process(&roles.second);
+    sleep(Duration::from_secs(3)).await;
+    (roles.first, roles.second)
+}
+
+#[test]
+fn sends_no_position_to_partner_before_comparing_its_witness() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (name, partner_name) = leave_partner_as_witness(&cluster).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, move |message| {
+            message.is_request::<CompareWitnesses>()
+                || (message.is_from(&partner_name) && message.is_request::<Hello>())
+        });
+        cluster.start_process(&name);
+        sleep(OBSERVATION_PERIOD).await;
+
+        cluster.network().remove_rule(rule_id);
+
+        wait_for_detection(&cluster).await;
+    });
+}
+
+#[test]
+fn presents_stored_witness_to_node_with_which_it_shares_no_group() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        let snapshot = cluster.get_disk(&roles.joining).take_snapshot();
+        write_block(&cluster, 0).await;
+        for name in [&roles.leaving, &roles.joining] {
+            drain_node(&cluster, name).await;
+            wait_until_true(|| !cluster.list_member_names(GROUP_ID).contains(name)).await;
+            cluster.administer_node(name, NodeCommand::CancelDrain).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+        }
+        cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.roll_back_disk(&roles.joining, &snapshot);
+
+        [&roles.first, &roles.joining].iter().for_each(|name| cluster.start_process(name));
+
+        wait_for_detection(&cluster).await;
     });
 }
 
