@@ -12,7 +12,7 @@ use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentB
 use qblock_protocol::message::repair::{GroupHeader, Selection};
 use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, NodeId, PageMask, Pages,
-    PayloadStatus, RecordKind, VolumeId,
+    PayloadStatus, VolumeId,
 };
 use qblock_store::{
     DIGEST_BUCKET_COUNT, Reservation, Scope, SpaceClass, WriteError, compute_bucket_index,
@@ -21,7 +21,8 @@ use qblock_store::{
 use super::admission::get_space_class;
 use super::earlier_copies::drop_entry;
 use super::join::{CONCURRENT_BLOCK_COUNT, Join, JoinError, check_epoch};
-use crate::entries::{MUTATIONS_PER_COMMIT, is_floor_ballot};
+use super::key_copy::{CopyAction, KeyCopy, SourceStates};
+use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::{has_floor_space, replace_floors};
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::pacer::TransferKind;
@@ -30,16 +31,12 @@ use crate::replica::Replica;
 
 /// Approximate number of keys that are listed and held in memory at once.
 const KEYS_PER_CHUNK: usize = 4096;
-/// A fetch is repeated only if the member's state changed to one without an intact payload.
-pub(super) const MAX_FETCH_COUNT: usize = 8;
 
 /// Groups whose floors are requested at once, and groups that are copied at once in the background.
 const CONCURRENT_SURVEY_COUNT: usize = 16;
 const CONCURRENT_GROUP_COUNT: usize = 8;
 
 type Floors = BTreeMap<VolumeId, AttachEpoch>;
-/// A key's entry on each remaining member.
-type SourceStates = [Option<BlockState>; 2];
 
 /// What a pass learns about a group before it lists the entries.
 struct Survey {
@@ -62,22 +59,6 @@ pub(super) struct CatchUp<'a> {
 
 fn get_bucket_bit(key: BlockKey) -> u64 {
     1 << compute_bucket_index(key.volume_id, key.block_index.to_stripe_index())
-}
-
-/// Returns the state that a joining node takes from the states of both remaining members.
-fn merge_states([first, second]: [BlockState; 2]) -> BlockState {
-    let highest = if first.ballot >= second.ballot { first } else { second };
-    let is_on_majority = first.ballot == second.ballot && !is_floor_ballot(highest.ballot);
-    BlockState {
-        prepared: first.prepared.max(second.prepared).max(highest.ballot),
-        is_committed: highest.is_committed || is_on_majority,
-        // The joining node stores a second payload, so the version counts against no limit (R15).
-        is_replicated: !(highest.is_committed || is_on_majority)
-            && (highest.is_replicated
-                || (highest.record.kind == RecordKind::Payload
-                    && highest.payload_status == PayloadStatus::Present)),
-        ..highest
-    }
 }
 
 impl<'a> CatchUp<'a> {
@@ -252,36 +233,28 @@ impl<'a> CatchUp<'a> {
     async fn copy_key(
         &self,
         key: BlockKey,
-        mut states: SourceStates,
+        states: SourceStates,
         floors: &[Floors; 2],
     ) -> Result<bool, JoinError> {
-        let mut fetched = None;
-        for _ in 0..MAX_FETCH_COUNT {
-            if states == [None; 2] || !self.replica.entries.is_reachable(key) {
-                return drop_entry(self.replica, self.header, key).await.map(|()| false);
-            }
-            let merged = merge_states([0, 1].map(|index| {
-                let floor = floors[index].get(&key.volume_id).copied().unwrap_or_default();
-                states[index].unwrap_or(BlockState::from_floor(floor))
-            }));
-            let record = merged.record;
-            if record.kind != RecordKind::Payload
-                || self.replica.store.has_payload(key, record.version)
+        let get_floor = |floors: &Floors| floors.get(&key.volume_id).copied().unwrap_or_default();
+        let mut copy = KeyCopy::new(states, floors.each_ref().map(get_floor));
+        loop {
+            let has_payload = |version| self.replica.store.has_payload(key, version);
+            let merged = match copy.poll_action(self.replica.entries.is_reachable(key), has_payload)
             {
-                return self.install_state(key, merged, None).await.map(|()| false);
-            }
-            if let Some((_, block)) = fetched.take().filter(|&(other, _)| other == record) {
-                return self.install_state(key, merged, Some(block)).await.map(|()| true);
-            }
-
-            let is_holder = |&index: &usize| {
-                states[index].is_some_and(|state| {
-                    state.record == record && state.payload_status == PayloadStatus::Present
-                })
+                CopyAction::Drop => {
+                    return drop_entry(self.replica, self.header, key).await.map(|()| false);
+                }
+                CopyAction::Install(state, block) => {
+                    let is_copied = block.is_some();
+                    return self.install_state(key, state, block).await.map(|()| is_copied);
+                }
+                CopyAction::Fetch(state) => state,
+                CopyAction::Fail => return Err(JoinError::PayloadUnavailable(key)),
             };
             let reason = self.join.offer.reason;
             let is_last_copy =
-                reason == ChangeReason::Replacement && !(is_holder(&0) && is_holder(&1));
+                reason == ChangeReason::Replacement && !(copy.is_holder(0) && copy.is_holder(1));
             let is_urgent = self.is_last_pass || is_last_copy || reason == ChangeReason::Full;
             let kind = match reason {
                 ChangeReason::Replacement => TransferKind::Replacement,
@@ -290,23 +263,17 @@ impl<'a> CatchUp<'a> {
             if !is_urgent {
                 self.replica.pacer.wait_for_turn(kind).await;
             }
-            // The member that is slower, or that also supplies other joins, sends fewer blocks.
-            let first_index = key.block_index.get() as usize % 2;
-            let holder_index = ([first_index, 1 - first_index].into_iter().filter(is_holder))
-                .min_by_key(|&index| {
-                    self.replica.cluster.count_pending_calls(self.sources[index].node_id)
-                });
-            let Some(holder_index) = holder_index else {
-                let is_on_both_sources =
-                    states.iter().all(|state| state.is_some_and(|state| state.record == record));
-                let block = self.fetch_unlisted_payload(key, &merged, is_on_both_sources).await?;
+            let count_calls = |index: usize| {
+                self.replica.cluster.count_pending_calls(self.sources[index].node_id)
+            };
+            let Some(holder_index) = copy.select_holder(key, count_calls) else {
+                let block =
+                    self.fetch_unlisted_payload(key, &merged, copy.is_on_both_sources()).await?;
                 return self.install_state(key, merged, block).await.map(|()| true);
             };
             let current = self.fetch_current_block(self.sources[holder_index], key).await?;
-            states[holder_index] = current.state;
-            fetched = current.state.map(|state| state.record).zip(current.pages);
+            copy.handle_current_block(holder_index, current);
         }
-        Err(JoinError::PayloadUnavailable(key))
     }
 
     async fn fetch_current_block(
@@ -408,48 +375,6 @@ impl<'a> CatchUp<'a> {
                     if backoff.wait_for_retry().await => {}
                 result => return result,
             }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use qblock_protocol::{AttachEpoch, BlockState, Record, RecordKind, Version};
-
-    use super::merge_states;
-
-    fn create_pending_state(sequence: u64) -> BlockState {
-        let version = Version { attach_epoch: AttachEpoch::new(3), sequence };
-        let record = Record { version, kind: RecordKind::Payload };
-        BlockState { ballot: version.to_ballot(), record, ..BlockState::UNWRITTEN }
-    }
-
-    #[test]
-    fn takes_highest_record_and_highest_promise_from_different_members() {
-        let promise = create_pending_state(9).ballot.to_next_round(7);
-        let lower = BlockState { prepared: promise, is_committed: true, ..create_pending_state(1) };
-        let higher = create_pending_state(2);
-
-        for states in [[lower, higher], [higher, lower]] {
-            assert_eq!(
-                merge_states(states),
-                BlockState { prepared: promise, is_replicated: true, ..higher }
-            );
-        }
-    }
-
-    #[test]
-    fn marks_record_committed_when_both_members_accepted_its_ballot() {
-        assert!(merge_states([create_pending_state(1); 2]).is_committed);
-    }
-
-    #[test]
-    fn takes_uncommitted_absent_record_when_floor_outranks_pending_write() {
-        let floor_state = BlockState::from_floor(AttachEpoch::new(4));
-
-        for other in [create_pending_state(1), floor_state] {
-            let merged = merge_states([other, floor_state]);
-            assert_eq!((merged.record, merged.is_committed), (Record::ABSENT, false));
         }
     }
 }

@@ -13,9 +13,10 @@ use qblock_protocol::message::session::Hello;
 use qblock_protocol::{BlockKey, FailureDomains, GroupEntry, GroupId, Member, NodeId};
 use qblock_quorum::{CallError, ControllersUnavailable};
 use qblock_store::{DropError, Reservation, WriteError};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Changes;
+use super::attempts::{JoinAction, JoinAttempts};
 use super::catch_up::CatchUp;
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
 use super::earlier_copies::verify_local_copies;
@@ -23,9 +24,6 @@ use super::outcome::record_outcomes;
 use crate::membership::compare_with_partner;
 use crate::replica::Replica;
 
-/// Attempts after which a join fails. An attempt reuses the copies of the earlier ones, and
-/// usually fails because another member of the group was replaced first.
-const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Background passes are repeated, up to this count, until one copies few blocks. That keeps the
 /// last pass, during which the group has only two voters, short.
 const MAX_BACKGROUND_PASS_COUNT: usize = 4;
@@ -77,7 +75,7 @@ pub(super) struct Join<'a> {
     pub offer: &'a Offer,
     /// The admitted slots that are not filled yet.
     pub reservation: RefCell<Reservation>,
-    last_error: RefCell<Option<JoinError>>,
+    attempts: RefCell<JoinAttempts>,
 }
 
 impl<'a> Join<'a> {
@@ -87,7 +85,9 @@ impl<'a> Join<'a> {
             changes,
             offer,
             reservation: RefCell::new(reservation),
-            last_error: RefCell::default(),
+            attempts: RefCell::new(JoinAttempts::new(
+                changes.replica.config.membership.change_timeout,
+            )),
         }
     }
 
@@ -96,21 +96,22 @@ impl<'a> Join<'a> {
         for (group_id, _) in self.list_remaining_groups() {
             verify_local_copies(self.replica, group_id).await;
         }
-        let mut attempt_count = 0;
-        while let Some(&(group_id, _)) = self.list_remaining_groups().first() {
-            if attempt_count == MAX_ATTEMPT_COUNT || self.has_permanent_error() {
-                return Err(self.last_error.take().unwrap_or(JoinError::GroupChanged(group_id)));
+        loop {
+            let remaining_id = self.list_remaining_groups().first().map(|&(group_id, _)| group_id);
+            let now = Instant::now();
+            let action = self.attempts.borrow_mut().poll_action(remaining_id, now);
+            match action {
+                JoinAction::End(result) => return result,
+                JoinAction::StartAttempt { start_time } if start_time > now => {
+                    sleep_until(start_time).await
+                }
+                JoinAction::StartAttempt { .. } => {}
             }
-            if attempt_count > 0 {
-                sleep(self.replica.config.membership.change_timeout * attempt_count / 8).await;
-            }
-            attempt_count += 1;
             let requests = self.copy_groups().await;
             if let Some(change_ids) = self.record_result(self.begin_changes(requests).await) {
                 self.finish_changes(&change_ids).await;
             }
         }
-        Ok(())
     }
 
     fn list_remaining_groups(&self) -> Vec<(GroupId, GroupEntry)> {
@@ -121,21 +122,9 @@ impl<'a> Join<'a> {
             .collect()
     }
 
-    fn has_permanent_error(&self) -> bool {
-        matches!(
-            *self.last_error.borrow(),
-            Some(
-                JoinError::MemberSlow(_)
-                    | JoinError::Write(_)
-                    | JoinError::ControllersUnavailable(_)
-                    | JoinError::Control(_)
-            )
-        )
-    }
-
     /// A failure in one group does not stop the others of the batch.
     pub fn record_result<T>(&self, result: Result<T, JoinError>) -> Option<T> {
-        result.map_err(|error| self.last_error.replace(Some(error))).ok()
+        result.map_err(|error| self.attempts.borrow_mut().handle_error(error)).ok()
     }
 
     /// Step 1: copies the groups while all three members vote.
@@ -156,7 +145,9 @@ impl<'a> Join<'a> {
         // From step 2 on, the remaining members spend this node's rows on new keys (R16).
         for source in BTreeSet::from_iter(copied.iter().flat_map(|catch_up| catch_up.sources)) {
             if !self.changes.rows.grant_rows(source).await {
-                self.last_error.replace(Some(JoinError::MemberUnavailable(source.node_id)));
+                self.attempts
+                    .borrow_mut()
+                    .handle_error(JoinError::MemberUnavailable(source.node_id));
                 copied.retain(|catch_up| !catch_up.sources.contains(&source));
             }
         }
@@ -255,7 +246,7 @@ impl<'a> Join<'a> {
         tokio::select! {
             biased;
             () = activation => {}
-            Err(error) = self.extend_changes(change_ids) => drop(self.last_error.replace(Some(error))),
+            Err(error) = self.extend_changes(change_ids) => self.attempts.borrow_mut().handle_error(error),
             () = sleep(max_duration) => {}
         }
         propose_abort(replica, change_ids, &mut 0).await;

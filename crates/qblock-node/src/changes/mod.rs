@@ -5,10 +5,12 @@
 
 mod abort_timers;
 mod admission;
+mod attempts;
 mod catch_up;
 mod decision;
 mod earlier_copies;
 mod join;
+mod key_copy;
 mod outcome;
 mod rebuild;
 mod source;

@@ -5,7 +5,7 @@ use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{PayloadStatus, RecordKind};
 use qblock_store::ReadError;
 
-use super::catch_up::MAX_FETCH_COUNT;
+use super::key_copy::MAX_FETCH_COUNT;
 use crate::replica::Replica;
 
 pub(super) async fn handle_fetch_current_block(
