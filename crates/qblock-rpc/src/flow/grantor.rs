@@ -34,7 +34,7 @@ const MAX_BASE_TIME: Duration = Duration::from_millis(100);
 const BASE_TIME_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct WindowGrantor {
-    /// Keeps the median delay of all requests at its target.
+    /// Keeps the delay of most requests below its target.
     window: AdaptiveWindow,
     round: Option<Round>,
     /// The latest time at which the delay lowered `window`.
@@ -142,7 +142,9 @@ impl WindowGrantor {
         self.interval.total_cost += cost;
         self.interval.peak_running_cost = self.interval.peak_running_cost.max(self.running_cost);
         let round = self.round.get_or_insert_with(|| Round::new(now));
-        round.delays.push((delay, cost));
+        // Only a request that arrived after a decrease shows whether another is needed.
+        let max_delay = if Some(time) < self.decrease_time { TARGET_DELAY } else { Duration::MAX };
+        round.delays.push((delay.min(max_delay), cost));
         round.peak_running_cost = round.peak_running_cost.max(self.running_cost);
         self.running_cost -= cost;
         if let Some(volume_id) = volume_id {
@@ -151,10 +153,9 @@ impl WindowGrantor {
         if now >= *self.interval_start_time.get_or_insert(now) + INTERVAL {
             self.end_interval(now);
         }
-        // Only a request that arrived after a decrease shows its effect.
-        if let Some(round) = self.round.take_if(|round| {
-            Some(time) >= self.decrease_time && now >= round.start_time + MIN_ADJUSTMENT_INTERVAL
-        }) {
+        if let Some(round) =
+            self.round.take_if(|round| now >= round.start_time + MIN_ADJUSTMENT_INTERVAL)
+        {
             self.adjust_window(round, now);
         }
         let is_saturated =
@@ -180,9 +181,9 @@ impl WindowGrantor {
         // A step below the window's proportion makes the nodes on one disk converge.
         let step_bytes = (self.window.bytes().min(used_bytes) * STEP_SCALE_BYTES).isqrt();
         // A pause of the node or its disk delays the requests in flight, whatever the window. So the
-        // window falls only if most requests were late, and rises quickly only if few were.
-        let [median_delay, high_delay] = round.compute_delay_percentiles([50, 90]);
-        let delay = median_delay.max(high_delay.min(TARGET_DELAY)).min(max_delay);
+        // window falls only if a quarter of the cost was late, and rises quickly only if little was.
+        let [typical_delay, high_delay] = round.compute_delay_percentiles([75, 90]);
+        let delay = typical_delay.max(high_delay.min(TARGET_DELAY)).min(max_delay);
         if delay > TARGET_DELAY {
             self.decrease_time = Some(now);
         }
