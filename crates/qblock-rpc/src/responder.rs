@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
 use qblock_protocol::{Method, Role};
@@ -80,17 +80,6 @@ impl ServerConnection {
         }
     }
 
-    /// Call it every `PROGRESS_INTERVAL`. If a whole one has passed without a reply, it tells the
-    /// client that its requests are slow and not lost. A node with a hung disk closes its connections.
-    pub(crate) fn report_progress(&self) {
-        let state = &self.0;
-        let silent_count = state.silent_count.replace(state.silent_count.get().saturating_add(1));
-        if state.running_count.get() > 0 && (1..=MAX_PROGRESS_NOTICES).contains(&silent_count) {
-            let (kind, body) = (FrameKind::Reply, encode_body(&()));
-            state.link.send_segments(Frame { kind, method_id: 0, call_id: PROGRESS_CALL_ID, body });
-        }
-    }
-
     /// Returns the next request once there is capacity for it, or `None` if the connection has
     /// ended.
     pub(crate) fn poll_request(&self, context: &mut Context<'_>) -> Poll<Option<Frame<Segments>>> {
@@ -107,6 +96,35 @@ impl ServerConnection {
             frame
                 .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),
         )
+    }
+}
+
+/// Tells clients that their requests are slow and not lost. It keeps no link from being dropped.
+#[derive(Default)]
+pub(crate) struct ProgressReporter(Vec<Weak<ServerState>>);
+
+impl ProgressReporter {
+    pub fn add_connection(&mut self, connection: &ServerConnection) {
+        self.0.push(Rc::downgrade(&connection.0));
+    }
+
+    /// Call it every `PROGRESS_INTERVAL`. It notifies the connections on which a whole one has passed
+    /// without a reply. A node with a hung disk closes its connections instead.
+    pub fn report_progress(&mut self) {
+        self.0.retain(|state| state.strong_count() > 0);
+        for state in self.0.iter().filter_map(Weak::upgrade) {
+            let silent_count =
+                state.silent_count.replace(state.silent_count.get().saturating_add(1));
+            if state.running_count.get() > 0 && (1..=MAX_PROGRESS_NOTICES).contains(&silent_count) {
+                let (kind, body) = (FrameKind::Reply, encode_body(&()));
+                state.link.send_segments(Frame {
+                    kind,
+                    method_id: 0,
+                    call_id: PROGRESS_CALL_ID,
+                    body,
+                });
+            }
+        }
     }
 }
 

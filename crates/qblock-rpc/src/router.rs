@@ -12,7 +12,7 @@ use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::flow::WindowGrantor;
-use crate::responder::UnfinishedRequest;
+use crate::responder::{ProgressReporter, UnfinishedRequest};
 use crate::segments::decode_body;
 use crate::{Frame, Listener, PeerIdentity, Refusal, Responder, Segments, ServerConnection};
 
@@ -99,20 +99,17 @@ impl<S: 'static> Router<S> {
     /// Serves `listener` and never returns. Dropping the future closes all its connections.
     pub async fn serve(self, mut listener: Box<dyn Listener>) {
         let router = Rc::new(self);
-        let (mut tasks, mut connections) = (JoinSet::new(), Vec::new());
+        let (mut tasks, mut reporter) = (JoinSet::new(), ProgressReporter::default());
         let mut progress_timer = interval(PROGRESS_INTERVAL);
         progress_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 biased;
-                _ = progress_timer.tick() => {
-                    connections.retain(|connection: &ServerConnection| !connection.is_closed());
-                    connections.iter().for_each(ServerConnection::report_progress);
-                }
+                _ = progress_timer.tick() => reporter.report_progress(),
                 link = poll_fn(|context| listener.poll_accept(context)) => {
                     while tasks.try_join_next().is_some() {}
                     let connection = ServerConnection::new(link, Rc::clone(&router.grantor));
-                    connections.push(connection.clone());
+                    reporter.add_connection(&connection);
                     tasks.spawn_local(router.clone().serve_connection(CloseOnDrop(connection)));
                 }
             }
