@@ -151,8 +151,10 @@ impl Cluster {
     /// repeat a request that is still queued.
     fn is_hedge_useful(&self, asked: &[Member], third: Member) -> bool {
         let Some(third) = self.get_flow_status(third.node_id) else { return true };
+        let is_stalled =
+            |status: FlowStatus| status.stall_time.is_some_and(|time| time <= Instant::now());
         let is_behind = |status: FlowStatus| {
-            status.stall_time.is_some_and(|time| time <= Instant::now())
+            (is_stalled(status) && !is_stalled(third))
                 || status.latency > third.latency * HEDGE_LATENCY_FACTOR
         };
         third.queued_cost == 0
