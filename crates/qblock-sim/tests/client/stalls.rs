@@ -1,18 +1,20 @@
 //! Write latency on nearly full nodes while one member is silent.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::{ClientConfig, WritePath};
 use qblock_protocol::message::block::{Accept, ReadCopy, Stage};
 use qblock_protocol::message::pending_limit::SetPendingLimit;
-use qblock_sim::{Cluster, Message, RuleAction};
+use qblock_protocol::timeouts::MAX_RETRY_DELAY;
+use qblock_sim::{Cluster, ClusterOptions, Message, NetworkConditions, RuleAction};
 use qblock_store::{Reservation, SpaceClass};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, create_config, create_options, create_volume, generate_data,
-    measure_duration, open_as, run_on_three_nodes, run_scenario, write_data,
+    measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 use crate::write_back::raise_credit_window;
 
@@ -89,5 +91,28 @@ fn overwrites_block_that_full_member_missed_while_other_member_is_silent() {
         let duration = measure_duration(write_data(&volume, 0, PAGE, 2)).await;
 
         assert!(duration < Duration::from_millis(200), "duration={duration:?}");
+    });
+}
+
+#[test]
+fn backs_off_while_members_refuse_accept_one_after_another() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.store.max_pending_versions = 0,
+        ..create_options(&[400; 3])
+    };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        let conditions = NetworkConditions { latency_milliseconds: 1..=5, ..Default::default() };
+        cluster.network().set_conditions(conditions);
+        let mut write = pin!(volume.write(0, generate_data(2, PAGE)));
+        timeout(8 * MAX_RETRY_DELAY, &mut write).await.expect_err("every member is busy");
+        let accepts = record_requests::<Accept>(cluster);
+
+        timeout(20 * MAX_RETRY_DELAY, &mut write).await.expect_err("every member is busy");
+
+        // The jitter halves a delay at most.
+        let round_count = accepts.borrow().len() / 3;
+        assert!((10..=41).contains(&round_count), "round_count={round_count}");
     });
 }
