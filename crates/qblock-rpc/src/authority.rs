@@ -96,8 +96,10 @@ impl CertificateAuthority {
 pub struct PrivateKey(KeyPair);
 
 impl PrivateKey {
+    /// P-256 is as strong as the key exchange and the cipher, and signs several times faster than
+    /// the default P-384. The controllers' leader signs up to 4,000 updates per second.
     pub fn generate() -> Result<Self, CredentialsError> {
-        Ok(Self(KeyPair::generate()?))
+        Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?))
     }
 
     pub fn to_public_pem(&self) -> String {
