@@ -18,6 +18,7 @@ fn keeps_promises_and_reaches_recovery_paths_in_fixed_schedules() {
     for name in [
         "changes.activated",
         "checks.availability",
+        "checks.availability_with_uninformed_nodes",
         "client.indeterminate_count",
         "client.out_of_space_count",
         "client.two_phase_stripe_count",

@@ -1,9 +1,12 @@
 //! One full member causes no `ENOSPC` while another node has space for its groups (R13).
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_protocol::message::block::Release;
+use qblock_protocol::Version;
+use qblock_protocol::message::block::{Accept, Release, Stage};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
@@ -119,5 +122,50 @@ fn waits_for_late_release_of_refused_write_of_same_connection() {
             cluster.network().remove_rule(held_releases);
         };
         join(write_block(&cluster, 16), release).await;
+    });
+}
+
+#[test]
+fn waits_for_late_release_of_refused_write_with_same_version_in_another_volume() {
+    let options =
+        ClusterOptions { node_slot_counts: vec![SMALL_SLOT_COUNT; 3], ..Default::default() };
+    Cluster::run(options, async |cluster| {
+        let latest_version = Rc::new(Cell::new(Version::default()));
+        let observed_version = latest_version.clone();
+        cluster.network().add_observer(move |message| {
+            let staged = message.decode_request::<Stage>().map(|request| request.proposals);
+            let accepted = message.decode_request::<Accept>().map(|request| request.proposals);
+            if let Some(proposal) = staged.or(accepted).unwrap_or_default().first()
+                && message.is_from(WRITER)
+            {
+                observed_version.set(proposal.record.version);
+            }
+        });
+        for name in [VOLUME, "other"] {
+            cluster.create_volume(name, false).await.unwrap();
+        }
+        let write_other = |block_index| cluster.write(WRITER, "other", get_first_page(block_index));
+        write_other(0).await.unwrap();
+        for block_index in 0..15 {
+            write_block(&cluster, block_index).await;
+        }
+        let pages = get_first_page(16).start..get_first_page(32).start;
+        cluster.write(WRITER, VOLUME, pages.clone()).await.unwrap_err();
+        let held_releases =
+            cluster.network().add_rule(RuleAction::Hold, Message::is_request::<Release>);
+        cluster.write(WRITER, VOLUME, pages).await.unwrap_err();
+        let refused_version = latest_version.get();
+        // The second attempt of the last write then has `refused_version`.
+        while latest_version.get().sequence + 2 != refused_version.sequence {
+            write_other(0).await.unwrap();
+            assert!(latest_version.get() < refused_version, "the versions cannot become equal");
+        }
+        sleep(Duration::from_millis(300)).await;
+
+        let release = async {
+            sleep(Duration::from_millis(100)).await;
+            cluster.network().remove_rule(held_releases);
+        };
+        join(write_other(1), release).await.0.unwrap();
     });
 }
