@@ -22,7 +22,7 @@ Only the last was built. The others are reasoning.
 | Option | Objection |
 | --- | --- |
 | Relay the confirmation to the controllers | Fails again if they stop after the gateway has heard from them |
-| Take a gateway's word | 100 lines fewer instead of 200 more, and a thief with a gateway's key can already overwrite any block. But one message could then delete all snapshots or move all groups, which only an administrator may |
+| Take a gateway's word | The least code, and a thief with a gateway's key can already overwrite any block. But one message could then delete all snapshots or move all groups, which only an administrator may |
 | Accept a gateway's word only while no controller answers | A thief can make the controllers unavailable |
 | Vote under the gateway's entry, and drop nothing until it is confirmed | Nodes pass entries on, so three stored types need a flag. Catch-up and purges also consult the catalog, and would skip what a forged entry hides |
 | The node stores the new epoch with its old snapshots | That entry has no revision of its own. A rebuild could prefer it, and restore a snapshot whose blocks other nodes have dropped |
@@ -47,3 +47,29 @@ client asks the node for its versions, and sends the updates that hold the newer
 | Memory | One update can stay for a single entry. After 4 MiB of them, the session's next poll fetches the whole state, which replaces them all |
 | An update can be the whole state | One push runs per connection. The requests that wait then find nothing missing |
 | Attachments and new snapshots | They permit no drop and need no signature, so attaching 3,000 volumes verifies none |
+
+## Cost
+
+I assumed P-256 keys and 25 µs per signature, and was wrong: the certificate library's default is P-384. `bench load` with 3,000 volumes of 1 MiB, on six local
+nodes and eight gateways, showed it. The machine was busy, and the two builds differ in other commits too, so only the share of samples isolates the signatures.
+
+| Two runs each | Before | Signed, P-384 |
+| --- | --- | --- |
+| CPU time of the leader's thread, s | 2.9, 2.9 | 5.0, 5.9 |
+| Its samples in public-key code and hashes | 2%, 1% | 47%, 46% |
+
+Processes now get P-256 keys, which match the 128 bits of the key exchange and the cipher. Existing certificates keep their keys until their renewal.
+Medians of 201 calls, one run each on the busy machine, under a P-384 authority:
+
+| Key | Sign 200 bytes | Verify them | Sign 1.3 MB | Signature with its certificate |
+| --- | --- | --- | --- | --- |
+| P-384 | 126 µs | 588 µs | 3.4 ms | 632 bytes |
+| P-256 | 32 µs | 392 µs | 1.1 ms | 570 bytes |
+
+The leader answers at most 4,000 polls a second for a change, so their signatures take at most an eighth of its thread, or half with an old key.
+Heartbeats are not signed, so the number of nodes does not matter. That is a calculation; 1,000 nodes were not run.
+
+## Checks
+
+A third of the simulator's availability checks now cut the nodes off from the controllers, delete a snapshot of each volume and raise its attach epoch. Only the new gateway
+hears of it, and in half of them the controllers then stop. Without the signed push, the fixed schedules fail at seed 22.
