@@ -93,7 +93,7 @@ impl ResolutionPlanner {
         let write_duration = self.sync_duration * SYNCS_PER_WRITE;
         write_duration
             + match ballot.get_rejection_count() {
-                0 => self.pending_timeout,
+                0 => Duration::ZERO,
                 1 => self.pending_timeout * RETRY_TIMEOUT_FACTORS[0],
                 _ => self.pending_timeout * RETRY_TIMEOUT_FACTORS[1],
             }
@@ -337,7 +337,7 @@ mod tests {
 
         planner.record_sync(Duration::from_secs(3));
 
-        assert_eq!(planner.compute_retry_timeout(ballot), Duration::from_secs(14));
+        assert_eq!(planner.compute_retry_timeout(ballot), Duration::from_secs(12));
     }
 
     #[test]
