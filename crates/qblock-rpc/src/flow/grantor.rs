@@ -70,7 +70,6 @@ struct Interval {
     /// The sum of each request's delay in microseconds times its cost.
     weighted_delay: u128,
     total_cost: usize,
-    peak_running_cost: usize,
 }
 
 /// A request between its arrival and its reply.
@@ -140,7 +139,6 @@ impl WindowGrantor {
         let delay = self.service_times[kind as usize].record_reply(service_time, &arrival);
         self.interval.weighted_delay += delay.as_micros() * cost as u128;
         self.interval.total_cost += cost;
-        self.interval.peak_running_cost = self.interval.peak_running_cost.max(self.running_cost);
         let round = self.round.get_or_insert_with(|| Round::new(now));
         // Only a request that arrived after a decrease shows whether another is needed.
         let max_delay = if Some(time) < self.decrease_time { TARGET_DELAY } else { Duration::MAX };
@@ -167,11 +165,10 @@ impl WindowGrantor {
 
     fn end_interval(&mut self, now: Instant) {
         self.interval_start_time = Some(now);
-        let Interval { weighted_delay, total_cost, peak_running_cost } =
-            mem::take(&mut self.interval);
+        let Interval { weighted_delay, total_cost } = mem::take(&mut self.interval);
         self.last_delay =
             Duration::from_micros((weighted_delay / total_cost.max(1) as u128) as u64);
-        self.heavy_volume.end_interval(peak_running_cost);
+        self.heavy_volume.end_interval();
     }
 
     fn adjust_window(&mut self, mut round: Round, now: Instant) {

@@ -7,7 +7,7 @@ use qblock_protocol::message::demand::MAX_SMALL_COST_BYTES;
 use qblock_protocol::{PAGE_BYTES, VolumeId};
 use rustc_hash::FxHashMap;
 
-use super::window::MAX_WINDOW_BYTES;
+use super::window::{INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES};
 
 /// Queueing delay that the small requests of light volumes should rarely exceed.
 pub(super) const LIGHT_TARGET_DELAY: Duration = Duration::from_millis(1);
@@ -63,7 +63,7 @@ impl HeavyVolumeLimiter {
         }
     }
 
-    pub fn end_interval(&mut self, peak_running_cost: usize) {
+    pub fn end_interval(&mut self) {
         (self.max_recent_cost, self.total_recent_cost) = (0, 0);
         self.volume_costs.retain(|_, (interval_cost, recent_cost)| {
             *recent_cost -= *recent_cost / RECENT_INTERVAL_COUNT;
@@ -79,7 +79,7 @@ impl HeavyVolumeLimiter {
             && self.max_recent_cost >= RECENT_INTERVAL_COUNT * MIN_WINDOW_BYTES;
         // These steps balance when one interval in twenty-five delays the light volumes.
         let window_bytes = if has_heavy_volume && delayed_count * 16 > light_count {
-            self.window_bytes.min(2 * peak_running_cost) * 2 / 3
+            self.window_bytes.min(INITIAL_WINDOW_BYTES) * 2 / 3
         } else {
             self.window_bytes + self.window_bytes / 64
         };
