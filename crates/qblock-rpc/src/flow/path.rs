@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use super::window::{AdaptiveWindow, IDLE_WINDOW_BYTES, MIN_ADJUSTMENT_INTERVAL};
 
 const TARGET_DELAY: Duration = Duration::from_millis(20);
-/// For each volume. On a machine that lacks CPU time, less would shrink its batches and not its delay.
+/// For each waiting volume. Less would shrink the batches of a machine that lacks CPU time.
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 /// Growth in one interval for each volume, which makes connections share a link by their volumes.
 const STEP_BYTES: usize = 32 << 10;
@@ -46,6 +46,8 @@ pub(super) struct PathSample {
     pub service_time: Duration,
     pub in_flight_cost: usize,
     pub volume_count: usize,
+    /// The volumes that wait for this window.
+    pub waiting_count: usize,
 }
 
 impl PathWindow {
@@ -87,7 +89,8 @@ impl PathWindow {
             && now >= interval.start_time + MIN_ADJUSTMENT_INTERVAL
         {
             let delay = interval.min_time - self.base_time;
-            self.window.min_bytes = (MIN_WINDOW_BYTES * sample.volume_count).min(IDLE_WINDOW_BYTES);
+            self.window.min_bytes =
+                (MIN_WINDOW_BYTES * sample.waiting_count.max(1)).min(IDLE_WINDOW_BYTES);
             self.window.adjust(delay, interval.peak_cost, STEP_BYTES * sample.volume_count);
             *interval = Interval::new(now);
         }

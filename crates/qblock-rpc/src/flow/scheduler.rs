@@ -316,6 +316,7 @@ impl<T> Scheduler<T> {
                 service_time,
                 in_flight_cost: self.scheduled_cost,
                 volume_count: self.volumes.len(),
+                waiting_count: self.ready_volumes.len(),
             };
             self.path.record_reply(sample, now);
         }
