@@ -83,6 +83,10 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
             tracing::info!(node_id = %member.node_id, incarnation = %member.incarnation, "registered");
             replica.identity.handle_event(IdentityEvent::Granted(member));
             sender.map_observer.apply_whole_state();
+            // A disk that was rolled back to before the grant has obtained the same incarnation again.
+            if let Some(witness) = replica.identity.early_witness.take() {
+                check_witness(replica, witness);
+            }
         }
         Ok(Err(ControlError::IncarnationMismatch { current })) => {
             let registration = Registration::Requested { request_id, replaces: Some(current) };

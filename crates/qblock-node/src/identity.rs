@@ -75,6 +75,8 @@ pub(crate) struct Identity {
     eligibility: RefCell<Eligibility>,
     pub member_lost: Notify,
     pub boot: Cell<LogPosition>,
+    /// The latest witness that arrived while the node had no incarnation.
+    pub early_witness: Cell<Option<Witness>>,
 }
 
 impl Identity {
@@ -84,6 +86,7 @@ impl Identity {
             eligibility: RefCell::default(),
             member_lost: Notify::new(),
             boot: Cell::default(),
+            early_witness: Cell::default(),
         }
     }
 

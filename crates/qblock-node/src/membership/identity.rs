@@ -48,6 +48,11 @@ pub(crate) fn request_incarnation(replica: &Replica, replaces: Option<Member>) {
 /// Retires the incarnation if `witness` shows that the disk was rolled back.
 pub(crate) fn check_witness(replica: &Replica, witness: Witness) {
     let durable_sequence = replica.store.get_durable_sequence().get();
+    if replica.identity.get_member().is_none() {
+        let get_order = |witness: &Witness| (witness.member, witness.position);
+        let early_witness = &replica.identity.early_witness;
+        early_witness.update(|other| other.into_iter().chain([witness]).max_by_key(get_order));
+    }
     if replica.identity.get_member() == Some(witness.member)
         && replica.journal.metadata().is_position_lost(witness.position, durable_sequence)
     {

@@ -11,6 +11,7 @@ use qblock_protocol::message::control::FetchWitnesses;
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
+use qblock_rpc::{Refusal, RpcError};
 use tokio::time::{sleep, timeout};
 
 use super::identity::{check_witness, check_witness_durably};
@@ -68,8 +69,13 @@ async fn wait_for_witnesses(replica: &Replica, member: Member) {
 async fn compare_with_controllers(replica: &Replica, member: Member) {
     let controllers = replica.cluster.connect_controllers();
     join_all(controllers.iter().map(async |controller| {
-        let reply = retry_on_timeout(replica, || controller.call(&FetchWitnesses { member })).await;
-        reply.into_iter().flatten().for_each(|witness| check_witness(replica, witness));
+        let call = async || Ok::<_, Infallible>(controller.call(&FetchWitnesses { member }).await);
+        match retry_on_timeout(replica, call).await {
+            Some(Ok(witnesses)) => witnesses.into_iter().for_each(|it| check_witness(replica, it)),
+            // The node was removed. It abstains until the refusal of a heartbeat stops it.
+            Some(Err(RpcError::Refused(Refusal::CertificateRevoked { .. }))) => pending().await,
+            _ => {}
+        }
     }))
     .await;
 }

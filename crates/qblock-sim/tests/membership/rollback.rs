@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::change::{CompareWitnesses, OfferGroups};
-use qblock_protocol::message::control::{Heartbeat, NodeCommand};
+use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
 use qblock_protocol::message::session::{Hello, ReportWitnesses};
+use qblock_protocol::timeouts::WITNESS_TIMEOUT;
 use qblock_quorum::ClusterConfig;
 use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
 use tokio::time::{sleep, timeout};
@@ -124,8 +125,9 @@ fn detects_rollback_of_removed_node_that_hears_nothing_from_controllers() {
         sleep(Duration::from_secs(2)).await;
 
         cluster.start_process(&name);
+        sleep(WITNESS_TIMEOUT).await;
 
-        wait_for_detection(&cluster).await;
+        assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 1);
     });
     assert_eq!(report.undetected_rollback, None);
 }
@@ -149,6 +151,57 @@ fn detects_rollback_to_replaced_incarnation_without_heartbeats() {
         cluster.start_process(&name);
 
         wait_for_detection(&cluster).await;
+    });
+}
+
+#[test]
+fn abstains_after_restart_if_controllers_refuse_it_as_removed() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let name = create_volume_and_assign_roles(&cluster).await.first;
+        cluster.kill_process(&name);
+        // No node learns of the removal.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Heartbeat>()
+                || (message.receiver.starts_with("node") && message.sender.starts_with("admin"))
+        });
+        cluster.remove_node(&name).await.unwrap();
+
+        cluster.start_process(&name);
+        sleep(2 * WITNESS_TIMEOUT).await;
+
+        assert!(!cluster.get_node(&name).unwrap().is_voting(GROUP_ID));
+    });
+}
+
+#[test]
+fn detects_rollback_to_before_grant_from_hello_that_precedes_same_grant() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let name = create_volume_and_assign_roles(&cluster).await.first;
+        let (network, node_name) = (cluster.network(), name.clone());
+        network.add_rule(RuleAction::Drop, move |message| {
+            message.is_from(&node_name) && message.is_request::<Heartbeat>()
+        });
+        cluster.wipe_disk(&name);
+        cluster.start_process(&name);
+        let is_granted = |message: &Message| {
+            message.decode_request::<RegisterNode>().is_some_and(|it| it.replaces.is_some())
+        };
+        network.wait_for_message(is_granted).await;
+        let snapshot = cluster.get_disk(&name).take_snapshot();
+        wait_until_true(|| cluster.get_node(&name).unwrap().is_voting(GROUP_ID)).await;
+        write_block(&cluster, 0).await;
+
+        cluster.roll_back_disk(&name, &snapshot);
+        network.add_rule(RuleAction::Drop, |message| {
+            message.is_request::<FetchWitnesses>() || message.is_request::<CompareWitnesses>()
+        });
+        let rule_id = network.add_rule(RuleAction::Hold, Message::is_request::<RegisterNode>);
+        cluster.start_process(&name);
+        sleep(Duration::from_millis(400)).await;
+        network.remove_rule(rule_id);
+        sleep(Duration::from_millis(50)).await;
+
+        assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 1);
     });
 }
 
