@@ -16,6 +16,9 @@ second borrow were comments, and nothing could be tested without a whole node.
 The parts came first, behind forwarding methods, so that each subsystem could move on its own. Decisions are structs
 that take events and the time and have unit tests. A thin task or handler around each performs the I/O.
 
+Joins, catch-ups and the garbage collection came last: `JoinAttempts`, `KeyCopy` and `Collector` hold their decisions. The order
+of a join's steps stays one `async` function, because R8 prescribes it and no event changes it.
+
 ## What remains shared
 
 `Replica` bundles the shared parts, and most code takes all of them. The journal is one of them, and holds the durable
