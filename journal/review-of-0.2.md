@@ -30,7 +30,7 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | ARCHITECTURE.md omitted the block writer, the record layer, the network thread and the relay, misstated when a slot is reused, and said that `Replica` has no state | Fixed |
 | The healing check no longer bounds `retained_slots`, and `check_slots` tests only their minimum. Slots that stay retained for a former partner would pass every schedule. Only unit tests of `Grantor` cover that. It should require at most the sum of the current partners' limits | Fixed. A partner counts with its limit, or with the higher count that it last reported |
 | No test loses 50 commit marks at once any more, which would exceed the pending limits | Fixed, on nodes whose limits exceed 50 |
-| `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | Open |
+| `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | [Fixed](rollback-witnesses.md) |
 | Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` did not say so | Documented |
 | A relayed link stays open when a full mailbox discards its frame, so the call ends only by its timeout | Fixed. Both ends close |
 | `decrypt_record` accepts 239 bytes more content than RFC 8446, section 5.4, permits. The peer is authenticated and the buffer suffices | Open |

@@ -59,8 +59,26 @@ still recovering. That was the check's error, whose period began only after the 
 
 The wait also kept most restarted nodes from voting before their round had ended. In 70% of the schedules, a node that was not rolled back skips it.
 
+## What the check found
+
+Two campaigns followed: 448,000 schedules on 98158ec, and 269,767 on 6314a92, half of them with `HiddenRollback` in most rounds. Eight failed, all by a vote despite a
+reachable witness. Each was a defect of the product, and has a test in `tests/membership/rollback.rs` and a mutant.
+
+| Seeds | Defect | Fix |
+| --- | --- | --- |
+| 90269500, 90421900, 90086047 | A witness stopped reconnecting once the member was removed or replaced. The rolled-back node knew of neither, and voted | It stops only when a removed node is in no group |
+| 90140513 | The disk held a replaced incarnation. The controllers said so only in reply to a heartbeat, which was lost | `FetchWitnesses` names the later incarnation |
+| 90199661 | The node's old map had no partners. When it learned of one, its first pending limit carried the new position, which replaced that partner's witness before the comparison | A restarted node compares before it sends a limit or a grant |
+| 90386008 | The witness was not a partner in the node's old map, and had no connection to it | A node connects to every node whose position it loads or is sent |
+| 91239098 | The disk was rolled back to before its grant, and obtained the same incarnation again. It had ignored the `Hello` that came first | That witness is compared after the grant |
+| 91272631 | The controllers refused a removed node, which took that for an outage | It abstains |
+
+The last two seeds need the changed mix of faults, which was not committed. Three of the first tests of this work passed under their mutants, because another path had the same effect, such as a late
+commit mark that opened the connection. Rollback detection has so many paths that a test must block all others, or bound the time.
+
 ## What remains
 
 - A gateway must complete its handshake within 300 ms. One that is slower, or was cut off when the node stopped and has not noticed yet, counts as unreachable.
 - If a gateway crashes within 500 ms of a write with three copies, or 20 ms of one with two, it takes the only witness with it.
 - A disk that moves to another running machine with the same host label gets only the short wait, although the old machine may have closed nothing.
+- A node that has voted in one group can have its new position relayed to a partner that it could not reach, which replaces that partner's older witness. That partner was unreachable at the first vote.

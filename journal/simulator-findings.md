@@ -127,15 +127,29 @@ Three campaigns ran on other machines. Each found faults that some thousand loca
 | | | 33 | Checker: [a stop without a member](torn-or-damaged.md) after an injected rollback |
 | | | 2 | The simulated quorum timeout of 200 ms ended a write during a replica set change |
 | | | 1 | The slots retained under R15 were not available on a node of 11 slots |
-| 9007bcb | 1,024,000 | 1 | **Open:** the same check of R15, one slot short (seed 70380716) |
-| | | 1 | **Open:** one member still lacks a block after 600 s; two hold it (seed 70529312) |
+| 9007bcb | 1,024,000 | 1 | Product: the same check of R15, one slot short (seed 70380716) |
+| | | 1 | Product: one member still lacks a block after 600 s; two hold it (seed 70529312) |
 
 The three wrong answers had the same message as the 50 errors of the checker. They showed only after those were gone.
 
-The failure of R15 at e4acc9b (seed 60745695) is not fixed. After a lowered quota and a restart, `get_shrink_target` leaves out the
-surplus copies, which then become required without admission. The two timeouts were not fixed either, and did not recur. The two open
-failures of 9007bcb are not diagnosed.
+The two timeouts were not fixed, and did not recur. Of the schedules on 9007bcb, 4,329 ended at the rollback limit, which the check
+[did not prove](rollback-witnesses.md).
 
-Of its schedules, 4,329 ended at the rollback limit, each after an injected rollback in a schedule whose other faults can hide the
-witnesses. In 4,183 no process had seen the lost position, in 107 only a gateway, and in 39 a partner. The checker does not prove that those 146
-witnesses were unreachable; it requires detection only in the schedules that keep all witnesses reachable.
+### The three defects that these campaigns left
+
+Each was reproduced on its own commit, and has a directed test and a mutant.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 70380716 | Commit marks freed nine slots, and the data file shrank toward a lowered quota. The marks were not durable, so after a kill 21 of its 23 slots were required again | The shrinker flushes the log first, and counts released slots as used |
+| 60745695 | A joining node crashed between `BeginChanges` and the reply. Its copies were surplus after the restart, and the file shrank. Then the map named it as joining, which made them required without admission | They stay surplus unless the node has stored the decision that precedes its proposal of the activation |
+| 70529312 | Damage destroyed the journal records with four volumes. A later record survived, which omitted them as known but carried the revision. The node took its catalog for complete, never fetched those volumes, and refused their blocks in its join and in every repair | After damage the state is complete up to no revision, and a snapshot replaces the records |
+
+The third was worse than its message, one missing block: all blocks of those volumes kept two copies for good, and the node could pass its incomplete catalog on as complete.
+
+The first diagnosis of 60745695 blamed `get_shrink_target` for leaving out surplus copies. Counting them there would have passed the seed, but writes can take the same slots without any
+shrinking, and surplus copies below the high water mark would keep a small file above its quota. Keeping the retained slots free of surplus copies at all times would put demotion into
+more reservations. Both are reasoning. The fault was the promotion.
+
+The first test of the third defect damaged one frame in a running cluster, and passed without the fix. Recovery ends at a damaged frame, so a later record survives an earlier
+one only where compaction has moved records forward. Printing the records that the seed's node replayed showed the gap.
