@@ -19,8 +19,9 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_SCORE: u32 = 32;
 /// More than one other request in this many ends the polling.
 const MISS_PENALTY: u32 = 4;
-/// A polling thread that gets less than this share of a core delays other threads.
-const MIN_CPU_SHARE: f64 = 0.9;
+/// A polling thread that gets less than this share of a core competes with another busy thread.
+/// The threads that it wakes itself can take a fifth.
+const MIN_CPU_SHARE: f64 = 0.6;
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const CONTENTION_PAUSE: Duration = Duration::from_secs(1);
 
