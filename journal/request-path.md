@@ -170,7 +170,7 @@ disturbed, so the cause is not known.
 | --- | --- | --- |
 | A call is a callback in a table. One task for each connection decodes the replies, runs the callbacks and has the only timer | c119983 | Not measured alone. The timers were 0.5% of all CPU time. It lets the gateway count votes without a task |
 | A handler returns once it has changed the store. Its vote waits in a queue, ordered by log sequence, which one task sends after each sync | 485358d, 90a1c99 | CPU time 0.997 and 0.985 of that before on the disk, and 1.009 on tmpfs: within the noise |
-| The reader of a large frame lets the runtime poll for I/O after each 256 KiB | fe78bed | Not measured alone. Before, a 1 MiB message could hide all other sockets and disk completions for about 0.6 ms, because tokio does not poll between the runs of a task that wakes itself |
+| The reader of a large frame lets the runtime poll for I/O after each 256 KiB | 89f4de2 | Not measured alone. Before, a 1 MiB message could hide all other sockets and disk completions for about 0.6 ms, because tokio does not poll between the runs of a task that wakes itself |
 | Pending versions in hash tables, no search in a full stripe or in the demotion queue | 076e3e1 | Not measured alone. The index had 4.7% of the samples |
 
 We kept the vote queue although it saves no time: a request in flight now holds a closure instead of a task with the handler's whole future, and a frame
@@ -195,9 +195,9 @@ At depth 1 the wake-ups are a third of the latency, and no change of the code be
 [An earlier default](copies-and-polling.md#busy-polling) failed because a node polled whenever messages were frequent, also on a machine without spare cores. A node
 cannot tell a synchronous client from a light open-loop load, but the gateway can. A worker that polls for such a client now sends a 16-byte hint before each
 request, and polls for requests of up to 2.5 ms. A node polls while four in five of its requests are hinted and follow within 4 ms. Either stops for a second if
-it gets less than 90% of a core. The main workload has no synchronous client, and in a large cluster a node sees such a client too seldom unless it is sequential.
+it gets less than 60% of a core. The main workload has no synchronous client, and in a large cluster a node sees such a client too seldom unless it is sequential.
 
-With a limit of 1.5 ms in the gateway (049006e has 2.5), requests per second and CPU time per request:
+With a limit of 1.5 ms in the gateway and a share of 90%, requests per second and CPU time per request:
 
 | | Release | Before | With hints | CPU, µs, before; after |
 | --- | --- | --- | --- | --- |
@@ -208,6 +208,26 @@ With a limit of 1.5 ms in the gateway (049006e has 2.5), requests per second and
 | The same on 4 | | 1,113, 1,331 | 1,086, 1,353 | 651; 703 |
 
 **The cost is 3.5 times the CPU time for that client, taken from idle cores.** Writes of 64 KiB took about as long as the limit, which is why we raised it.
+
+**On an idle 32-vCPU guest that gain mostly did not appear.** Release builds of b706ca5 and 0f48bca, alternating: 4 KiB writes 1,292, 1,374, 1,499 against
+1,639, 1,642, 1,849; 64 KiB writes 904, 1,013, 864 against 1,014, 1,119, 1,358; 4 KiB reads 2,211, 2,483, 2,524 against 3,079, 2,409, 2,711. By their CPU time, the
+processes polled for the 64 KiB writes and hardly at all for the others. We suspect that this kernel, which packs a light load onto few vCPUs, puts woken threads on a
+poller's vCPU and so ends its polling, but could not reproduce that. Pauses that we logged had shares of 10 to 30% on 8 vCPUs, and once 80% on 20, so we lowered the limit to 60%.
+
+### One node's ceiling
+
+`qblock bench pressure --nodes 3 --racks 3 --fill 60% --directory /dev/shm --rate 7000`, where every node stores every write and tmpfs stands in for a disk of its own.
+The candidates include the changes to the store, the gateway and flow control of the same days.
+
+| | Saturation, MB/s | Nodes' CPU at 7,000 requests/s, s/GB |
+| --- | --- | --- |
+| Idle guest: b706ca5 | 366, 446, 452 | 13.9, 13.6, 14.6 |
+| 0f48bca | 716, 666, 703 | 14.8, 12.9, 12.7 |
+| Busy guest: b706ca5 | 482 | 13.2 |
+| 47b0809, which has the network thread | 645 | 12.2 |
+| 90a1c99 | 835, 761 | 11.6, 12.3 |
+
+A second run of b706ca5 on the busy guest was ended by our limit on the series' duration.
 
 ## What limits it now
 
