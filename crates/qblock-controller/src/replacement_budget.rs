@@ -20,10 +20,12 @@ const MAX_IDLE_INTERVAL_COUNT: u32 = 4;
 const MIN_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
 /// A replacement starts with this share of what the clients have left of their highest traffic.
 const INITIAL_SHARE: f64 = 1.0 / 16.0;
-/// The factor by which a replacement may raise the median gateway's p99.
-const MAX_LATENCY_FACTOR: f64 = 1.3;
-/// A lower p99 is never a reason to wait.
-const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(3);
+/// A gateway's p99 of one interval rests on its few largest requests, and on one wide bucket.
+const LATENCY_QUANTILE: f64 = 0.9;
+/// The factor by which a replacement may raise the median gateway's latency.
+const MAX_LATENCY_FACTOR: f64 = 1.2;
+/// A lower latency is never a reason to wait.
+const MIN_LATENCY_LIMIT: Duration = Duration::from_millis(2);
 /// The base latency is the median of this many intervals.
 const BASE_INTERVAL_COUNT: usize = 5;
 /// Bounds of one adjustment, whose effect is reported about two intervals later.
@@ -55,7 +57,7 @@ pub(crate) struct ReplacementBudget {
 
 #[derive(Default)]
 struct Interval {
-    /// The p99 of each gateway that had requests.
+    /// The latency of each gateway that had requests.
     latencies: Vec<Duration>,
     client_bytes: u64,
     replaced_bytes: u64,
@@ -78,7 +80,7 @@ impl ReplacementBudget {
     pub fn handle_gateway_reports(&mut self, earlier: &GatewayReport, later: &GatewayReport) {
         let mut latency = later.write_latency.saturating_sub(&earlier.write_latency);
         latency.merge(&later.read_latency.saturating_sub(&earlier.read_latency));
-        self.interval.latencies.extend(latency.estimate_quantile(0.99));
+        self.interval.latencies.extend(latency.estimate_quantile(LATENCY_QUANTILE));
     }
 
     /// Takes two successive reports of one node.
@@ -145,6 +147,16 @@ impl ReplacementBudget {
                 .min(rate.max(replaced_rate * MAX_UNUSED_FACTOR)),
         };
         self.bytes_per_second = Some(rate.max(MIN_BYTES_PER_SECOND));
+        if let Some(receiver_count) = self.receiver_count {
+            tracing::info!(
+                budget_bytes_per_second = self.bytes_per_second.map(|rate| rate as u64),
+                replaced_bytes_per_second = replaced_rate as u64,
+                receiver_count,
+                ?latency,
+                base_latency = ?find_median(self.base_latencies.clone().into()),
+                "replacing lost nodes"
+            );
+        }
     }
 
     fn add_base_latency(&mut self, latency: Duration) {
@@ -176,7 +188,7 @@ mod tests {
     }
 
     impl Fixture {
-        /// The clients have had 1,700 MiB/s, and now have 100 MiB/s at a p99 of 16 ms.
+        /// The clients have had 1,700 MiB/s, and now have 100 MiB/s at a latency of 16 ms.
         fn new(node_count: usize) -> Self {
             let mut fixture = Self { budget: ReplacementBudget::default(), time: Instant::now() };
             fixture.budget.handle_tick(node_count, fixture.time);
@@ -237,7 +249,7 @@ mod tests {
         let rates = [[16, 16, 500], [16, 64, 64]]
             .map(|milliseconds| Fixture::new(1).run_replacement(u32::MAX.into(), &milliseconds, 2));
 
-        assert_eq!(rates, [225, 25]);
+        assert_eq!(rates, [207, 25]);
     }
 
     #[test]
