@@ -4,6 +4,7 @@
 //! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::empty;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -34,7 +35,7 @@ const KEYS_PER_CHUNK: usize = 4096;
 
 /// Groups whose floors are requested at once, and groups that are copied at once in the background.
 const CONCURRENT_SURVEY_COUNT: usize = 16;
-const CONCURRENT_GROUP_COUNT: usize = 8;
+const CONCURRENT_GROUP_COUNT: usize = 4;
 
 type Floors = BTreeMap<VolumeId, AttachEpoch>;
 
@@ -342,6 +343,8 @@ impl<'a> CatchUp<'a> {
             None if is_installed => return Ok(()),
             None => Reservation::default(),
         };
+        // This also keeps a slow disk from getting more blocks than are copied at once.
+        let _written = replica.store.write_blocks_ahead(block.as_ref().as_slice(), empty()).await;
         replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
         check_epoch(self.replica, self.header)?;
         if replica.entries.is_reachable(key) {

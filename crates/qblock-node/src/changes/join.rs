@@ -28,7 +28,7 @@ use crate::replica::Replica;
 /// last pass, during which the group has only two voters, short.
 const MAX_BACKGROUND_PASS_COUNT: usize = 4;
 const MAX_BLOCKS_IN_LAST_PASS: usize = 256;
-pub(super) const CONCURRENT_BLOCK_COUNT: usize = 8;
+pub(super) const CONCURRENT_BLOCK_COUNT: usize = 16;
 /// Step 3 is abandoned after this multiple of `change_timeout`.
 const MAX_CHANGE_TIMEOUT_COUNT: u32 = 20;
 /// Consecutive calls that measure a member's latency.
