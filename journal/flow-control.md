@@ -5,6 +5,7 @@
 Nothing bounded the queues of b706ca5. One large writer raised the other volumes' p99 from 3 ms to 100 ms. With one slow and
 one silent node a nearly idle volume waited up to 9 s. One call's timeout closed its connection and repeated every call on it.
 [The backlog limit](lagging-member.md) and [write pacing](write-pacing.md) each treated one symptom, and are deleted.
+[Standing queues](standing-queues.md) and [missed copies](missed-copies.md) continue this entry, and explain its misses.
 
 ## Who sets the window
 
@@ -35,7 +36,7 @@ A node cannot see a link's queue, so grants alone do nothing there. Every design
 in this model, over its first two seconds; we did not find out why.
 
 Real processes, an early version (one idle machine, six gateways of eight threads, each thread with its own windows; one or two
-runs). **The comparison with 30 real gateways was not run.**
+runs).
 
 | | Large writer alone, MB/s | Beside light volumes on another gateway | Their p99, ms (2.2 to 6.4 alone) | 64 KiB saturation, MB/s |
 | --- | --- | --- | --- | --- |
@@ -48,6 +49,18 @@ runs). **The comparison with 30 real gateways was not run.**
 One target cannot serve both cases: 2 ms protects light volumes and halves a lone writer. Only the node knows whether a light
 volume is present, so it keeps a second window for that case. "No windows" still has the limit of 8 MiB per volume, which by itself
 lowers the light p99 from about 100 ms to 14.
+
+Thirty real gateways, with [the later controller](standing-queues.md) on a busy machine. Each has one volume that writes 64 KiB at depth 32
+or 64, and two also a light one. The runs lasted 4 s and alternated; the first was the first after the cluster's creation.
+
+| | No windows | Inferred | Granted | **Both** |
+| --- | --- | --- | --- | --- |
+| MB/s | 354 | 278, 273 | 299, 342 | 198, 375 |
+| Fastest volume against slowest | 3.0 | 2.3, 2.2 | 2.0, 1.6 | 1.6, 1.5 |
+| p99 of the worse light volume, ms | 409 | 116, 89 | 72, 105 | 165, 57 |
+
+As in the simulator, grants are fairer than inferred windows, and any window lowers the light p99. Throughput is within the noise. One machine has
+no slow link, so this says nothing about the inferred window's own purpose.
 
 ## The target delay: 8, 20, then 50 ms
 
