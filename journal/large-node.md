@@ -168,3 +168,66 @@ first row is a lower bound for larger working sets.
 **These runs say nothing about latency.** The load average was 60 to 230, and even a node with 108,000 copies could not sustain 2,000 requests
 per second. The restart took 43.6 s, and the ratio of p99 during and before the reclamation was 0.2, 2.8 and 8.0 at the three sizes. The targets of
 1.2 for that ratio and of 0.8 for throughput against small nodes need an idle machine. The last valid ratio is the 1.79 above.
+
+## The whole table, measured
+
+The foreground volumes now have 96,000 rows, which exceeds the table cache and the budget of dirty rows. At 2,000 requests per second,
+a large node reads 0.6 table pages and writes 0.7 per request; a small one reads none. Cells are p99 of writes in ms, and
+`benchmarks/results/scale/large-node.jsonl` has the runs that are not marked idle. Those had 20 cores of a machine whose other
+cores were saturated, and which shared its disk.
+
+| Run | 1,000/s | 2,000/s | 3,000/s | 4,000/s | Uniform 4 KiB, 4,000/s | Reclaiming | Its longest write | Restart, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| e2dd070, no LTO | 14.6 | 26.9 | 9.9 | 12.5 | 5.8 | 37.4 | 266 | 43 |
+| Idle, 7a72bf5 with the former log of 64 MiB | **2,261** | 7.2 | 20.7 | 15.6 | **3,588** | **1,802** | 2,834 | 21 |
+| Idle, 7a72bf5, log of 256 MiB | 4.9 | 113.7 | **6,717** | 108.5 | 17.3 | 7.6 | 193 | 22 |
+| First form of 7be08de, log of 128 MiB, no LTO | 5.4 | 6.9 | 12.0 | 19.1 | 3.6 | 8.5 | 31 | 38 |
+| 2f7213b | 9.7 | 6.4 | 9.0 | 10.8 | 8.1 | 7.0 | 55 | 32 |
+| 2f7213b | 48.4 | 7.3 | 35.3 | 67.1 | 72.7 | 28.0 | 194 | 29 |
+| 100,000 copies, e2dd070 | 4.4 | 9.5 | 77.8 | 21.5 | 7.1 | | | 1 |
+| 100,000 copies, 2f7213b | 32.4 | 6.2 | 227.3 | 10.8 | 6.7 | | | 1 |
+
+### The worst cost: one pass wrote every dirty row
+
+Each stall of seconds came in a phase that wrote 21,000 to 37,000 table pages, at about 6,000 per second. On a large table each dirty
+row has its own page. Above one and a half budgets a pass wrote them all, and the log could not be truncated before it ended.
+This may also be [the p99 of 2.2 s](#a-p99-of-22-s-that-did-not-recur) that we had blamed on the disk.
+
+| Change | Longest write in `large_table`, a test on a simulated disk of 10 ms |
+| --- | --- |
+| None | 3,670 ms |
+| Once half of the log's headroom is used, a pass logs sparse rows again instead of writing them | 430 ms |
+| The same at a quarter | 430 ms. **Wrong guess:** pages with many dirty rows were still written |
+| **It defers those too** (7be08de) | Under 100 ms |
+
+Logs of up to 32 MiB are unaffected. No later run had a stall, but only the test shows the gain: the stalls had occurred on the idle machine alone, and we did not run there again.
+The read and the write of a cold row remain: only a buffer of millions of rows would find two in one page.
+
+### Reclamation
+
+The ratios were 1.24, 1.10 and 3.84, so the target of 1.2 held in one run of three. In the last, p99 was 35 to 78 ms already before the
+reclamation, and 22 ms after it, which points to the shared machine; we did not isolate it. Small nodes show such phases too. At equal rates
+large and small nodes were level in the two quiet runs. These runs are too noisy for a ratio of rates at equal p99.
+
+| Change | Gain |
+| --- | --- |
+| A log of 256 MiB. An aged node has no runs of free slots to borrow, and rewrites its row map once per log cycle | Table pages written during the reclamation: 158,000 instead of 363,000 (idle, one run each). It costs 87 MB |
+| The benchmark keeps freed slots apart, because runs of them were holes that the filesystem had to allocate | Reasoning; not measured alone |
+
+A store keeps the log with which it was formatted.
+
+### Memory
+
+| Change, store alone, 60 million copies | After the restart | Its peak |
+| --- | --- | --- |
+| None | 1,774 MB | 2,282 MB |
+| Entries of 16 bytes, and rows buffered in anonymous mappings | 1,407 MB | 1,855 MB |
+| A buffered row has one index for its volume and layer: 24 bytes instead of 28 | 1,416 MB | 1,627 MB |
+
+The first column's gain is that of the entries, and the second's that of the buffers. **Wrong guess:** we expected the peak while both
+forms exist. It came at the end of the reading, where a row of 28 bytes took 37 on the heap. The entries lost their generation: only
+cached and renewed surplus copies keep one. A drop of a required copy is refused if any copy was renewed since its selection, and every caller
+does both in one step.
+
+Under load the node has 2,110 MB, or 35 bytes per copy, and **misses 32**. A node with 100,000 copies has about 600 MB under the same
+load, of which the payload cache is 256 MiB, so each further copy takes 25 bytes. We did not shrink that cache to meet the figure.
