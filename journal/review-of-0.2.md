@@ -33,8 +33,8 @@ the migration of format 1, the hand-over of a link between threads, and the sele
 | `has_late_partner` runs once per batch of marks, and takes any later reply of a partner as progress. If one write is still outstanding there, its witnesses can wait 500 ms. That lengthens the documented time in which only the gateway is a witness | [Fixed](rollback-witnesses.md) |
 | Relayed packets are signed, but neither encrypted nor numbered, so the relaying gateway can read, repeat or reorder them. It may read every block anyway, and handlers are idempotent. `docs/security.md` did not say so | Documented |
 | A relayed link stays open when a full mailbox discards its frame, so the call ends only by its timeout | Fixed. Both ends close |
-| `decrypt_record` accepts 239 bytes more content than RFC 8446, section 5.4, permits. The peer is authenticated and the buffer suffices | Open |
-| Each owner holds `Replica`, and so reaches the store, the journal and the identity. It reaches another subsystem only if `wiring.rs` passes it | Open |
+| `decrypt_record` accepts 239 bytes more content than RFC 8446, section 5.4, permits. The peer is authenticated and the buffer suffices | Fixed, with a test at the limit |
+| Each owner holds `Replica`, and so reaches the store, the journal and the identity. It reaches another subsystem only if `wiring.rs` passes it | Open at 4996379, where `Acceptor` has also gained `Purger` |
 
 ## Changed tests
 
@@ -82,3 +82,63 @@ violates R5 if it takes effect after a request whose lower bound exceeds the wri
 
 The check now takes an epoch from the product's error. The first accept on the wire caps it, so a wrong one hides nothing, except for a discard,
 which has no value to find there. Its bound came from the product's cached state before, too.
+
+## The request path after its redesign (4996379)
+
+A third reader, who wrote none of the code, read the changes from 47b0809 to 4996379. Nothing was built or run, so a mutant's verdict
+concerns its edit, not whether a test still detects it. **The reading found nothing that loses data, returns a wrong answer or crashes a process.**
+
+| Part | Question | Answer |
+| --- | --- | --- |
+| Collector (R6) | Can a stale reply count, or a member count twice? | No. One `Votes` has one header. A new request to a member cancels its call and removes its result, so a staging reply never counts as an accept |
+| | Can a wake-up be lost? | No. Every failure and refusal notifies, as does the last call. `subscribe` asserts that no result is waiting |
+| Write in its caller's task | Can it stall while it holds its blocks? | No. An NBD session polls its requests also while its socket is blocked, and finishes them after an error. A dropped write moves to a task |
+| | Is releasing the blocks before the acknowledgement safe? | Yes. The version is committed, and its third copies are marked before the task yields |
+| Key locks | Can requests deadlock, or a mark overtake its accept? | No. A request joins the queues of all its keys in one step, and a mark for a locked key queues too |
+| Vote queue (R1) | Can a vote precede its sync, or the epochs that it checked? | No. Its sequence includes the journal's, the durable position is asserted, and nothing is sent after a failure of the store |
+| Read (R4) | Does waking only for two votes hide one from the hedge? | No. The timer takes a stored vote first |
+| Overlay in hash maps | Does recovery depend on the order in which entries are logged again? | No. It sorts pending versions and journal records by key, and `ReplaceJournal` removes only earlier records |
+| Compaction's work lists | Can something come to depend on the truncated log after the lists are made? | No. Pending patches are logged again first, and each batch is planned from the present overlay |
+| Drop (R12) | Required copies have no generation of their own. Can a changed one be dropped? | No. They use the store's latest generation, which any renewal changes. Every caller selects and drops in one step, and a drop issues no generation |
+| Abandoned join (R11) | Can an activated member's copies be surplus? | No. They are surplus only without a stored decision for that epoch, and the node stores one before it proposes |
+| Signed updates (R11) | Can a gateway cause a drop? | Only with entries that a controller or node has signed. Deletions, settings and revocations are removed from them, and a repeated update loses the merge |
+| Batched changes (R8) | Can a group activate without both sources? | No. A group that either one refuses leaves the batch. "Settled" is the count behind the unsettled listing, which includes promises, and floors are read before digests |
+| New assertions | Can ordinary input reach those on reservations, row grants, admission or the scheduler's costs? | No such input was found. Each follows from a check in the same step, or from a limit that includes the claims |
+
+Not read: the new test files (`rollback.rs`, `large_table.rs`) and the new files of mutants. The controller's replacement budget, the window arithmetic and the polling were read only for panics.
+
+### Findings
+
+| Finding | State |
+| --- | --- |
+| ARCHITECTURE.md lacked the collector, the key locks, the vote queue, signed updates, polling, and the owners of reclamation and resolution | Fixed |
+| `Store::wait_for_suspended_keys` has only a test as its caller since the key locks. Each write of blocks still maintains `suspended_keys` | Open |
+| The comment at the top of `retry_loop.rs` still calls it the one collector of votes | Open |
+| A write releases the drain lock before it waits for a lagging member. A snapshot can then fence its third copy, which becomes repair work | Open. The write is committed |
+| No module besides `wiring.rs` and `node.rs` reaches all of a node's state. `Acceptor` reaches the most: `Replica` and six of the nine subsystems | Open, as above |
+
+### Changed tests
+
+No test or mutant was removed without a successor, and no test's seed was changed. Those that only follow a renamed function or type are not listed.
+
+| Test, check or mutant | Verdict |
+| --- | --- |
+| Rollback check | Stricter. It excused every undetected rollback unless the schedule promised reachable witnesses. Now each running witness, controllers included, needs a fault that hit it. A witness that stops between the node's start and its vote counts as stopped |
+| Start of a rolled-back node | Stricter. The simulator no longer delays it. The node's own wait gets the exact time to the close of its connections, where the binary uses an upper bound |
+| `skips_witness_wait` in 70% of the schedules | As strict. It never applies to a rolled-back disk, and the other nodes vote sooner, as before the wait existed |
+| `HiddenRollback`; power loss before a rollback; `PushSignedState` among the blocked methods | Stricter. The new draws change what each fixed seed does, but the test of those seeds requires one more counter |
+| Availability check | As strict, with one more case: in a third of the checks only the gateway knows the latest entries. The former case has two thirds |
+| `check_rows`, `end_attachment`, the 200 clones | Stricter, as listed above. Five tests that lack a majority now require `FenceFailed` |
+| `overwrites_and_discards_blocks_of_deleted_snapshots…` | Stricter. One request needs all its rows, where the long discard went by stripe |
+| `repeats_no_write_that_is_queued…` | As strict in its check, which covers every accept of the only client. Its precondition is **slightly weaker**: any of the eight volumes must have waited 10 s, instead of the first. One such write suffices for the check |
+| `admission.rs` (two tests), `aborts_change_when_one_remaining_member_lists_nothing…` | As strict. They block the first request of a pass, which is now `FindSettledGroups` |
+| `guarantees_replacement_rate_in_proportion…` | **Weaker.** Its small node grew from 1 GiB to 500 GB, so the expected 8 MiB/s stayed while the lowest guaranteed rate [fell to 64 KiB/s](repair-pacing.md). No unit test covers that lower bound now. Open |
+| `raises_replacement_rate_if_clients_were_as_slow_before`, removed | As strict. The rule moved to the controller, with `rises_again_if_latency_stays_high_at_lowest_budget` |
+| Golden journal | As strict for what is written. **Slightly weaker:** `Change::DefaultFloor` is still read, and no longer in the golden bytes. Only unreleased builds wrote it. Open |
+| Gateway's polling: a slow cluster takes 3 ms instead of 0.6 | As strict. It follows the limit, which rose from 0.4 to 2.5 ms on purpose |
+| NBD memory limit | Stricter: 368 requests instead of 992 |
+| `pushed_state.rs`; the tests of `merge_states`, `Floors`, `WriteQueue` and the row grants | As strict. They were renamed, moved or extended |
+| Mutants of R1, R3, R8 and flow control with new anchors | As strict. Each makes the same fault in the new code |
+| R6's mutant of the repeated write | As strict. It still repeats a failed call once under the latest group epoch |
+
+The large-node benchmark's contents changed too (d131bcc): its free slots no longer form runs of holes, and its volumes have 600 MiB instead of 400. Its figures from before and after are not comparable.
