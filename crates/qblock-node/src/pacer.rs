@@ -321,6 +321,18 @@ mod tests {
     }
 
     #[test]
+    fn guarantees_smallest_nodes_one_block_per_second_for_a_replacement() {
+        let mut fixture = Fixture::new(SMALL_BYTES);
+        fixture.measure_rate(TransferKind::Replacement, [10, 1]);
+
+        let [first, second] = [(); 2].map(|()| {
+            fixture.rates.schedule_block(TransferKind::Replacement, SMALL_BYTES, fixture.time)
+        });
+
+        assert_eq!(second - first, Duration::from_secs(1));
+    }
+
+    #[test]
     fn replaces_at_assigned_rate_whatever_local_latencies() {
         let mut fixture = Fixture::new(SMALL_BYTES);
         fixture.rates.assigned_bytes_per_second = (100 << 20).into();
