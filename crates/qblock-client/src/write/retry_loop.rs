@@ -1,4 +1,4 @@
-//! A write from its plan to its result: the one loop that repeats it, and the one collector of votes.
+//! A write from its plan to its result, and the one loop that repeats it.
 
 use std::future::poll_fn;
 use std::pin::pin;

@@ -4,7 +4,6 @@
 //! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::empty;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -344,7 +343,7 @@ impl<'a> CatchUp<'a> {
             None => Reservation::default(),
         };
         // This also keeps a slow disk from getting more blocks than are copied at once.
-        let _written = replica.store.write_blocks_ahead(block.as_ref().as_slice(), empty()).await;
+        let _written = replica.store.write_blocks_ahead(block.as_ref().as_slice()).await;
         replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
         check_epoch(self.replica, self.header)?;
         if replica.entries.is_reachable(key) {

@@ -3,7 +3,6 @@
 //! The durable backlog is the store's set of incomplete entries; the queue only orders it.
 
 use std::cell::RefCell;
-use std::iter::empty;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -262,7 +261,7 @@ async fn repair_payload(replica: &Replica, repair: PayloadRepair) -> RepairOutco
         source_ids.reverse();
     }
     let pages = fetch_block(replica, key, record.version, &source_ids).await;
-    let _written = replica.store.write_blocks_ahead(pages.as_ref().as_slice(), empty()).await;
+    let _written = replica.store.write_blocks_ahead(pages.as_ref().as_slice()).await;
 
     replica.log.wait_for_space(1, 0).await;
     let Some(state) = get_incomplete_state(replica, key).filter(|state| state.record == record)

@@ -174,8 +174,7 @@ async fn write_blocks_ahead(
         let has_slot = space.as_ref().is_ok_and(BlockSpace::has_slot);
         (has_slot && lacks_payload(&replica.store, proposal)).then_some(block)
     });
-    let keys = proposals.iter().map(|proposal| proposal.key);
-    replica.store.write_blocks_ahead(&SmallVec::<[_; 4]>::from_iter(blocks), keys).await
+    replica.store.write_blocks_ahead(&SmallVec::<[_; 4]>::from_iter(blocks)).await
 }
 
 pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use qblock_disk::MAX_DURABLE_WRITES;
-use qblock_protocol::{BlockKey, Pages};
+use qblock_protocol::Pages;
 use smallvec::SmallVec;
 
 use super::Engine;
@@ -28,8 +28,6 @@ const MAX_WRITES_PER_BATCH: usize =
 pub struct WrittenBlocks {
     engine: Option<Rc<Engine>>,
     slot_indexes: SmallVec<[SlotIndex; 4]>,
-    /// The keys whose mutations wait for these blocks.
-    keys: SmallVec<[BlockKey; 4]>,
 }
 
 impl Drop for WrittenBlocks {
@@ -39,28 +37,14 @@ impl Drop for WrittenBlocks {
         if slots.free_unrecorded_slots(&self.slot_indexes) {
             engine.signals.progress.notify_waiters();
         }
-        self.keys.iter().for_each(|key| _ = slots.suspended_keys.remove(key));
-        engine.signals.keys_resumed.notify_waiters();
     }
 }
 
 impl Engine {
-    pub async fn wait_for_suspended_key(&self, key: BlockKey) {
-        while self.state().slots.suspended_keys.contains(&key) {
-            self.signals.keys_resumed.notified().await;
-        }
-    }
-
-    pub async fn write_blocks_ahead(
-        self: &Rc<Self>,
-        blocks: &[&Pages],
-        keys: impl Iterator<Item = BlockKey>,
-    ) -> WrittenBlocks {
+    pub async fn write_blocks_ahead(self: &Rc<Self>, blocks: &[&Pages]) -> WrittenBlocks {
         let slot_indexes = self.update_state(|state| state.start_block_writes(blocks));
         let Some(&slot_index) = slot_indexes.first() else { return WrittenBlocks::default() };
-        let keys = keys.filter(|&key| self.state.borrow_mut().slots.suspended_keys.insert(key));
-        let written =
-            WrittenBlocks { engine: Some(Rc::clone(self)), slot_indexes, keys: keys.collect() };
+        let written = WrittenBlocks { engine: Some(Rc::clone(self)), slot_indexes };
         self.signals.block_writer.notify_one();
         // One batch has them all. After a failure, the mutation reports it.
         while self.state().slots.is_being_written(slot_index)

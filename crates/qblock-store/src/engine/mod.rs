@@ -57,7 +57,6 @@ struct Signals {
     row_restorer: Notify,
     /// Wakes the callers that wait for a batch of blocks.
     blocks_written: Notify,
-    keys_resumed: Notify,
     /// Wakes every waiter: a frame is durable, space was freed or added, or the store failed.
     progress: Notify,
 }

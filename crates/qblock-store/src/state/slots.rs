@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::ptr;
 
-use qblock_protocol::{BlockKey, Pages};
-use rustc_hash::{FxHashMap, FxHashSet};
+use qblock_protocol::Pages;
+use rustc_hash::FxHashMap;
 
 use super::{Allocator, Log};
 use crate::LogSequence;
@@ -37,8 +37,6 @@ pub(crate) struct Slots {
     pub queued_blocks: Vec<(SlotIndex, Pages)>,
     /// Number of them that are not durable.
     writing_count: usize,
-    /// The keys whose mutations wait for them.
-    pub suspended_keys: FxHashSet<BlockKey>,
 }
 
 impl Slots {
@@ -51,7 +49,6 @@ impl Slots {
             unrecorded: BTreeMap::new(),
             queued_blocks: Vec::new(),
             writing_count: 0,
-            suspended_keys: FxHashSet::default(),
         }
     }
 

@@ -28,28 +28,12 @@ pub enum AcceptKind {
 impl Store {
     /// Writes `blocks` to free slots, so that the frame of the mutations that store them, and all later
     /// frames, need not wait for that. The caller must have reserved a slot for each, and keep the
-    /// result until those mutations, which concern `keys`. It changes no record, and suspends only if
-    /// it writes.
-    pub async fn write_blocks_ahead(
-        &self,
-        blocks: &[&Pages],
-        keys: impl Iterator<Item = BlockKey>,
-    ) -> WrittenBlocks {
+    /// result until those mutations. It changes no record, and suspends only if it writes.
+    pub async fn write_blocks_ahead(&self, blocks: &[&Pages]) -> WrittenBlocks {
         if blocks.is_empty() {
             return WrittenBlocks::default();
         }
-        self.engine.write_blocks_ahead(blocks, keys).await
-    }
-
-    /// Waits until no mutation of `keys` is suspended in [`Self::write_blocks_ahead`], so that a later
-    /// one does not overtake it. Returns whether it waited.
-    pub async fn wait_for_suspended_keys(&self, keys: impl Iterator<Item = BlockKey>) -> bool {
-        let mut has_waited = false;
-        for key in keys.filter(|key| self.engine.state().slots.suspended_keys.contains(key)) {
-            self.engine.wait_for_suspended_key(key).await;
-            has_waited = true;
-        }
-        has_waited
+        self.engine.write_blocks_ahead(blocks).await
     }
 
     /// Raises the key's prepared ballot to `ballot`. A key without an entry gets one with

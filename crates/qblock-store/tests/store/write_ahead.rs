@@ -1,6 +1,5 @@
 //! Blocks that are written before their mutations.
 
-use std::iter::empty;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -20,7 +19,7 @@ fn stores_blocks_that_were_written_ahead_with_one_more_sync_and_no_second_write(
         let ((store, disk), keys) = (create_store(32).await, [0, 1].map(create_key));
         let reservation = &mut store.reserve(SpaceClass::NewBlock, 2).await.unwrap();
         let blocks = keys.map(|key| create_block(key, 1));
-        let written = store.write_blocks_ahead(&blocks.each_ref(), keys.into_iter()).await;
+        let written = store.write_blocks_ahead(&blocks.each_ref()).await;
         disk.set_latency(LATENCY..=LATENCY);
         let (record, start_time) = (create_record(1, RecordKind::Payload), Instant::now());
 
@@ -28,11 +27,7 @@ fn stores_blocks_that_were_written_ahead_with_one_more_sync_and_no_second_write(
             let (ballot, content) = (record.version.to_ballot(), Content::Block(block));
             store.accept(key, ballot, record, &content, reservation).unwrap();
         }
-        let is_suspended =
-            || store.wait_for_suspended_keys(keys.into_iter()).now_or_never().is_none();
-        assert!(is_suspended());
         drop(written);
-        assert!(!is_suspended());
         store.wait_until_durable(store.get_latest_sequence()).await.unwrap();
 
         assert_eq!(start_time.elapsed(), LATENCY);
@@ -53,13 +48,13 @@ fn frees_slots_of_abandoned_blocks_only_after_their_write_has_ended() {
         let blocks = [0, 1].map(|index| create_block(create_key(index), 1));
         disk.set_latency(LATENCY..=LATENCY);
 
-        assert!(store.write_blocks_ahead(&blocks.each_ref(), empty()).now_or_never().is_none());
+        assert!(store.write_blocks_ahead(&blocks.each_ref()).now_or_never().is_none());
 
         sleep(LATENCY / 2).await;
         assert_eq!(store.get_usage().unreferenced_slots, 2);
         sleep(LATENCY).await;
         assert_eq!(store.get_usage().unreferenced_slots, 0);
-        drop(store.write_blocks_ahead(&blocks.each_ref(), empty()).await);
+        drop(store.write_blocks_ahead(&blocks.each_ref()).await);
         assert_eq!(store.get_usage().unreferenced_slots, 0);
     });
 }
