@@ -111,3 +111,21 @@ One run of each scenario with phases of 3 s and nodes of 1 GiB, shortly before t
 | Node paused | 133 ms, and 130 in an earlier run | **Missed**: 50. The first flow control had 30 to 41 on an idle machine |
 
 We did not trace the last row. A write waits for a paused member for four times the connection's latency, which larger windows raise.
+
+### Ten minutes with a slow node
+
+`qblock bench overload slow-node` at 4996379, on tmpfs and a busy machine. No request failed.
+
+| | First flow control | Now |
+| --- | --- | --- |
+| Longest write | 94 s | 7.1 s; p99 375 ms |
+| Lowest throughput | Under 10 MB/s for over a minute | No second under 10 MB/s; 42 to 92 MB/s for the first two minutes |
+| Largest node, first and second half | 195, 113 MiB | 209, 197 MiB |
+| Largest gateway | | 280, 212 MiB |
+| Highest debt | 5,900 blocks | 3,095 blocks, after 12 s |
+
+The node's groups had moved away after about 150 s, so the rest of the run says little about a slow member.
+
+**The debt exceeded its limit for the first 70 s.** `status` estimated up to 469 s of repair, against the limit of 30 s, and the backlog
+took about 75 s to fall below 250 blocks. It only fell after its peak, and stayed under 30 s from then on. Nearly all of it arose in the first 5 s, probably
+from the copies that a stall leaves and that expire without permits. Those are bounded by memory, and not by the node's speed.
