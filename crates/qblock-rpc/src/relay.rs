@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::{LocalBoxFuture, select_ok};
 use qblock_protocol::Role;
 use qblock_protocol::message::relay::{DeliverPacket, PollRelay, RELAY_POLL_TIMEOUT};
+use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -227,9 +228,20 @@ impl Network for RelayNetwork {
                 result = direct => result,
                 link = relayed => Ok(link),
             };
-            match result {
-                Ok(link) => Ok(link),
-                Err(error) => network.open_link(&address).await.ok_or(error),
+            let Err(error) = result else { return result };
+            // A relay that has ended must not keep a witness from a node that starts now (R9).
+            let repeated = async {
+                loop {
+                    sleep(MAX_RECONNECT_DELAY).await;
+                    if let Ok(link) = network.0.network.connect(&address, expected_role).await {
+                        return link;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                link = network.open_link(&address) => link.ok_or(error),
+                link = repeated => Ok(link),
             }
         })
     }
@@ -358,8 +370,8 @@ mod tests {
     use tokio::task::LocalSet;
 
     use super::{
-        Bytes, DeliverPacket, Deserialize, Duration, MAX_MAILBOX_BYTES, Network, PollRelay, Rc,
-        RelayNetwork, Role, Serialize, spawn_local, timeout,
+        Bytes, DeliverPacket, Deserialize, Duration, MAX_MAILBOX_BYTES, MAX_RECONNECT_DELAY,
+        Network, PollRelay, Rc, RelayNetwork, Role, Serialize, sleep, spawn_local, timeout,
     };
     use crate::{Connection, MemoryNetwork, Router};
 
@@ -377,6 +389,24 @@ mod tests {
                 receiver.handle_delivery(DeliverPacket { relay_id: 7, source_address, packet });
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connects_to_node_that_starts_while_ended_relay_is_awaited() {
+        let test = async {
+            let memory = MemoryNetwork::default();
+            let network = RelayNetwork::new(memory.create_endpoint(Role::Node, "first"), 1);
+            network.handle_poll(PollRelay { relay_id: 7 }).await;
+            let connection = spawn_local(network.connect("second:1", Role::Node));
+            sleep(MAX_RECONNECT_DELAY / 2).await;
+
+            let _listener =
+                memory.create_endpoint(Role::Node, "second").listen("second:1").unwrap();
+
+            let result = timeout(MAX_RECONNECT_DELAY, connection).await;
+            assert_eq!(result.unwrap().unwrap().unwrap().peer().name, "second");
+        };
+        LocalSet::new().run_until(test).await;
     }
 
     #[tokio::test(start_paused = true)]
