@@ -76,6 +76,9 @@ reachable witness. Each was a defect of the product, and has a test in `tests/me
 The last two seeds need the changed mix of faults, which was not committed. Three of the first tests of this work passed under their mutants, because another path had the same effect, such as a late
 commit mark that opened the connection. Rollback detection has so many paths that a test must block all others, or bound the time.
 
+Of 1,024,000 schedules on 4996379, one more failed. In seed 100189514 the only witness was a former partner. Its direct connection was refused shortly before the node started, and it then
+waited for a relay, so its `Hello` would have come 60 ms after the vote. A node now repeats the direct attempt while it awaits the relays.
+
 ## What remains
 
 - A gateway must complete its handshake within 300 ms. One that is slower, or was cut off when the node stopped and has not noticed yet, counts as unreachable.
