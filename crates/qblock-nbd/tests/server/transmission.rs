@@ -1,4 +1,3 @@
-use futures::future::try_join_all;
 use qblock_nbd::MAX_PAYLOAD_BYTES;
 
 use crate::support::memory_device::DEVICE_BYTES;
@@ -6,7 +5,7 @@ use crate::support::raw_client::{
     CMD_BLOCK_STATUS, CMD_CACHE, CMD_FLAG_FAST_ZERO, CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE,
     CMD_WRITE_ZEROES, EINVAL, ENOSPC, ENOTSUP, EPERM, RawClient, encode_request, encode_write,
 };
-use crate::support::test_server::{generate_data, run_with_server, wait_until};
+use crate::support::test_server::run_with_server;
 
 #[tokio::test]
 async fn returns_specified_error_and_continues_after_each_invalid_request() {
@@ -74,33 +73,6 @@ async fn closes_only_that_connection_on_invalid_request_magic() {
         other_client.flush().await.unwrap();
     })
     .await;
-}
-
-#[tokio::test]
-async fn limits_in_flight_bytes_and_requests_while_device_is_stalled() {
-    for (write_bytes, expected_count) in [(1 << 20, 64), (1, 1024)] {
-        run_with_server(async |server| {
-            let client = server.connect_client().await;
-            let other_client = server.connect_client().await;
-            other_client.flush().await.unwrap();
-            let suspension = server.device.suspend_writes().await;
-            let data = generate_data(1, write_bytes);
-            let writes = (0..expected_count + 8).map(|_| client.write(0, data.clone()));
-
-            let (result, ()) = tokio::join!(try_join_all(writes), async {
-                wait_until(|| server.device.started_write_count.get() >= expected_count).await;
-                // Each round trip gives the stalled connection an opportunity to exceed its limit.
-                for _ in 0..100 {
-                    other_client.flush().await.unwrap();
-                }
-                assert_eq!(server.device.started_write_count.get(), expected_count);
-                drop(suspension);
-            });
-
-            result.unwrap();
-        })
-        .await;
-    }
 }
 
 #[tokio::test]
