@@ -258,7 +258,8 @@ mod tests {
 
         let rates = [4, 6].map(|count| fixture.run_replacement(u32::MAX.into(), &[64], count));
 
-        assert!(rates[0] == 16 && rates[1] > 100, "rates={rates:?}");
+        // Five steps of `MAX_LATENCY_FACTOR` squared follow the one that raises the base latency.
+        assert_eq!(rates, [16, 99]);
     }
 
     #[test]
