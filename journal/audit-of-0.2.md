@@ -1,6 +1,8 @@
 # The audit of 0.2
 
-An auditor who wrote none of the product listed the promises in the design, the README and `docs/`, and recorded client histories
+There were two audits. [The second](#the-second-audit) is of the final code, and found no broken promise.
+
+The first auditor, who wrote none of the product, listed the promises in the design, the README and `docs/`, and recorded client histories
 under faults in three passes: on commits from 1f8e1d2 to a4ad4d0, on e4acc9b, and more briefly on 25fe311, the last change to product code. Figures are from
 e4acc9b unless they name another commit. All builds used the `profiling` profile. `benchmarks/results/faults.jsonl` has each report, its commit and its seed.
 
@@ -84,3 +86,65 @@ discards had covered 56 MiB of the parent in each clone, not 8.
 A physical power cut or failing disk; nodes above 4 GiB, or more than 12 of them; outages beyond 3 minutes; TLS for NBD, revocation and roles; the package,
 monitor and dashboard; QEMU guests; the README in a fresh clone; the performance figures. The audit ran neither the simulator, the test suite nor the
 mutants. With about an hour of recorded load, it is weak evidence against a rare fault.
+
+## The second audit
+
+Signed updates, floors, the vote collector and queue, witnesses, flow control, batched replica set changes and the store's index changed after the first audit.
+Another auditor, who wrote none of the product, read the riskiest of those changes and repeated the method on release builds. The full pass ran on 4996379, and a
+shorter one on 9a2ac9e, which has the last change to product code. `faults.jsonl` has each report. Data was on tmpfs, and the machine was overloaded.
+
+**No run lost an acknowledged write, returned wrong data or broke one of the five promises.**
+
+| Commit | Faults | Runs, seconds of load | Faults or steps | Acknowledged writes | Reads | Snapshots |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4996379 | `processes`, `disks`, `outages`, and an upgrade from b706ca5 | 4, 647 | 81 | 86,377 | 720,881 | 130 |
+| 4996379 | `--churn`, each fault and none | 6, 180 | 5 | 88,032 | 1,679 | |
+| 4996379 | Combined faults under `record` | 4, 690 | 56 | 233,377 | 1,422,747 | 179 |
+| 9a2ac9e | `processes`, `disks`, and an upgrade with `outages` | 3, 376 | 55 | 82,400 | 588,949 | 108 |
+| 9a2ac9e | Combined faults under `record` | 2, 330 | 32 | 195,360 | 764,211 | 130 |
+
+The control `ignored-syncs` failed on both commits: once because groups lost their majority, and once with lost writes. The 13 reproduction scripts pass on both, in
+18 variants. Shorter runs on 6314a92, which tested the audit's own programs, found nothing either.
+
+Three of the six combined runs kept the cluster full. There, writers spent most of their time waiting for space, so the other three filled it to about 60% to 75% and
+made 92% of the writes. Four model clients ran as in the first audit, and three more overwrote unshared blocks, for which any error counts. One run used keys that
+b706ca5 had issued, whose curve differs. These programs are not in the repository.
+
+| Combined fault, on both commits | Count |
+| --- | --- |
+| All nodes cut off from the controllers while the gateways reach both, during snapshots, deletions and reverts. The first audit lacked this | 7 |
+| The same without any link between nodes, and one node killed | 12 |
+| No link between nodes, and one node killed | 3 |
+| A gateway and up to three nodes cut off from the controllers, or from everything else | 14 |
+| A frozen ext4, or a node that runs a tenth of the time, and then another node silent | 17 |
+| All controllers killed; up to five processes killed | 8; 10 |
+| A drain, wipe or rollback, during which one of the partitions or kills began | 17 |
+
+Directed checks ran on 4996379. Those marked with an asterisk also ran on 9a2ac9e.
+
+| Promise | Evidence |
+| --- | --- |
+| 1: durable on two nodes | 155 power losses of nodes, which lost 17,807 unsynced sectors with those of the controllers; 9 damaged last writes and 11 files with flipped bits. Directed*: 20 times, a changed sector of one holder was damaged after a crash, and the other holder started late |
+| 2: no older version; R5 | Every history is linearizable. 185,275 reads were checked for R5 |
+| 3: readable with two members | No read failed in any partition, nor in 109 full reads during faults |
+| 4: refusals and overwrites | No refused write was read. 89,224 overwrites of 1 MiB had no error under the combined faults. Directed*: overwrites on a full cluster with a node down, back or wiped, without controllers, and after a snapshot's deletion |
+| 4: `ENOSPC` means full | No refusal under churn. Directed: 60 clones wrote and discarded 8.9 GiB on four nodes of 128 MiB, without controllers and across a node's crash |
+| 4: overload causes no error | Directed: 16 connections with 256 writes of 1 MiB and 1,024 discards of 32 MiB each. All 9 `EIO` under faults were writes: 8 named a takeover, and one was in flight when a snapshot fenced its isolated gateway |
+| 5: only safe drops | A clean `fsck` and a full read after each run but the churn |
+| Snapshots, clones, flatten, dirty bitmaps | The model clients made 1,064 snapshots, 713 deletions, 136 flattens, 2,935 comparisons and 80 bitmaps |
+| Open volumes and locks | No stale write was acknowledged after 242 forced reverts. Directed: an open volume could not be deleted, also after its gateway's crash |
+| Upgrade | Directed*: full, killed clusters of b706ca5 with snapshots, a clone and patches, on full filesystems. 72 of 234 killed starts had written to a node's store. Every export was intact without each node in turn, and `qemu-io` with `reconnect-delay` continued. A cluster of 47b0809 passed the same check, and nodes of 100 GiB, whose default log has grown, opened too |
+| The manual | Directed: the scripts of `docs/backup.md`, a rolling restart, `controller rebuild`, `group rebuild` and a pool's quota |
+| The README | Its commands work in a fresh clone on two cores. The build took 25 minutes on those shared cores, with 19 minutes of CPU time, which includes restarting it at a later commit |
+
+| Observation | State |
+| --- | --- |
+| On a full cluster under faults and overwrites, writes that needed new space waited up to 44 s for `ENOSPC`. The longest request of any kind took 77 s; the longest overwrite, 18 s | R2 permits waiting 60 s for space |
+| The overloaded gateway peaked at 429 MiB on 6314a92 and 825 MiB on 4996379, with the same 16 connections | The cause of the difference was not examined. The manual limits its NBD input and cache, not its total |
+| With a damaged last frame and the other holder down, a read gets `EIO` until that holder returns | As R9 requires |
+
+The auditor was also the second reader of two changed tests, and accepts both. 0cf045c moves a test unchanged into its own process. 6bd24b4 replaces "above 100" by
+exactly 99, which is 16 × 1.44⁵: it follows from the latency factor that d50dfa9 lowered on purpose, and now bounds the rate from both sides.
+
+Not audited: everything under [Not audited](#not-audited) but the README; `scripts/check`; a rollback with hidden witnesses; the first audit's open finding on
+usable space. The format 2 fixture was left to the test suite. With about 40 minutes of recorded load, this too is weak evidence against a rare fault.
