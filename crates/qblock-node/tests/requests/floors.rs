@@ -1,7 +1,8 @@
 use qblock_protocol::message::block::{
     Admission, BlockError, Commit, CommitMark, Proposal, RaiseFloor, VoteError, VoteResult,
 };
-use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record};
+use qblock_protocol::message::repair::{FindSettledGroups, GroupHeader};
+use qblock_protocol::{AttachEpoch, Ballot, Content, GroupId, LayerId, Record, Role};
 
 use crate::harness::{ALL_NODES, TestCluster, VOLUME_ID, create_key, run_test, wait_until};
 
@@ -113,5 +114,41 @@ fn keeps_vote_of_floor_for_key_whose_payload_is_persisted() {
 
         let state = cluster.node(0).store().get_state(proposal.key).unwrap();
         assert_eq!((state.ballot, state.record), (Ballot::from_fence(NEXT_EPOCH), Record::ABSENT));
+    });
+}
+
+async fn is_group_settled(cluster: &TestCluster) -> bool {
+    let header = cluster.create_header();
+    let request = FindSettledGroups {
+        known_revision: cluster.node(0).cluster().state().revision(),
+        groups: vec![GroupHeader { group_id: header.group_id, group_epoch: header.group_epoch }],
+    };
+    let reply = cluster.open_connection_as(Role::Node, 0).call(&request).await;
+    reply.unwrap().unwrap().group_ids.contains(&header.group_id)
+}
+
+#[test]
+fn reports_group_with_floor_as_unsettled() {
+    run_test(32, async |cluster| {
+        detach_uncleanly(cluster).await;
+        assert!(is_group_settled(cluster).await);
+
+        raise_floor(cluster).await.unwrap();
+
+        assert!(!is_group_settled(cluster).await);
+    });
+}
+
+#[test]
+fn reports_group_with_pending_entry_as_unsettled() {
+    run_test(32, async |cluster| {
+        assert!(is_group_settled(cluster).await);
+
+        cluster
+            .send_accept(0, Admission::Unreserved, &cluster.create_proposal(0, 1))
+            .await
+            .unwrap();
+
+        assert!(!is_group_settled(cluster).await);
     });
 }

@@ -82,14 +82,16 @@ fn accepts_patch_whose_share_of_log_is_taken_while_its_request_writes_block() {
     run_test(100, async |cluster| {
         cluster.write_blocks(&ALL_NODES, 0..2, 1).await;
         let [first, second] = [0, 1].map(|block_index| create_patch(cluster, block_index, 2, 6).0);
-        let requests = [vec![first, cluster.create_proposal(2, 2)], vec![second]]
+        // A single block would be left to its frame, without a wait.
+        let [third, fourth] = [2, 3].map(|block_index| cluster.create_proposal(block_index, 2));
+        let requests = [vec![first, third, fourth], vec![second]]
             .map(|proposals| cluster.create_accept(Admission::Reserved, proposals));
 
         let votes =
             join_all(requests.iter().map(|request| cluster.connection(0).call(request))).await;
 
         let results = votes.into_iter().flat_map(|vote| vote.unwrap().unwrap().value.results);
-        assert_eq!(Vec::from_iter(results), [Ok(()); 3]);
+        assert_eq!(Vec::from_iter(results), [Ok(()); 4]);
         assert_eq!(cluster.node(0).get_counters().expanded_patch_count, 1);
     });
 }

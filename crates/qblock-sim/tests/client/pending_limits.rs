@@ -129,6 +129,9 @@ fn assert_overwrites_complete(latency: Duration) {
 
         assert!(max_duration > SPACE_TIMEOUT, "max_duration={max_duration:?}");
         assert!(client.get_counters().space_wait_count > 0);
+        for node in cluster.list_running_nodes() {
+            assert_eq!(node.get_counters().resolved_block_count, 0, "latency={latency:?}");
+        }
     });
 }
 
