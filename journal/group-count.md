@@ -46,9 +46,9 @@ An empty group needs no request of its own, and one with data needs two listings
 | Grants and digests for each batch, and 256 groups | 24 to 54 | 5.3; 6.5 |
 | And `FindSettledGroups` | 24 | 5.2; 3.8 |
 | 512 groups, for comparison | 3.7 | 1.5; 2.0 |
-QUIET
 
-Under that load, 9 to 24 batches of each run were postponed because a remaining member seemed slow (R7), which dominates the time.
+Under that load, 9 to 24 batches of each run were postponed because a remaining member seemed slow (R7), which we take to dominate the time. On 20 cores of its own the
+last build took 5.4 s. The earlier builds were not run there.
 
 ## How groups would split
 

@@ -100,9 +100,9 @@ on 7 machines with ten nodes of 640 MiB each, under 52 MB/s of the main workload
 | --- | --- |
 | Let a base rise while its receiver is at the floor | Not built. A receiver has about 140 blocks to copy, too few to detect a rise of a fifth |
 | A rate for each coordinator, from its share of the lost node | Not built. It meets a deadline, but cannot use spare capacity |
-| The leader keeps one budget, from the p99 that the gateways report (chosen) | It measures the target itself, over all requests and with the network. Its loop takes about 2 s |
+| The leader keeps one budget, from the latency that the gateways report (chosen) | It measures the target itself, over all requests and with the network. Its loop takes about 2 s |
 
-Each second the budget is multiplied by the square of 1.3 times the earlier p99 over the present one, within 0.5 and 1.5. The p99 is the
+Each second the budget is multiplied by the square of 1.2 times the earlier p90 over the present one, within 0.5 and 1.5. The p90 is the
 median gateway's, so one slow hypervisor decides nothing. The budget starts at a sixteenth of the traffic that the cluster has carried before and does not carry
 now, and is at least 16 MiB/s. The guaranteed rate of a receiver remains 64 MiB/s for 4 TB, now in proportion down to 64 KiB/s. A coordinator
 makes fewer offers while a receiver's share is below 16 MiB/s. Last copies are exempt from both.
@@ -114,13 +114,37 @@ makes fewer offers while a receiver's share is below 16 MiB/s. Last copies are e
 | The same in another run | 1.7 GB at 105 MB/s | 19; 154; 385 |
 | With the first two corrections below | 1.7 GB at 118 MB/s | 12; 14; 20 |
 
-Three mistakes, each found by a run:
+Those versions followed the p99, with a factor of 1.3. Four mistakes, each found by a run:
 
 - One second without a request lifted the limit. The benchmark pauses for 2 s between phases, so each repair began at full speed. It now takes 5 s.
 - Every node that had copied within 2.5 s counted as a receiver. With short batches that count grew with the rate, and the last 90 MB of a node
   took 10 s. Nodes now report whether they are copying.
 - The first reports name only a few receivers, which then got the whole budget each: 400 MB in 0.6 s, and a p99 of 35 ms after 6. The
   count now falls by at most half in a second.
+- On 60 machines the budget fell after 6 s and stayed near 100 MB/s, although the p99 of small writes was back at its earlier 11 ms. A gateway's p99 of one
+  second is its third slowest request, usually a write of 1 MiB, interpolated in a bucket that spans a factor of two. We did not log it, so that cause is inferred.
+  With the p90 the same repair ran at 380 to 580 MB/s, and a p90 of 1.5 times its base went with a p99 of 1.6 times. Hence the factor of 1.2.
 
 On these machines the two targets exclude each other. 4 TB in 20 minutes is 3.1 GB/s, as much traffic as 1 GB/s of client writes, which alone
 more than doubles the p99. Full-sized nodes resolve that in favor of redundancy, through their guaranteed rate.
+
+## A join that outran its disk
+
+With one disk limited to 20 MiB/s, 2 of 9 runs on seven machines completed no write at all for 3 s. We suspected the unpaced repair of last copies, and the growth of the
+data file. The slow node's counters showed 64 MB of block writes beside four client writes, and `received_bytes_rebalance` explained them: the copies that it had
+skipped made it the emptiest node, so it was offered groups. A join handed each block to the open log frame and fetched the next, at a guaranteed rate near the whole disk's.
+Each frame then carried 30 MB, and every write waited for two. A join now writes a block before its record, as repair does, which limits it to 64 blocks.
+
+## Results
+
+`4996379` on 60 machines, with 5.5 GB of a lost rack at 0.5 GB/s of load:
+
+| | Seconds | p99 before; in the median second; in the worst, ms |
+| --- | --- | --- |
+| Three runs | 23.8, 13.0, 12.0 | 12.7; 13.8; 20.9, then 10.9; 12.5; 26.9, then 10.9; 13.7; 21.4 |
+| The release, alternating | 4.0, 4.4 | 17.3; 38.4; 98.8, then 14.8; 27.5; 72.2 |
+
+The median second meets 1.5 times, and the worst does not. Where we looked, it was the fourth, when the budget had grown twice before its effect was reported.
+
+One node of 60 with 6.6 GB and 3,276 groups took 6.6 s under 0.1 GB/s of load, where `6a8745d` was unfinished after 30 s. Its p99 stayed between 7 and 9 ms, and the rate was still
+rising, at 1.9 GB/s. Without load another took 2.9 s. Both include the grace period of 1 s, and are single runs. Neither shows the 3.1 GB/s of a 4 TB node in 20 minutes over its whole length.

@@ -100,7 +100,9 @@ and the window that protects light volumes, each led to a change that did not en
 185 on the same machines. So the regression remains, and the two targets were never varied separately. With ten nodes
 per machine and the workstation mix, it does not appear.
 
-## The targets
+## The targets at `6a8745d`
+
+The raw results of this section are in `benchmarks/results/scale/` at `47b0809`.
 
 `6a8745d` against the release, alternating on two sets of 60 machines. Two machines have no load generator, so that
 they can be lost. Each run loses one at 2 GB/s, repairs it, and loses the other at saturation.
@@ -129,3 +131,68 @@ they can be lost. Each run loses one at 2 GB/s, repairs it, and loses the other 
   3,276 groups were open after 30 s. The release had 204 groups to replace, since the default count has grown, and finished in 5.7 s.
   The two causes were not separated.
 - One echo phase at 2 GB/s stalled for 5 s and carried 1,459 MB/s. Its cause is unknown.
+
+## Where the slowest writes wait
+
+A build that recorded the steps of each write ran on seven machines, with 64 KiB writes at depth 64 from six gateways. Every slow write had its quorum within
+50 ms or so. It then waited for its third member's lag, 85% of its time, and held its block's lock meanwhile. The longest were two such waits in a row: 435 ms for the
+lock and 427 for the lag. Our guess that the lost machine caused them was wrong. With a slow disk the longest write came before the loss.
+
+| Healthy, single runs of `47b0809` on one set of machines | MB/s | p99; longest write, ms |
+| --- | --- | --- |
+| The release, which left 1,043 blocks to repair | 703 | 154; 379 |
+| Unchanged | 659 | 179; 889 |
+| The node's target delay at 500 ms | 588 | 287; 819 |
+| The path's target delay at 500 ms | 610 | 109; 253 |
+| A path window of at least 1 MiB | 629 | 93; 469 |
+| Reno instead of BBR | 485 | 506; 991 |
+
+The onset of the slow disk was a pause of 0.9 s, which counted as a stall. Each gateway kept over 50 MB of third copies for it, which never expired, and waiting writes
+had to drain them at 2.7 MB/s. The changes are in [flow-control.md](flow-control.md):
+
+| With a disk of 20 MiB/s and a lost machine | Longest write, s |
+| --- | --- |
+| `47b0809` | 9.8 |
+| Lag limited by the connection's rate, and what a stall leaves expires | 4.8 |
+| And block locks end at the quorum, eight runs | 3.4 to 4.3, and 7.7 once, through [a join](repair-pacing.md#a-join-that-outran-its-disk) |
+
+## What is specific to many machines
+
+Counters for each message type and a profile, on seven machines with ten nodes each:
+
+| Suspect | Finding |
+| --- | --- |
+| Commit marks sent alone | A member with a latency above 5 ms counted as lagging, and got its marks at once. Here nearly every member is that slow: 0.4 such messages per request at a quarter of the peak, and 0.6 at the peak. They now wait for a request |
+| Marks that relay witnesses | 0.2 per request at the peak, and none at low load. Kept, because they narrow the rollback limit |
+| Second round trips | At the studio's density nearly all whole blocks are staged, because a connection sees too few to hold credits. They belong to the 5% of writes above 64 KiB, and cost about 0.4 packets per request. Standing credits for 58 gateways would take a tenth of a small node. Not changed |
+| Page zeroing and the prefault thread | 3% of a machine in the first seconds of load, and not in a later profile. Without huge pages the peak was 263 MB/s against 249 and the CPU time at 200 MB/s 2,967 against 2,876, both within the noise. Not changed |
+| Idle work | A heartbeat and about one digest comparison per node and second, against 60 writes at a quarter of the peak |
+| The load generator | 54 to 69 us per request at the peak, under 3% |
+| Kernel workers of the loop device | 14% of a machine, as much as the tunnel. A node gets too few writes to share its syncs |
+
+## The targets at `4996379`
+
+Three runs alternated with two of the release on one set of 60 machines. Eight clusters of seven machines ran both versions once each.
+
+| Target | Release | `4996379` | |
+| --- | --- | --- | --- |
+| 2 GB/s for 60 s with a lost machine, p99 100 ms | 1,976, 1,981 MB/s; 692, 573 ms | 1,992, 1,991, 1,993; 424, 344, 326. The echo, without a loss: 53 to 92 ms | **Missed** |
+| 1 GB/s: within 2x of the echo's 35 ms | 40, 33 | 32, 22, 21 | Met |
+| 0.5 GB/s: within 2x of 19 ms | 24, 21 | 14, 12, 10 | Met |
+| Per node from 6 to 60 machines: 0.9x | | 0.77x; the echo 0.65x | **Missed** |
+| A machine lost at saturation: 500 ms | 5.5, 0.8 s | 1.4, 0.9, 0.7 s | **Missed** |
+| With a slow disk, on 7 machines: 2 s | 11.9 to 18.6 s | 3.2 to 4.3 s | **Missed** |
+| p99 during a rack's repair: 1.5x | Median second 2.2x, 1.9x; worst 5.7x, 4.9x | 1.09x, 1.15x, 1.26x; worst 1.6x, 2.5x, 2.0x | Met, except in the worst seconds |
+| A 4 TB node in 20 minutes: 3.1 GB/s | | 1.0 GB/s under load, 2.3 without, in runs of seconds | **Not shown** |
+
+- **2 GB/s is the peak, so its queues set the p99.** A request takes 2,582 us: 811 in the nodes, 265 in the gateway, 62 in the load generator, and 1,440 in the tunnel and the kernel's
+  workers. The echo service takes 1,351 in all. The p99 is about the same before and after the loss. Packets fell from 14.5 to 12.8 and CPU time by only 4%, although the gateway's
+  and the node's paths were both shortened: with ten nodes per machine their time follows wake-ups. The peak rose by 5%, which is inside the range of the runs.
+- **The loss of a machine adds little to the longest write.** Saturation alone gives 0.7 to 0.9 s with the workstation mix, and the echo service 0.3 to 0.4 s.
+- **With a slow disk,** 384 requests of 64 KiB need 1.4 s of it. The rest is third copies that are queued ahead of the waiting writes, and unequal turns among the volumes.
+- **The healthy peak on seven machines** is 625 MB/s at a p99 of 127 ms, against 660 and 112. Three of the eight runs had 180 to 463 ms. A path target of 100 ms
+  had a median of 125 ms against 180 in an earlier comparison, but fails the test of a saturated link. One healthy run left 184 blocks to repair; we did not trace it.
+- **1,000 nodes were measured only on a busy machine,** with 20 cores and a shared disk. They were ready in 35 s and attached their volumes in 15 s, and in an earlier run in 49 and 31 s. Neither
+  run kept up with 4,000 requests per second (p99 6 s), at 3.4 and 3.0 times the CPU time per request of six nodes. Whether that is the machine or a regression is not isolated. At 150 nodes, one run each
+  on tmpfs, the release and the new code cost the same: 2,325 and 2,277 us per request. High water, with nodes of 64 MiB at 40%, raised p99 from 12 to 24 ms, and it was 21 afterwards. A boot storm shortly before
+  `4996379` loaded the busiest node with 1.44 times the mean.
