@@ -75,7 +75,7 @@ gets `EIO` until that holder returns, as R9 requires.
 | The manual extended R5 to every reader while the controllers have a leader. The reader's gateway must also reach that leader | Manual corrected |
 | A controller whose filesystem is frozen is not reported. The health was `ok` after 35 s, while the other two committed every command | Fixed. A transaction of 10 s makes it count as down, and an idle controller writes every 5 s |
 | A gateway that is cut off and has not heard of a snapshot offers no metadata context for it, and then opens it after the partition heals. Block status fails on that connection: 3 times in 2,260 comparisons | Fixed. Clients ignore the error of their selection, so opening the export now repeats it |
-| On the seven machines, the usable space in `status` varied between 872 and 955 MiB with all nodes up, and stayed at 894 MiB for 26 s after the load | Open; the cause was not examined |
+| On the seven machines, the usable space in `status` varied between 872 and 955 MiB with all nodes up, and stayed at 894 MiB for 26 s after the load | Fixed by dc977e9. In the second audit it was 709.8 MiB in 33 samples under faults, and unknown in 3 |
 | The upgrade run could read a starting process's `pid` file before it was written | Fixed by 595d0e3 |
 
 A wrong suspicion: the tables stayed at 23 MiB after the controllers returned, seven times what the hiding tombstones seemed to need. The check's own
@@ -91,7 +91,7 @@ mutants. With about an hour of recorded load, it is weak evidence against a rare
 
 Signed updates, floors, the vote collector and queue, witnesses, flow control, batched replica set changes and the store's index changed after the first audit.
 Another auditor, who wrote none of the product, read the riskiest of those changes and repeated the method on release builds. The full pass ran on 4996379, and a
-shorter one on 9a2ac9e, which has the last change to product code. `faults.jsonl` has each report. Data was on tmpfs, and the machine was overloaded.
+shorter one on 9a2ac9e, which has the last change to product code. `faults.jsonl` has each report. On one machine, data was on tmpfs and the cores were overloaded.
 
 **No run lost an acknowledged write, returned wrong data or broke one of the five promises.**
 
@@ -102,6 +102,7 @@ shorter one on 9a2ac9e, which has the last change to product code. `faults.jsonl
 | 4996379 | Combined faults under `record` | 4, 690 | 56 | 233,377 | 1,422,747 | 179 |
 | 9a2ac9e | `processes`, `disks`, and an upgrade with `outages` | 3, 376 | 55 | 82,400 | 588,949 | 108 |
 | 9a2ac9e | Combined faults under `record` | 2, 330 | 32 | 195,360 | 764,211 | 130 |
+| 9a2ac9e | Seven machines under `record` | 1, 180 | 12 | 44,720 | 192,928 | 59 |
 
 The control `ignored-syncs` failed on both commits: once because groups lost their majority, and once with lost writes. The 13 reproduction scripts pass on both, in
 18 variants. Shorter runs on 6314a92, which tested the audit's own programs, found nothing either.
@@ -120,7 +121,11 @@ b706ca5 had issued, whose curve differs. These programs are not in the repositor
 | All controllers killed; up to five processes killed | 8; 10 |
 | A drain, wipe or rollback, during which one of the partitions or kills began | 17 |
 
-Directed checks ran on 4996379. Those marked with an asterisk also ran on 9a2ac9e.
+The seven virtual machines were laid out as before, with nodes of 192 MiB, and the cluster was nearly full from the 40th second. They had four power losses of one
+machine and two of all six; four of these began during one of five partitions. One partition was one-way, one cut all links between the six, and one coincided with a slow
+disk. No request got `EIO`, the longest took 21 s, and no power loss was taken for a rollback.
+
+The counts below are from one machine. Directed checks ran on 4996379. Those marked with an asterisk also ran on 9a2ac9e.
 
 | Promise | Evidence |
 | --- | --- |
@@ -146,5 +151,4 @@ Directed checks ran on 4996379. Those marked with an asterisk also ran on 9a2ac9
 The auditor was also the second reader of two changed tests, and accepts both. 0cf045c moves a test unchanged into its own process. 6bd24b4 replaces "above 100" by
 exactly 99, which is 16 × 1.44⁵: it follows from the latency factor that d50dfa9 lowered on purpose, and now bounds the rate from both sides.
 
-Not audited: everything under [Not audited](#not-audited) but the README; `scripts/check`; a rollback with hidden witnesses; the first audit's open finding on
-usable space. The format 2 fixture was left to the test suite. With about 40 minutes of recorded load, this too is weak evidence against a rare fault.
+Not audited: everything under [Not audited](#not-audited) but the README; `scripts/check`; a rollback with hidden witnesses. The format 2 fixture was left to the test suite. With about 40 minutes of recorded load, this too is weak evidence against a rare fault.
