@@ -3,7 +3,7 @@
 The comparisons alternate release 0.1.0 (`b706ca5`) with the new code on an idle 32-core virtual machine.
 [docs/benchmarks.md](../docs/benchmarks.md) has the method, and [results-of-0.1.md](results-of-0.1.md) the earlier figures.
 
-## Targets and single runs
+## The first pass: targets and single runs
 
 **The main figure did not improve.** Its median is lower, within the release's range. The search ran on a446188, and the other rows on
 9007bcb in another guest. The runs are `pressure-0.2.csv`, `fio-b706ca5.csv` and `fio-9007bcb.csv` in `benchmarks/results/`.
@@ -40,6 +40,38 @@ The comparisons alternate release 0.1.0 (`b706ca5`) with the new code on an idle
 - The fixed rates ran for 8 s. The new code's third runs were skipped for lack of time. The fio jobs ran for 5 s, or 2 s at depth 1.
 - Writes at depth 1 cost two to three times the disk bytes. Neither this nor the two slower workloads were profiled.
 - Not measured here: tmpfs, 50% and 94% full, the search with a node down, the first `ENOSPC`, the other fio jobs and Ceph.
+
+## The second pass: 4996379
+
+It added [the gateway's collector](gateway-path.md), [the node's vote queue](request-path.md), [windows that ignore bursts](standing-queues.md)
+and [two changes of the store](disk-tail.md). These are runs 4 to 6 of `pressure-0.2.csv` and `overload.csv`.
+
+**The main figure is lower than the release's for the second time, and now outside its range.** The median write is faster and saturation is
+higher, so the loss is in the tail. We did not isolate it. The candidates are the second sync of whole blocks (R17) and the borrowed log's memory: the
+vCPUs waited 17, 4 and 1 s for the host, against 0.6 in the release's runs. The new code's runs took 148 to 205 s against 85 to 94, which fits
+several failed confirmations after short steps had passed. A run of 45 s at a fixed rate on a busy machine showed no trend over time.
+
+| Measure | 0.1.0 | 0.2.0 | Target |
+| --- | --- | --- | --- |
+| Main figure, MB/s | 178 / 154 / 225 | 126 / 151 / 151 | 2x: **missed**, 0.85x |
+| Its p50, ms | 1.49 / 1.48 / 1.58 | 1.41 / 1.38 / 1.33 | |
+| Its CPU time, s/GB | 29.5 / 31.9 / 26.9 | 31.1 / 27.9 / 27.9 | 12: **missed** |
+| Its disk bytes per byte | 4.55 / 4.56 / 4.52 | 4.15 / 4.10 / 4.13 | 3.6: **missed** |
+| Its disk requests per write | 10.4 / 10.7 / 9.6 | 9.4 / 9.1 / 9.2 | 4: **missed** |
+| Its workload at saturation, MB/s | 370 / 370 / 424 | 427 / 513 / 527 | |
+| Missed copies in those runs | 61 / 2 / 0 | 1 / 0 / 22 | 0: **missed** |
+| Missed copies in `overload saturation` | 0 / 3 / 1 | 0 / 0 / 0 | Met |
+| Light p99 beside a large writer on another gateway, ms | 80 / 80 / 79 | 4.2 / 3.7 / 3.2 | Met |
+| On the same gateway | 77 / 68 / 70 | 3.6 / 3.7 / 3.8 | Met |
+| That writer's share of its throughput: other; same gateway | All | 48 / 55 / 62%; 56% each | Half: missed once |
+| That writer alone, MB/s | 920 / 1,130 / 1,095 | 893 / 839 / 791 | **Lower** |
+| 64 KiB writes at saturation, MB/s | 723 / 844 / 750 | 692 / 383 / 689 | **Lower** |
+| Slow and silent node: longest light write, ms | 8,847 / 4,030 / 2,720 | 414 / 252 / 256 | Met |
+| The heavy volumes meanwhile, MB/s | 322 / 388 / 289 | 110 / 95 / 77 | The price of bounded debt |
+| Longest write, node killed, ms | 37 / 41 / 50 | 32 / 40 / 28 | Met |
+| Node paused | 40 / 40 / 33 | 32 / 30 / 39 | Met. The 130 ms of a busy machine did not recur |
+| Ten times the capacity, workstation mix: share of the peak | 142 / 45 / 48% | 93 / 95 / 87% | 90%: missed once |
+| Gateway memory then, MiB | 7,106 / 7,890 / 7,812 | 2,795 / 2,785 / 3,010 | **Missed**: above the sum of its limits |
 
 ## Workloads that nothing was tuned to
 
