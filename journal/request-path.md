@@ -214,6 +214,11 @@ With a limit of 1.5 ms in the gateway and a share of 90%, requests per second an
 processes polled for the 64 KiB writes and hardly at all for the others. We suspect that this kernel, which packs a light load onto few vCPUs, puts woken threads on a
 poller's vCPU and so ends its polling, but could not reproduce that. Pauses that we logged had shares of 10 to 30% on 8 vCPUs, and once 80% on 20, so we lowered the limit to 60%.
 
+With that limit, on the first guest while it was nearly idle, 4996379 reached 1.45 times the release's rate for 4 KiB writes, 1.92 for 4 KiB reads and 0.87 for 64 KiB
+writes, at 4.5, 3.7 and 1.7 times its CPU time. A lone block is written twice, to its slot and to the log: 6.5 disk bytes per byte against 3.2. The runs are
+`fio-4996379.csv` and `fio-b706ca5-second.csv` in `benchmarks/results`; a few compiler processes overlapped one run of each. The files named `disturbed` have an
+earlier series that shared the disk with a test suite, and count for nothing.
+
 ### One node's ceiling
 
 `qblock bench pressure --nodes 3 --racks 3 --fill 60% --directory /dev/shm --rate 7000`, where every node stores every write and tmpfs stands in for a disk of its own.
