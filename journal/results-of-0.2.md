@@ -73,6 +73,10 @@ several failed confirmations after short steps had passed. A run of 45 s at a fi
 | Ten times the capacity, workstation mix: share of the peak | 142 / 45 / 48% | 93 / 95 / 87% | 90%: missed once |
 | Gateway memory then, MiB | 7,106 / 7,890 / 7,812 | 2,795 / 2,785 / 3,010 | **Missed**: above the sum of its limits |
 
+The fio rows are in [docs/benchmarks.md](../docs/benchmarks.md), from `fio-4996379.csv` and `fio-b706ca5-second.csv`. Against their targets: depth 1 gave 1.45x and 0.87x for
+writes (1.5x) and 1.92x for reads (1.4x), and Zipf writes 0.94x (1.5x). **All three untuned workloads are slower**: 0.91x, 0.75x and 0.88x. A lone whole block, as in
+each first write to a clone, is written twice. The first `ENOSPC` came at 95.5%, in one run. The baseline and 94% against 50% full were not measured.
+
 ## Workloads that nothing was tuned to
 
 The store and the request path were tuned on the mix of `qblock bench pressure`. The three job files in `benchmarks/workloads/`
