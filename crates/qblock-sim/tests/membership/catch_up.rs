@@ -1,13 +1,15 @@
 //! What a joining node takes from the members, and from its own earlier state (R8).
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::block::{Accept, Admission, Prepare, ReadCopy, Stage};
-use qblock_protocol::message::change::VoteOnChanges;
+use qblock_protocol::message::change::{FetchCurrentBlock, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
@@ -134,5 +136,41 @@ fn syncs_last_pass_before_proposing_activation() {
         cluster.start_process(&roles.joining);
         wait_until_true(|| cluster.get_node(&roles.joining).is_some()).await;
         assert_eq!(list_states(&cluster, &roles.joining).len(), 2);
+    });
+}
+
+/// Blocks that wait for the receiver's disk would delay all writes to that node.
+#[test]
+fn fetches_blocks_no_faster_than_disk_of_joining_node_stores_them() {
+    const BLOCKS_PER_SECOND: u64 = 32;
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        for block_index in 0..4 * BLOCKS_PER_SECOND {
+            let page_index = block_index * PAGES_PER_BLOCK as u64;
+            cluster
+                .write(WRITER, VOLUME, page_index..page_index + PAGES_PER_BLOCK as u64)
+                .await
+                .unwrap();
+        }
+        cluster
+            .get_disk(&roles.joining)
+            .set_bandwidth(Some(BLOCKS_PER_SECOND * BLOCK_BYTES as u64));
+        let fetch_times = Rc::new(RefCell::new(Vec::new()));
+        let shared_times = Rc::clone(&fetch_times);
+        cluster.network().add_observer(move |message| {
+            let is_fetch = message.is_request::<FetchCurrentBlock>();
+            shared_times.borrow_mut().extend(is_fetch.then(Instant::now));
+        });
+
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+
+        let fetch_times = fetch_times.borrow();
+        let max_lead_count = (fetch_times.iter().enumerate())
+            .map(|(index, &time)| {
+                index as f64 - (time - fetch_times[0]).as_secs_f64() * BLOCKS_PER_SECOND as f64
+            })
+            .fold(0.0, f64::max);
+        assert!(max_lead_count <= 16.0, "max_lead_count={max_lead_count}");
     });
 }
