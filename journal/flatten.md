@@ -30,6 +30,7 @@ Measured on three local nodes of a busy machine: the whole command took 1.19, 0.
 | A snapshot's confirmed record is final | A gateway has cached "absent". Without the parent that reads as zeros | An absent record of a flattened volume is read again |
 | A read of the parent cannot fail | The clone had no record, and the parent was deleted before its reply | The read starts again once the entry shows no parent |
 | A read that succeeds is right | Found by the simulator, in 3 of a million schedules. The flatten ended during the read, and the tombstone that hid a parent's block was purged. The read fell through to the former parent, and returned discarded data | Every read starts again if the entry has lost its parent meanwhile |
+| A volume that is not in the catalog was not flattened | Found by the simulator, in 1 of 1,134,000 schedules. A snapshot's read waited for another one while the flattened clone was deleted by force. It then trusted its cached "absent", and returned zeros | Such a record is read again, which fails |
 | Each flatten numbers its own versions | Found by the simulator, in 1 of 2,500 schedules, with three flattens at once. A rejected write takes a higher ballot and keeps its version, so it replaced a committed version by a lower one. The content was the same, but repair and joins compare versions | All copies in one attach epoch have one version |
 
 I had reasoned that equal content makes any order of versions harmless. It does for readers only.

@@ -137,9 +137,9 @@ impl Reader<'_> {
             _ => PayloadSource::Member(None),
         };
         // Every read of a snapshot follows its seal, so one confirmation is final. Only a flatten
-        // replaces an absent record.
+        // replaces an absent record. A volume that was deleted during the read may have had one.
         let is_flattened =
-            || self.context.get_volume(self.volume_id).is_ok_and(|volume| volume.is_flattened);
+            || self.context.get_volume(self.volume_id).map_or(true, |volume| volume.is_flattened);
         let confirmed_record = plan.expected_record.filter(|(_, record)| {
             self.target != ReadTarget::Head
                 && !(record.kind == RecordKind::Absent && is_flattened())

@@ -65,6 +65,30 @@ fn keeps_write_and_discard_that_overtake_copy_of_their_blocks() {
 }
 
 #[test]
+fn fails_snapshot_read_with_cached_absence_that_waits_while_flattened_clone_is_deleted() {
+    run_with_clone(async |cluster, client, _clone, data| {
+        create_snapshot(cluster, "clone", "early").await;
+        let snapshot = client.open_volume("clone@early").await.unwrap();
+        assert_content(&snapshot, 0, &data).await;
+        flatten_clone(cluster).await;
+        sleep(Duration::from_secs(1)).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, Message::is_request::<Read>);
+        let deletion = async {
+            let command = VolumeCommand::Delete { is_forced: true };
+            cluster.administer_volume("clone", command).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            cluster.network().remove_rule(rule_id);
+        };
+
+        // The second read waits for the first.
+        let reads = join(snapshot.read(0, BLOCK as _), snapshot.read(0, BLOCK as _));
+        let ((first, second), ()) = join(reads, deletion).await;
+
+        assert_eq!([first.is_ok(), second.is_ok()], [false, false]);
+    });
+}
+
+#[test]
 fn keeps_inherited_blocks_of_snapshots_that_were_read_before_flatten() {
     run_with_clone(async |cluster, client, clone, data| {
         create_snapshot(cluster, "clone", "early").await;
