@@ -153,3 +153,19 @@ more reservations. Both are reasoning. The fault was the promotion.
 
 The first test of the third defect damaged one frame in a running cluster, and passed without the fix. Recovery ends at a damaged frame, so a later record survives an earlier
 one only where compaction has moved records forward. Printing the records that the seed's node replayed showed the gap.
+
+## The last two campaigns
+
+| Commit | Seeds | Passed | Witnesses stopped; cut off; late | Failed |
+| --- | --- | --- | --- | --- |
+| 4996379 | 1,024,000 from 100,000,000 | 1,019,668 | 4,101; 228; 2 | 1: [a relay delayed a witness](rollback-witnesses.md). Fixed |
+| 946f492 | 1,134,000, in 34 ranges that start every 100,000 from 110,000,000 | 1,129,178 | 4,559; 254; 6 | 3 |
+
+Each of the three kinds is a rollback with no reachable witness, which is outside the fault model. Of the 144,370 rollbacks on 946f492, 10,143 had no witness at all, and their schedules continued under all checks.
+
+| Seeds | Failure | State |
+| --- | --- | --- |
+| 110712574 | A wrong answer: [zeros from the snapshot of a clone that was being deleted](flatten.md) | Fixed afterwards. No million ran on the fix |
+| 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | **Open.** Nodes were offering groups, so the cause may be that of the two timeouts at e4acc9b |
+
+No campaign of a million has been free of failures in this release, and each found another rare one.
