@@ -196,3 +196,9 @@ Three runs alternated with two of the release on one set of 60 machines. Eight c
   run kept up with 4,000 requests per second (p99 6 s), at 3.4 and 3.0 times the CPU time per request of six nodes. Whether that is the machine or a regression is not isolated. At 150 nodes, one run each
   on tmpfs, the release and the new code cost the same: 2,325 and 2,277 us per request. High water, with nodes of 64 MiB at 40%, raised p99 from 12 to 24 ms, and it was 21 afterwards. A boot storm shortly before
   `4996379` loaded the busiest node with 1.44 times the mean.
+
+## 1,000 nodes without other load
+
+We had blamed a busy machine for the overload of 1,000 nodes at 4,000 requests/s. That was wrong: one more run of 9a2ac9e, on all 32 cores and beside only
+a short build, had a write p99 of 5.9 s and took 2.90 ms of CPU time per request, against 18 ms and 0.97 ms with six nodes. The nodes used 7 cores and wrote
+6.0 GiB in 12 s. They were ready in 26 s, and all volumes were attached in 9 s. **The cause is not isolated.**
