@@ -86,7 +86,16 @@ fn reads_every_byte_and_writes_after_opening_cluster_of_format_version_1() {
 
 #[test]
 fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_format_version_2() {
-    let cluster = start_stored_cluster("cluster-v2.tar.gz");
+    check_cluster_with_pool_and_lock("cluster-v2.tar.gz");
+}
+
+#[test]
+fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_release_0_2() {
+    check_cluster_with_pool_and_lock("cluster-0.2.0.tar.gz");
+}
+
+fn check_cluster_with_pool_and_lock(archive_name: &str) {
+    let cluster = start_stored_cluster(archive_name);
 
     for export_name in ["base", "base@first", "base@second", "clone", "flat"] {
         assert_expected_content(&cluster, export_name);
@@ -103,7 +112,16 @@ fn reads_every_byte_and_keeps_pool_limits_and_lock_after_opening_cluster_of_form
 
 #[test]
 fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_format_version_1() {
-    let cluster = start_stored_cluster("full-cluster-v1.tar.gz");
+    check_killed_full_cluster("full-cluster-v1.tar.gz");
+}
+
+#[test]
+fn reads_every_byte_and_overwrites_after_opening_killed_full_cluster_of_release_0_2() {
+    check_killed_full_cluster("full-cluster-0.2.0.tar.gz");
+}
+
+fn check_killed_full_cluster(archive_name: &str) {
+    let cluster = start_stored_cluster(archive_name);
 
     assert_expected_content(&cluster, "full");
 
