@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use qblock_client::admin::Admin;
 use qblock_client::{Client, ClientConfig, Segment, Volume, VolumeError};
-use qblock_protocol::compute_device_bytes;
 use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{VolumeEntry, compute_device_bytes};
 use tokio::sync::mpsc;
 
 use super::writer::{ImageWriter, PendingFile};
@@ -38,11 +38,14 @@ pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Opti
     let ExportOptions { name, file, force } = options;
     let client = Client::new(admin.cluster().clone(), ClientConfig::default());
     let volume = client.open_volume(&name).await?;
-    let (path, size_bytes) = (file.clone(), compute_image_bytes(&client, &volume, &name).await?);
+    // One entry determines both the size and the content, however long opening `file` takes.
+    let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
+    let entry = entry.context("the volume was deleted")?;
+    let (path, size_bytes) = (file.clone(), compute_image_bytes(&entry, &volume, &name).await?);
     let export = async {
         let (writer, pending_file) =
             run_on_thread(move || ImageWriter::open(&path, size_bytes, force)).await?;
-        write_consistent_image(admin, &client, &volume, writer, size_bytes).await?;
+        write_consistent_image(admin, &client, &volume, &entry, writer, size_bytes).await?;
         pending_file.map(PendingFile::commit).transpose()
     };
     let size = format_size(size_bytes);
@@ -54,9 +57,11 @@ pub async fn export_volume(admin: &Admin, options: ExportOptions) -> Result<Opti
 
 /// Returns the size with which the volume was created, unless data lies in the rest of its last
 /// sector. An image of any size thus survives an import and an export unchanged.
-async fn compute_image_bytes(client: &Client, volume: &Volume, export_name: &str) -> Result<u64> {
-    let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
-    let entry = entry.context("the volume was deleted")?;
+async fn compute_image_bytes(
+    entry: &VolumeEntry,
+    volume: &Volume,
+    export_name: &str,
+) -> Result<u64> {
     let snapshot = export_name.split_once('@').and_then(|(_, name)| entry.find_snapshot(name));
     let exact_bytes = snapshot.map_or(entry.size_bytes, |snapshot| snapshot.size_bytes);
     let device_bytes = compute_device_bytes(exact_bytes);
@@ -74,30 +79,24 @@ async fn write_consistent_image(
     admin: &Admin,
     client: &Client,
     volume: &Volume,
+    entry: &VolumeEntry,
     writer: ImageWriter,
     size_bytes: u64,
 ) -> Result<()> {
     let termination = listen_for_termination()?;
     let write_image = async |source: &Volume| {
-        run_until_terminated(termination, write_image(source, writer, size_bytes)).await
+        ensure!(
+            (source.volume_id(), source.size_bytes())
+                == (entry.volume_id, compute_device_bytes(size_bytes)),
+            "the volume was resized or replaced during the export; run the command again"
+        );
+        let check = check_unchanged(admin, source, entry);
+        run_until_terminated(termination, write_image(source, writer, size_bytes, check)).await
     };
-    if volume.is_read_only() {
+    if volume.is_read_only() || entry.holder.is_none() {
         return write_image(volume).await;
     }
-    let entry = client.cluster().state().get_volume(volume.volume_id()).cloned();
-    let entry = entry.context("the volume was deleted")?;
     let name = &entry.name;
-    if entry.holder.is_none() {
-        write_image(volume).await?;
-        // No write or revert is possible without a new attach epoch.
-        let current = admin.fetch_volume(name).await?;
-        ensure!(
-            (current.volume_id, current.attach_epoch) == (entry.volume_id, entry.attach_epoch),
-            "the volume may have changed during the export; run the command again"
-        );
-        return Ok(());
-    }
-
     let snapshot_name = format!("export-{:08x}", rand::random::<u32>());
     let export_name = format!("{name}@{snapshot_name}");
     let command = VolumeCommand::CreateTemporarySnapshot {
@@ -113,35 +112,67 @@ async fn write_consistent_image(
     result
 }
 
-async fn write_image(volume: &Volume, writer: ImageWriter, size_bytes: u64) -> Result<()> {
+/// Fails unless `source` is a snapshot, or has had no writer since `entry` was current.
+async fn check_unchanged(admin: &Admin, source: &Volume, entry: &VolumeEntry) -> Result<()> {
+    if source.is_read_only() {
+        return Ok(());
+    }
+    // No write or revert is possible without a new attach epoch.
+    let current = admin.fetch_volume(&entry.name).await?;
+    ensure!(
+        (current.volume_id, current.attach_epoch) == (entry.volume_id, entry.attach_epoch),
+        "the volume may have changed during the export; run the command again"
+    );
+    Ok(())
+}
+
+async fn write_image(
+    volume: &Volume,
+    writer: ImageWriter,
+    size_bytes: u64,
+    check: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let (sender, chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
     let write_chunks = run_on_thread(move || Ok(writer.write_chunks(chunks)?));
     let (write_result, read_result) =
-        tokio::join!(write_chunks, read_chunks(volume, size_bytes, sender));
+        tokio::join!(write_chunks, read_chunks(volume, size_bytes, sender, check));
     // A failed writer also fails the reader, so its error is the cause.
     write_result.and(read_result)
 }
 
-async fn read_chunks(volume: &Volume, size_bytes: u64, chunks: mpsc::Sender<Chunk>) -> Result<()> {
+/// Awaits `check` after the last read and before sending the last byte, because the reader of a
+/// pipe takes a stream of `size_bytes` for a complete image.
+async fn read_chunks(
+    volume: &Volume,
+    size_bytes: u64,
+    chunks: mpsc::Sender<Chunk>,
+    check: impl Future<Output = Result<()>>,
+) -> Result<()> {
     let progress = create_progress_bar(Some(size_bytes))?;
     let read_range =
         async |Range { start, end }| Ok((start, volume.read(start, (end - start) as usize).await?));
     let reads = list_data_ranges(volume, size_bytes).map_ok(read_range);
     let mut reads = pin!(reads.try_buffered(MAX_CONCURRENT_CHUNKS));
+    let mut last_chunk = Chunk { offset: size_bytes, data: Bytes::new() };
     while let Some((mut offset, segments)) = reads.try_next().await? {
         for segment in segments {
             offset += match segment {
                 Segment::Hole(length) => length as u64,
                 Segment::Data(data) => {
                     let length = data.len() as u64;
-                    chunks.send(Chunk { offset, data }).await?;
+                    if offset + length == size_bytes {
+                        last_chunk = Chunk { offset, data };
+                    } else {
+                        chunks.send(Chunk { offset, data }).await?;
+                    }
                     length
                 }
             };
         }
         progress.set_position(offset);
     }
-    Ok(chunks.send(Chunk { offset: size_bytes, data: Bytes::new() }).await?)
+    check.await?;
+    Ok(chunks.send(last_chunk).await?)
 }
 
 /// Yields the allocated ranges in ascending order, in pieces of at most `MAX_CHUNK_BYTES`.

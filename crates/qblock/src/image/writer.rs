@@ -13,6 +13,8 @@ use tokio::sync::mpsc;
 
 use super::{Chunk, MAX_CHUNK_BYTES, is_standard_stream};
 
+const EXISTS_MESSAGE: &str = "it already exists; pass --force to overwrite it";
+
 pub enum ImageWriter {
     /// A new regular file, in which unwritten ranges are holes.
     Sparse(File),
@@ -25,11 +27,22 @@ pub struct PendingFile {
     temporary_path: TempPath,
     final_path: PathBuf,
     directory: File,
+    is_forced: bool,
 }
 
 impl PendingFile {
     pub fn commit(self) -> Result<()> {
-        self.temporary_path.persist(self.final_path)?;
+        if self.is_forced {
+            self.temporary_path.persist(self.final_path)?;
+        } else {
+            if fs::metadata(&self.final_path).is_ok_and(|it| it.is_file() && it.len() == 0) {
+                fs::remove_file(&self.final_path)?;
+            }
+            if let Err(failure) = self.temporary_path.persist_noclobber(self.final_path) {
+                ensure!(failure.error.kind() != io::ErrorKind::AlreadyExists, EXISTS_MESSAGE);
+                return Err(failure.error.into());
+            }
+        }
         Ok(self.directory.sync_all()?)
     }
 }
@@ -49,7 +62,7 @@ impl ImageWriter {
             let metadata = fs::metadata(path)?;
             let is_block_device = metadata.file_type().is_block_device();
             let has_content = is_block_device || (metadata.is_file() && metadata.len() > 0);
-            ensure!(is_forced || !has_content, "it already exists; pass --force to overwrite it");
+            ensure!(is_forced || !has_content, EXISTS_MESSAGE);
             if is_block_device {
                 return Ok((Self::Sequential(open_block_device(path, size_bytes)?), None));
             }
@@ -65,10 +78,13 @@ impl ImageWriter {
         let mut builder = tempfile::Builder::new();
         builder.prefix("qblock-export-").suffix(".partial");
         let (file, temporary_path) = builder.tempfile_in(directory_path)?.into_parts();
-        Ok((Self::Sparse(file), Some(PendingFile { temporary_path, final_path, directory })))
+        Ok((
+            Self::Sparse(file),
+            Some(PendingFile { temporary_path, final_path, directory, is_forced }),
+        ))
     }
 
-    /// Writes `chunks`, which must ascend and end with an empty chunk at the end of the image.
+    /// Writes `chunks`, which must ascend. The last one ends at the end of the image, and may be empty.
     pub fn write_chunks(self, mut chunks: mpsc::Receiver<Chunk>) -> io::Result<()> {
         let mut position = 0;
         let file = match self {
@@ -105,4 +121,29 @@ fn open_block_device(path: &Path, size_bytes: u64) -> Result<File> {
     );
     device.rewind()?;
     Ok(device)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::ImageWriter;
+
+    #[test]
+    fn replaces_nonempty_file_that_appeared_during_export_only_if_forced() {
+        for (content, is_forced, expected) in
+            [("other", false, "other"), ("other", true, ""), ("", false, "")]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("disk.raw");
+            let (_writer, pending_file) = ImageWriter::open(&path, 0, is_forced).unwrap();
+            fs::write(&path, content).unwrap();
+
+            let result = pending_file.unwrap().commit();
+
+            assert_eq!(fs::read_to_string(&path).unwrap(), expected);
+            assert_eq!(result.is_ok(), expected.is_empty(), "result={result:?}");
+            assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+        }
+    }
 }

@@ -182,3 +182,43 @@ fn deletes_temporary_snapshot_when_terminal_of_export_hangs_up() {
     assert_eq!(export.0.wait().unwrap().code(), Some(1));
     assert_eq!(cluster.run_json("volume info disk")["snapshots"], json!([]));
 }
+
+/// Returns a cluster with the detached volume `disk` of 8 MiB.
+fn start_cluster_with_imported_volume() -> TestCluster {
+    let cluster = TestCluster::start("--nodes 3");
+    fs::write(cluster.resolve_path("input.raw"), generate_data(1, 8 * MIB)).unwrap();
+    cluster.run("volume import disk input.raw");
+    cluster
+}
+
+#[test]
+fn leaves_stream_incomplete_when_volume_is_written_during_export() {
+    let cluster = start_cluster_with_imported_volume();
+    let (mut export, mut output) = start_stalled_export(&cluster, "disk");
+
+    cluster.open_volume(0, "disk").write_all(0, &generate_data(2, MIB));
+
+    let received_bytes = 1 + output.read_to_end(&mut Vec::new()).unwrap();
+    assert!(!export.0.wait().unwrap().success());
+    assert!(received_bytes < 8 * MIB, "received_bytes={received_bytes}");
+}
+
+#[test]
+fn fails_export_of_volume_that_grew_while_destination_was_opened() {
+    let cluster = start_cluster_with_imported_volume();
+    cluster.run_script("mkfifo pipe");
+    let mut export = cluster.start_service("volume export disk pipe");
+    let process_id = export.0.id();
+    cluster.run_script(&format!(
+        "timeout 60 sh -c 'until grep -qs wait_for_partner /proc/{process_id}/task/*/wchan; do sleep 0.1; done'"
+    ));
+
+    cluster.run("volume resize disk --size 16MiB");
+    let volume = cluster.open_volume(0, "disk");
+    volume.write_all(12 * MIB, &generate_data(2, MIB));
+    volume.write_all(0, &generate_data(3, MIB));
+
+    let image_bytes = fs::read(cluster.resolve_path("pipe")).unwrap().len();
+    assert!(!export.0.wait().unwrap().success(), "image_bytes={image_bytes}");
+    assert!(image_bytes < 8 * MIB, "image_bytes={image_bytes}");
+}
