@@ -15,6 +15,8 @@ use crate::MembershipConfig;
 pub struct NodeConfig {
     /// The advertised address, failure domains and configured quota.
     pub description: NodeDescription,
+    /// The name in the node's certificate. If set, the store of another node is refused.
+    pub name: Option<String>,
     pub store: StoreConfig,
     /// Equal for the nodes whose files share a filesystem, if that is known.
     pub filesystem_id: Option<u64>,
@@ -50,6 +52,7 @@ impl NodeConfig {
     pub fn new(description: NodeDescription, store: StoreConfig, cluster: ClusterConfig) -> Self {
         Self {
             description,
+            name: None,
             store,
             filesystem_id: None,
             cluster,

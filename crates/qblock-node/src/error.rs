@@ -33,4 +33,15 @@ pub enum NodeError {
          with an empty data directory"
     )]
     Duplicate { name: String, host: String, address: String },
+    #[error(
+        "the store files belong to node {stored_name:?}, but this node's certificate names \
+         {name:?}; use this node's own files or an empty data directory"
+    )]
+    WrongStore { stored_name: String, name: String },
+    #[error(
+        "cluster.toml has group_count={configured_count}, but the cluster has \
+         group_count={cluster_count}, which cannot change; correct the file, and start this node \
+         with an empty data directory"
+    )]
+    WrongGroupCount { configured_count: u32, cluster_count: u32 },
 }

@@ -45,6 +45,7 @@ impl Node {
         })?;
         store.set_limits(cluster.state().settings());
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
+        membership::check_store_owner(&replica)?;
         let subsystems = Rc::new(Subsystems::new(replica.clone(), network.clone(), disk.clone()));
         membership::record_boot(&replica, &recovery).await?;
         membership::load_witnesses(&replica);

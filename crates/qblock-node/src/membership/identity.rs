@@ -5,8 +5,24 @@ use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness}
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::metadata::{MetadataChange, Registration};
+use crate::NodeError;
 use crate::identity::IdentityEvent;
 use crate::replica::Replica;
+
+/// Fails if the stored map gives the stored member another name than the certificate does.
+pub(crate) fn check_store_owner(replica: &Replica) -> Result<(), NodeError> {
+    let member = replica.journal.metadata().registration.and_then(|it| match it {
+        Registration::Granted(member) => Some(member),
+        Registration::Requested { replaces, .. } => replaces,
+    });
+    let state = replica.cluster.state();
+    match (member.and_then(|member| state.get_node(member.node_id)), &replica.config.name) {
+        (Some(entry), Some(name)) if entry.name != *name => {
+            Err(NodeError::WrongStore { stored_name: entry.name.clone(), name: name.clone() })
+        }
+        _ => Ok(()),
+    }
+}
 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {

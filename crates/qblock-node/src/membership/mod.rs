@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 pub use self::config::MembershipConfig;
 pub(crate) use self::identity::{
-    check_incarnation, check_witness, record_boot, request_incarnation,
+    check_incarnation, check_store_owner, check_witness, record_boot, request_incarnation,
 };
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;
