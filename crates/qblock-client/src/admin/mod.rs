@@ -171,9 +171,15 @@ impl Admin {
         Ok(self.cluster.state())
     }
 
-    async fn fetch_leader_state(&self) -> Result<(), AdminError> {
+    /// Merges the leader's state into the cached one, even if it has no cluster map.
+    pub async fn merge_leader_state(&self) -> Result<(), AdminError> {
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
         self.cluster.merge_signed_state(self.query_leader(&request).await?);
+        Ok(())
+    }
+
+    async fn fetch_leader_state(&self) -> Result<(), AdminError> {
+        self.merge_leader_state().await?;
         // Controllers that have lost their disks cannot be told from those of a new cluster.
         if self.cluster.state().group_count() == 0 {
             let reason = "the controllers have no cluster map; `qblock status` shows why".into();

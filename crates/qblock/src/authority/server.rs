@@ -77,10 +77,24 @@ impl Authority {
         })
     }
 
+    /// Returns whether the map still awaits its first nodes, which need certificates. Controllers
+    /// that have lost the map, and the revocations with it, also lack the nodes in `nodes.txt`.
+    fn is_cluster_new(&self) -> bool {
+        let state = self.admin.cluster().state();
+        let is_registered =
+            |address: &String| state.iter_nodes().any(|node| node.address == *address);
+        state.group_count() == 0
+            && self.provisioner.directory().read_node_addresses().iter().all(is_registered)
+    }
+
     /// Fails without a leader, because only the leader knows the latest revocations.
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
         let processes = self.admin.fetch_processes().await?;
-        let state = self.admin.fetch_state().await?;
+        self.admin.merge_leader_state().await?;
+        if !self.is_cluster_new() {
+            self.admin.fetch_state().await?;
+        }
+        let state = self.admin.cluster().state();
         for (role, name) in [(peer.role, peer.name.as_str()), (role, name)] {
             ensure!(
                 !state.revocations().contains(role, name),

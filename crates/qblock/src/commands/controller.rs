@@ -180,6 +180,10 @@ async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {
     let directory = options.open_directory()?;
     let cluster = directory.connect(None)?;
     let backup = Backup::fetch_latest(&cluster, directory.certificate().cluster_id).await?;
+    anyhow::ensure!(
+        backup.state.group_count() > 0,
+        "the controllers have no cluster map, so {path:?} was not written; `qblock status` shows why"
+    );
     write_output_file(path, &backup.to_bytes())?;
     options
         .output
