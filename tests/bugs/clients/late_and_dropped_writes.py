@@ -1,0 +1,101 @@
+#!/usr/bin/env python3
+"""A write delayed in a proxy (5), a late write of a dead gateway (6), and writes before NBD_CMD_DISC (25). Requires root and socat.
+
+5:  a write that waits in a paused TCP proxy overwrites a later acknowledged write.
+6:  a reader without controllers sees a dead gateway's write appear.
+25: writes before NBD_CMD_DISC are dropped if the client closes its socket.
+
+--control does not pause the proxy, lets the reader reach the controllers, and reads the replies.
+"""
+
+import signal
+import socket
+import struct
+import subprocess
+import time
+
+import nbd
+from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+
+PROXY_PORT = 24200
+WRITE_COUNT = 1500
+
+
+def connect_tcp(address, export):
+    host, port = address.rsplit(":", 1)
+    connection = socket.create_connection((host, int(port)))
+    connection.recv(18, socket.MSG_WAITALL)
+    connection.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(export)) + export.encode())
+    connection.recv(10, socket.MSG_WAITALL)
+    return connection
+
+
+def encode_request(command, offset=0, payload=b""):
+    return struct.pack(">IHHQQI", 0x25609513, 0, command, offset, offset, len(payload)) + payload
+
+
+def test_proxy(cluster):
+    proxy = subprocess.Popen(
+        ["socat", f"TCP-LISTEN:{PROXY_PORT},bind=127.0.0.1", f"TCP:{cluster.get_listen_address('gateway-0')}"],
+        stderr=subprocess.DEVNULL,
+    )
+    cluster.clients.append(proxy)
+    time.sleep(0.5)
+    connection = connect_tcp(f"127.0.0.1:{PROXY_PORT}", "proxy")
+    if not IS_CONTROL:
+        proxy.send_signal(signal.SIGSTOP)
+    connection.setblocking(False)
+    # The second write is incomplete, and keeps the FIN behind unsent data.
+    connection.send((encode_request(1, 0, b"\1" * 512) + encode_request(1, BLOCK_BYTES, b"\1" * (16 << 20)))[:-1])
+    connection.close()
+    time.sleep(0.5)
+    handle = cluster.open_export(0, "proxy")
+    handle.pwrite(b"\1" * 512, 0)
+    handle.pwrite(b"\2" * 512, 0)
+    proxy.send_signal(signal.SIGCONT)
+    time.sleep(1)
+    if handle.pread(1, 0) != b"\2":
+        return "5: the original overwrote a later acknowledged write"
+
+
+def test_disconnect(cluster):
+    connection = connect_tcp(cluster.get_listen_address("gateway-0"), "disconnect")
+    connection.sendall(
+        b"".join(encode_request(1, index * 512, b"\1" * 512) for index in range(WRITE_COUNT)) + encode_request(2)
+    )
+    while IS_CONTROL and connection.recv(65536):
+        pass
+    connection.close()
+    time.sleep(2)
+    applied_count = cluster.open_export(0, "disconnect").pread(WRITE_COUNT * 512, 0).count(1) // 512
+    if applied_count < WRITE_COUNT:
+        return f"25: {applied_count} of {WRITE_COUNT} writes were applied"
+
+
+def test_reader(cluster):
+    controller_names = [] if IS_CONTROL else [f"controller-{index}" for index in range(3)]
+    cluster.partition_gateway(1, [*controller_names, "node-0"])
+    reader, writer = cluster.open_export(1, "reader"), cluster.open_export(0, "reader")
+    # With credits, the last write sends its accepts without staging.
+    for _ in range(40):
+        writer.pwrite(b"\1" * BLOCK_BYTES, 0)
+    cluster.partition_gateway(0, ["node-1", "node-2"])
+    writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"\2" * BLOCK_BYTES)), 0)
+    writer.poll(300)
+    cluster.stop_gateway(0, signal.SIGKILL)
+    first_value = reader.pread(1, 0)
+    time.sleep(8)
+    if reader.pread(1, 0) != first_value:
+        return "6: the block changed after the dead gateway's write was read as absent"
+
+
+def test_known_bugs():
+    with LocalCluster() as cluster:
+        for name in ("proxy", "disconnect", "reader"):
+            cluster.run_qblock("volume", "create", name, "--size", "64M")
+        violations = list(filter(None, [test(cluster) for test in (test_proxy, test_disconnect, test_reader)]))
+        return bool(violations), "; ".join(violations) or "none of the three appeared"
+
+
+enter_network_namespace()
+run_test(test_known_bugs)

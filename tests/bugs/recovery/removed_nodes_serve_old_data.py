@@ -1,0 +1,55 @@
+#!/usr/bin/python3
+"""Two removed nodes start again with their disks, while the controllers and one current member are down.
+
+Their groups were rebuilt and written afterwards. A gateway that was stopped since before the removal then reads.
+Expected (docs/guarantees.md): the read returns the latest write, or fails. With --control, the current member stays up.
+"""
+
+from local_cluster import (
+    CONTROLLERS,
+    IS_CONTROL,
+    LocalCluster,
+    nbd,
+    print_progress,
+    read_generations,
+    run_scenario,
+    signal,
+    time,
+    write_generation,
+)
+
+REMOVED_NODES = ["node-0", "node-1"]
+
+
+def run_test():
+    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, "--gateways", 2) as cluster:
+        handle = cluster.open_volume("quickstart")
+        write_generation(handle, 1, 4)
+        time.sleep(2)
+        cluster.kill_processes("gateway-1", signal_number=signal.SIGTERM)
+        cluster.kill_processes(*REMOVED_NODES)
+        for name in REMOVED_NODES:
+            cluster.run_command("node", "remove", name, "--force")
+            cluster.run_command("cluster", "add-node")
+        time.sleep(2)
+        cluster.run_command("group", "rebuild", "--yes")
+        cluster.wait_until_healthy()
+        write_generation(handle, 2, 4)
+
+        cluster.kill_processes(*CONTROLLERS, *([] if IS_CONTROL else ["node-2"]))
+        for name in [*REMOVED_NODES, "gateway-1"]:
+            cluster.run_command("cluster", "start-process", name, check=False)
+        time.sleep(2)
+        print_progress("gateway-0 reads generations", set(read_generations(handle, 4)))
+        try:
+            generations = set(read_generations(cluster.open_volume("quickstart", 1), 4))
+        except nbd.Error:
+            return None
+        return (
+            f"gateway-1 reads generations={generations} after gateway-0 has read generation 2"
+            if generations != {2}
+            else None
+        )
+
+
+run_scenario(run_test)

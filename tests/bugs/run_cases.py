@@ -1,0 +1,77 @@
+#!/usr/bin/python3
+"""Runs the scripts in cases.toml, each in its own network, mount and PID namespace. Needs root.
+
+A script exits with 0 if the product is right, 1 if its bug shows and 2 if its setup fails.
+QBLOCK names the executable, and CLIENT_SHELL the example `client_shell`.
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+DIRECTORY = Path(__file__).resolve().parent
+# The shell stays as PID 1 and reaps the detached processes.
+ISOLATION_COMMAND = [
+    *("timeout", "--signal=KILL", "600", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
+    *("bash", "-c", 'ip link set lo up && "$@"; exit $?', "bash", sys.executable),
+]
+
+
+@dataclass
+class Case:
+    command: str
+    symptom: str | None = None
+    is_intermittent: bool = False
+
+
+def classify_result(case: Case, exit_code: int, verdict: str) -> str:
+    if exit_code == 0:
+        if case.symptom is None:
+            return "passed"
+        return "not shown" if case.is_intermittent else "FAILED"
+    if exit_code == 1 and case.symptom is not None and re.match(f"BUG: .*({case.symptom})", verdict):
+        return "expected failure"
+    return "FAILED"
+
+
+def run_case(case: Case) -> str:
+    path, *arguments = case.command.split()
+    with tempfile.TemporaryDirectory(prefix="qb") as directory:
+        result = subprocess.run(
+            [*ISOLATION_COMMAND, "-B", str(DIRECTORY / path), *arguments],
+            env={**os.environ, "TMPDIR": directory, "PYTHONPATH": str(DIRECTORY / "support")},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            check=False,
+        )
+    verdict = (result.stdout.strip() or result.stderr.strip() or "no output").splitlines()[-1]
+    outcome = classify_result(case, result.returncode, verdict)
+    print(f"{outcome}: {case.command}: exit_code={result.returncode} {verdict[:400]}\n", end="", flush=True)
+    return outcome
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default="", help="regular expression that selects commands")
+    parser.add_argument("--jobs", type=int, default=(len(os.sched_getaffinity(0)) + 3) // 2)
+    options = parser.parse_args()
+    tables = tomllib.loads((DIRECTORY / "cases.toml").read_text())
+    cases = [Case(command, **table) for command, table in tables.items() if re.search(options.pattern, command)]
+    if not cases:
+        parser.error(f"no command matches pattern={options.pattern!r}")
+    with ThreadPoolExecutor(options.jobs) as executor:
+        outcomes = list(executor.map(run_case, cases))
+    print(", ".join(f"{outcomes.count(outcome)} {outcome}" for outcome in sorted(set(outcomes))))
+    return int("FAILED" in outcomes)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
