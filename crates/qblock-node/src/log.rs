@@ -4,19 +4,15 @@
 //! journal. Every store mutation follows [`DurableLog::wait_for_space`], which logs the queue
 //! first, so no crash keeps a mutation without the state that permitted it.
 
-use std::cell::OnceCell;
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::session::Witness;
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use tokio::time::sleep;
 
-use crate::identity::Identity;
 use crate::journal::Journal;
-use crate::membership::WitnessFile;
 use crate::ticket_lock::TicketLock;
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -29,32 +25,11 @@ pub(crate) struct DurableLog {
     journal: Rc<Journal>,
     /// Held by the first of the client requests that wait for log space.
     queue: TicketLock,
-    witness_output: OnceCell<(WitnessFile, Rc<Identity>)>,
 }
 
 impl DurableLog {
     pub fn new(store: Store, cluster: Rc<Cluster>, journal: Rc<Journal>) -> Self {
-        Self {
-            store,
-            cluster,
-            journal,
-            queue: TicketLock::default(),
-            witness_output: OnceCell::new(),
-        }
-    }
-
-    /// Makes each later wait for durability record the position in `file` before it returns.
-    pub fn set_witness_file(&self, file: WitnessFile, identity: Rc<Identity>) {
-        self.witness_output.get_or_init(|| (file, identity));
-    }
-
-    /// A retired node has no member until its retirement is durable, so the evidence outlasts that.
-    fn record_position(&self) {
-        if let Some((file, identity)) = self.witness_output.get()
-            && let Some(member) = identity.get_member()
-        {
-            file.write_witness(Witness { member, position: identity.get_position() });
-        }
+        Self { store, cluster, journal, queue: TicketLock::default() }
     }
 
     /// Logs the queued journal changes, then waits like `Store::wait_for_log_space`.
@@ -89,7 +64,6 @@ impl DurableLog {
     /// Waits until a result of [`Self::include_metadata`] is durable.
     pub async fn wait_for_sequence(&self, sequence: LogSequence) {
         suspend_on_error(self.store.wait_until_durable(sequence).await).await;
-        self.record_position();
     }
 
     /// Waits until the present cluster state and metadata are durable.
