@@ -38,10 +38,4 @@ pub enum NodeError {
          {name:?}; use this node's own files or an empty data directory"
     )]
     WrongStore { stored_name: String, name: String },
-    #[error(
-        "cluster.toml has group_count={configured_count}, but the cluster has \
-         group_count={cluster_count}, which cannot change; correct the file, and start this node \
-         with an empty data directory"
-    )]
-    WrongGroupCount { configured_count: u32, cluster_count: u32 },
 }

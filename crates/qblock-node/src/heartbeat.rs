@@ -64,10 +64,9 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
         unreachable!("the node has no member, but registration={registration:?}");
     };
     replica.log.wait_until_metadata_durable().await;
-    // Without the controllers the registration fails too.
-    replica.cluster.refresh_state().await.ok();
-    check_group_count(replica)?;
     if let Some(replaced) = replaces {
+        // Without the controllers the registration fails too.
+        replica.cluster.refresh_state().await.ok();
         check_for_duplicate(replica, replaced.node_id).await?;
     }
     let request =
@@ -96,15 +95,6 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Fails if the store assigns blocks to other groups than the cluster map does.
-fn check_group_count(replica: &Replica) -> Result<(), NodeError> {
-    let configured_count = replica.config.store.group_count;
-    match replica.cluster.state().group_count() {
-        count if count == 0 || count == configured_count => Ok(()),
-        cluster_count => Err(NodeError::WrongGroupCount { configured_count, cluster_count }),
-    }
-}
-
 /// Fails if repeating the request cannot succeed.
 fn check_refusal(error: ControlError) -> Result<ControlError, NodeError> {
     match error {
@@ -131,7 +121,6 @@ async fn send_heartbeats(
     member: Member,
 ) -> Result<Infallible, NodeError> {
     let replica = &*sender.replica;
-    let had_map = replica.cluster.state().group_count() > 0;
     let mut is_first_reply = true;
     let mut last_failure = None;
     loop {
@@ -152,10 +141,6 @@ async fn send_heartbeats(
             Ok(Ok(_)) if request.report.disk_stall_seconds.is_some() => None,
             Ok(Ok(reply)) => {
                 apply_reply(sender, reply);
-                // A store that started with a map can hold required copies, so it keeps running.
-                if !had_map {
-                    check_group_count(replica)?;
-                }
                 if std::mem::take(&mut is_first_reply) {
                     schedule_release(replica, replica.store.list_group_ids());
                 }
