@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::demand::Demand;
 
 /// Version of the frame layout and of all messages. Peers with different versions refuse each other.
-pub const WIRE_FORMAT_VERSION: u32 = 3;
+pub const WIRE_FORMAT_VERSION: u32 = 4;
 
 /// Role named in a process's certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -232,13 +232,13 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn sends_version_3_preamble() {
-        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x03\0\0\0");
+    fn sends_version_4_preamble() {
+        assert_eq!(PREAMBLE.as_flattened(), b"QBLK\x04\0\0\0");
     }
 
     #[test]
     fn names_both_versions_when_they_differ() {
         let message = check_preamble(b"QBLK\x07\0\0\0").unwrap_err();
-        assert!(message.contains("version 7") && message.contains("version 3"), "{message}");
+        assert!(message.contains("version 7") && message.contains("version 4"), "{message}");
     }
 }
