@@ -8,7 +8,7 @@ Found by an independent model-run test of 965defd.
 
 ## State
 
-Open. `experiments/queued-write-stamps.patch` reads `refused_epoch` at submission. It passes both scripts 3 of 3, and awaits the full test suite.
+Fixed. A request reads `refused_epoch` at its submission, so an unlock applies only to later requests.
 
 ## Test
 

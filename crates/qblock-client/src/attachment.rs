@@ -123,7 +123,22 @@ impl VolumeState {
     /// detach of this client. This covers what a lock cannot: a handle of which the controllers did
     /// not know, and the queued writes of a client that was paused until after the unlock.
     pub fn is_handle_stale(&self, open_epoch: AttachEpoch) -> bool {
-        let open_epoch = open_epoch.max(self.attachment.refused_epoch.get());
+        self.is_epoch_stale(self.compute_request_epoch(open_epoch))
+    }
+
+    /// Returns the `open_epoch` of a request that the handle submits now. The request keeps it, so
+    /// that an unlock applies only to later requests.
+    pub fn compute_request_epoch(&self, open_epoch: AttachEpoch) -> AttachEpoch {
+        open_epoch.max(self.attachment.refused_epoch.get())
+    }
+
+    /// Checks a request before it waits in a queue, where it could outlast the current lock.
+    pub async fn check_request_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        self.refresh_lock().await;
+        self.check_open_epoch(open_epoch)
+    }
+
+    fn is_epoch_stale(&self, open_epoch: AttachEpoch) -> bool {
         self.context.cluster.state().get_volume(self.volume_id).is_some_and(|entry| {
             open_epoch < entry.revert_epoch
                 || Some(open_epoch) <= self.attachment.find_revoked_epoch(entry)
@@ -141,7 +156,7 @@ impl VolumeState {
             let (name, gateway_name) = (entry.name.clone(), gateway_name.clone());
             return Err(ControlError::VolumeLocked { name, gateway_name }.into());
         }
-        if self.is_handle_stale(open_epoch) { Err(VolumeError::StaleHandle) } else { Ok(()) }
+        if self.is_epoch_stale(open_epoch) { Err(VolumeError::StaleHandle) } else { Ok(()) }
     }
 
     /// Fetches the latest entry if the cached one locks this client, so that an unlock applies to the

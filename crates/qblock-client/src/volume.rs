@@ -118,7 +118,7 @@ impl Volume {
             check_length(length)?;
             let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
             let cost = RequestCost::from_transfer(true, length);
-            self.state.submit_request(cost, self.open_epoch, range, Some(data)).await
+            self.state.submit_request(cost, self.compute_request_epoch(), range, Some(data)).await
         }
         .await;
         self.record_request(RequestKind::Write, length as u64, start_time, result)
@@ -131,11 +131,13 @@ impl Volume {
         let result = async {
             self.check_writable()?;
             let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
+            let open_epoch = self.compute_request_epoch();
             if length <= MAX_REQUEST_BYTES as u64 {
                 let cost = RequestCost::from_discard(1, length);
-                self.state.submit_request(cost, self.open_epoch, range, None).await
+                self.state.submit_request(cost, open_epoch, range, None).await
             } else {
-                Box::pin(self.state.discard_stored_blocks(self.open_epoch, range)).await
+                self.state.check_request_epoch(open_epoch).await?;
+                Box::pin(self.state.discard_stored_blocks(open_epoch, range)).await
             }
         }
         .await;
@@ -181,7 +183,7 @@ impl Volume {
     pub async fn attach(&self) -> Result<(), VolumeError> {
         self.check_writable()?;
         let deadline = self.state.context.compute_deadline();
-        self.state.acquire_attachment(self.open_epoch, deadline).await.map(drop)
+        self.state.acquire_attachment(self.compute_request_epoch(), deadline).await.map(drop)
     }
 
     /// Waits for the writes and discards that any handle of this client has started on the volume.
@@ -211,6 +213,10 @@ impl Volume {
             is_parent_expected: Some(&self.is_parent_expected),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
         })
+    }
+
+    fn compute_request_epoch(&self) -> AttachEpoch {
+        self.state.compute_request_epoch(self.open_epoch)
     }
 
     fn get_current_size(&self) -> Option<u64> {

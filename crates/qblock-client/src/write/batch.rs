@@ -7,6 +7,7 @@ use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -68,7 +69,10 @@ impl VolumeState {
         // All later requests wait for this one, so it must not depend on its caller's polls.
         let volume = Rc::clone(&self);
         let task = spawn_local(async move {
-            let _permit = volume.wait_for_admission(position).await;
+            // Concurrent, because the order of admission is that of the first polls.
+            let check = volume.check_request_epoch(request.open_epoch);
+            let (_permit, check_result) = join(volume.wait_for_admission(position), check).await;
+            check_result.inspect_err(|_| volume.pending_requests.end_operation(pending_id))?;
             volume.run_admitted_request(request, pending_id).await
         });
         task.await.expect("a write is never aborted")

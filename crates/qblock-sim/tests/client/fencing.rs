@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
@@ -207,4 +208,32 @@ fn seals_cleanly_after_replies_of_previous_leader_are_lost() {
 
         volume.write(0, generate_data(2, BLOCK)).await.unwrap();
     });
+}
+
+#[test]
+fn refuses_writes_that_were_queued_before_unlock() {
+    for command in [create_revert(true), VolumeCommand::ForceDetach] {
+        run_on_three_nodes(async |cluster, _, volume| {
+            create_snapshot(cluster, "disk", "base").await;
+            let limit = VolumeCommand::Set { max_iops: Some(1), max_bandwidth: None, pool: None };
+            cluster.administer_volume("disk", limit).await.unwrap();
+            write_data(&volume, 0, BLOCK, 1).await;
+            let write_block = |index| volume.write(index * BLOCK, generate_data(index, BLOCK));
+            let unlock_volume = async {
+                sleep(Duration::from_secs(3)).await;
+                cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+            };
+            let write_during_lock = async {
+                cluster.administer_volume("disk", command).await.unwrap();
+                sleep(Duration::from_secs(2)).await;
+                join(write_block(16), unlock_volume).await.0
+            };
+
+            let (_, result) = join(join_all((0..16).map(write_block)), write_during_lock).await;
+
+            assert_content(&volume, 4 * BLOCK, &vec![0; 13 * BLOCK as usize]).await;
+            result.unwrap_err();
+            write_data(&volume, 0, BLOCK, 2).await;
+        });
+    }
 }
