@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Must change with the encoding of any stored type, and with the effect of any command.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -44,23 +44,29 @@ pub(crate) fn parse_hex(line: &str) -> Vec<u8> {
     (0..line.len()).step_by(2).map(parse_byte).collect()
 }
 
-/// Decodes a type whose encoding in version 1 is valid in the current version.
+/// Decodes a type whose encodings in versions 1 and 2 are valid in the current version.
 #[cfg(any(test, feature = "raft"))]
 pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    decode_and_migrate(bytes, |value: T| value)
+    decode_and_migrate(bytes, |value: T| value, |value: T| value)
 }
 
-/// Decodes a type that version 1 stored as `V1`.
-pub(crate) fn decode_and_migrate<V1: DeserializeOwned, T: DeserializeOwned>(
+/// Decodes a type that version 1 stored as `V1`, and version 2 as `V2`.
+pub(crate) fn decode_and_migrate<
+    V1: DeserializeOwned,
+    V2: DeserializeOwned,
+    T: DeserializeOwned,
+>(
     bytes: &[u8],
-    migrate: impl FnOnce(V1) -> T,
+    migrate_v1: impl FnOnce(V1) -> T,
+    migrate_v2: impl FnOnce(V2) -> T,
 ) -> Result<T, DecodeError> {
     let (version, body) = (bytes.split_first_chunk())
         .filter(|(checksum, rest)| u32::from_le_bytes(**checksum) == crc32_iscsi(rest))
         .and_then(|(_, rest)| rest.split_first_chunk())
         .ok_or(DecodeError::Damaged)?;
     match u32::from_le_bytes(*version) {
-        1 => Ok(migrate(postcard::from_bytes(body)?)),
+        1 => Ok(migrate_v1(postcard::from_bytes(body)?)),
+        2 => Ok(migrate_v2(postcard::from_bytes(body)?)),
         FORMAT_VERSION => Ok(postcard::from_bytes(body)?),
         version => Err(DecodeError::UnsupportedVersion(version)),
     }

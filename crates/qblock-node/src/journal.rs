@@ -2,7 +2,7 @@
 //!
 //! A snapshot and a record have one layout: the format version, then a sequence of `Item`s, all
 //! encoded with postcard. A snapshot holds the whole state and contents; a record holds changes.
-//! Each has its own version, so records of version 1 stay until a snapshot replaces them.
+//! Each has its own version, so records of earlier versions stay until a snapshot replaces them.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use std::{iter, mem};
 use bytes::Bytes;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupId, Member, NodeId, Revision, StateUpdate, StateUpdateV1,
-    VolumeId,
+    StateUpdateV2, VolumeId,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use roaring::RoaringBitmap;
@@ -25,7 +25,7 @@ use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::{LimitChange, LimitLedger};
 use crate::rows::{LedgerChange, RowLedger};
 
-const JOURNAL_FORMAT_VERSION: u32 = 2;
+const JOURNAL_FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 enum Item<S, C, D> {
@@ -37,6 +37,8 @@ enum Item<S, C, D> {
 type OwnedItem = Item<StateUpdate, Contents, Change>;
 /// An item of format version 1. Its `Change` is valid in the current version.
 type ItemV1 = Item<StateUpdateV1, ContentsV1, Change>;
+/// An item of format version 2. Its `Contents` and `Change` are valid in the current version.
+type ItemV2 = Item<StateUpdateV2, Contents, Change>;
 type BorrowedItem<'a> = Item<&'a StateUpdate, &'a Contents, &'a Change>;
 
 #[derive(Serialize, Deserialize)]
@@ -289,16 +291,22 @@ impl Journal {
 
 /// Returns the first item of `bytes` in its current form, and the remaining bytes.
 fn decode_item(stored_version: u32, bytes: &[u8]) -> postcard::Result<(OwnedItem, &[u8])> {
-    if stored_version == JOURNAL_FORMAT_VERSION {
-        return postcard::take_from_bytes(bytes);
+    match stored_version {
+        1 => postcard::take_from_bytes::<ItemV1>(bytes).map(migrate_item),
+        2 => postcard::take_from_bytes::<ItemV2>(bytes).map(migrate_item),
+        _ => postcard::take_from_bytes(bytes),
     }
-    let (item, remainder) = postcard::take_from_bytes::<ItemV1>(bytes)?;
+}
+
+fn migrate_item<S: Into<StateUpdate>, C: Into<Contents>>(
+    (item, remainder): (Item<S, C, Change>, &[u8]),
+) -> (OwnedItem, &[u8]) {
     let item = match item {
         Item::State(update) => Item::State(update.into()),
         Item::Contents(contents) => Item::Contents(contents.into()),
         Item::Change(change) => Item::Change(change),
     };
-    Ok((item, remainder))
+    (item, remainder)
 }
 
 fn encode_item(record: &mut Vec<u8>, item: &BorrowedItem) {
@@ -335,7 +343,7 @@ mod tests {
     const FLOOR: AttachEpoch = AttachEpoch::new(9);
     #[rustfmt::skip]
     const GOLDEN_RECORD: &[u8] = &[
-        2,                         // format version
+        3,                         // format version
         0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
         2, 1, 7, 8, 9,             // floor
         2, 2, 7, 3,                // swept layers
@@ -353,7 +361,7 @@ mod tests {
     ];
     #[rustfmt::skip]
     const GOLDEN_SNAPSHOT: &[u8] = &[
-        2,                         // format version
+        3,                         // format version
         0, 0, 0, 1, 0,             // whole state, with settings at revision 0
     ];
     #[rustfmt::skip]
@@ -487,11 +495,11 @@ mod tests {
 
     #[test]
     fn refuses_journal_of_another_format_version() {
-        let result = recover_journal(&[3]);
+        let result = recover_journal(&[4]);
 
         assert!(matches!(
             result,
-            Err(NodeError::UnsupportedJournalVersion { stored_version: 3, .. })
+            Err(NodeError::UnsupportedJournalVersion { stored_version: 4, .. })
         ));
     }
 }

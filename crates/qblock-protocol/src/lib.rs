@@ -34,5 +34,5 @@ pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains, GroupEntry,
     Holder, Liveness, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
     ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
-    StateUpdateV1, VolumeEntry, VolumeLimits, compute_device_bytes,
+    StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeLimits, compute_device_bytes,
 };

@@ -34,7 +34,7 @@ impl StateMachine {
                 self.transfers.remove(&volume.volume_id);
             }
             self.raise_attach_epoch(&mut volume);
-            volume.holder = Some(request.holder);
+            (volume.holder, volume.ended_attachment) = (Some(request.holder), None);
             self.state.publish_volumes([volume]);
         }
         Ok(())
@@ -43,7 +43,7 @@ impl StateMachine {
     pub(super) fn detach_volume(&mut self, request: &Detach) {
         let Some(mut volume) = self.get_attached_volume(request).cloned() else { return };
         if request.is_clean {
-            volume.holder = None;
+            self.remove_holder(&mut volume);
         } else {
             self.raise_attach_epoch(&mut volume);
         }
@@ -113,7 +113,8 @@ impl StateMachine {
     /// This is the only function that raises the epoch. A holder that is still attached has not
     /// drained its writes, so its epoch ends uncleanly.
     pub(super) fn raise_attach_epoch(&mut self, volume: &mut VolumeEntry) {
-        if volume.holder.take().is_some() {
+        if volume.holder.is_some() {
+            self.remove_holder(volume);
             // A seal or revert has already replaced the holder's layer in `volume`.
             if volume.unclean_epoch.is_none()
                 && let Some(published) = self.state.cluster().get_volume(volume.volume_id)
@@ -124,6 +125,10 @@ impl StateMachine {
             self.unclean_revisions.insert(volume.volume_id, self.state.get_next_revision());
         }
         volume.attach_epoch = volume.attach_epoch.next();
+    }
+
+    fn remove_holder(&self, volume: &mut VolumeEntry) {
+        if self.is_version_3 { volume.remove_holder() } else { volume.holder = None }
     }
 
     pub(super) fn clear_unclean_marks(&mut self, resolved_revision: Revision) {

@@ -9,7 +9,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupEpoch, GroupId, Holder, Liveness, Member, NodeId,
-    REPLICA_COUNT, Revision, StateUpdateV1, VolumeId,
+    REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use super::version_1::AdminRequestV1;
 /// `sender` is the node that sent a request, or `None` for an administrator.
 ///
 /// A controller replays its log at each start, so every variant keeps its position, encoding and
-/// effect. Only logs of format version 1 contain those that end in `V1`.
+/// effect. Only logs of format version 1 contain those that end in `V1`, and likewise for `V2`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     RegisterNode {
@@ -65,8 +65,7 @@ pub(crate) enum Command {
         revision: Revision,
     },
     RestoreV1(Box<StateUpdateV1>),
-    /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
-    Restore(Box<ClusterState>),
+    RestoreV2(Box<StateUpdateV2>),
     RenewAttachment {
         detach: Detach,
         snapshots: Vec<AdminRequest>,
@@ -87,6 +86,11 @@ pub(crate) enum Command {
     CloseVolume(VolumeId, Vec<Holder>),
     /// Deletes the temporary snapshots of these sessions, which have ended.
     DeleteTemporarySnapshots(BTreeSet<Holder>),
+    /// Wraps every command that format version 3 logs. An unwrapped command has the effect that it
+    /// had in version 2.
+    Version3(Box<Command>),
+    /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
+    Restore(Box<ClusterState>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

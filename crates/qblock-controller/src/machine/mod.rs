@@ -17,6 +17,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod version_1;
+mod version_2;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -34,6 +35,8 @@ use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
+#[cfg(any(test, feature = "raft"))]
+pub(crate) use self::version_2::StateMachineV2;
 use crate::witness::WitnessTable;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,11 +65,26 @@ pub(crate) struct StateMachine {
     open_volumes: OpenVolumeTable,
     /// The session that owns each temporary snapshot.
     temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
+    /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
+    /// did not have must depend on it, or replaying an old log would change the state.
+    #[serde(skip)]
+    is_version_3: bool,
 }
 
 impl StateMachine {
     pub fn apply_command(&mut self, command: Command) -> CommandResult {
-        if !matches!(command, Command::Restore(_) | Command::RestoreV1(_)) {
+        self.is_version_3 = matches!(command, Command::Version3(_));
+        self.dispatch_command(command)
+    }
+
+    fn dispatch_command(&mut self, command: Command) -> CommandResult {
+        if !matches!(
+            command,
+            Command::Version3(_)
+                | Command::Restore(_)
+                | Command::RestoreV1(_)
+                | Command::RestoreV2(_)
+        ) {
             self.check_not_lost()?;
         }
         match command {
@@ -119,6 +137,8 @@ impl StateMachine {
             }
             Command::AdministerV1(request) => return self.apply_admin_request_v1(request),
             Command::RestoreV1(state) => self.restore_state(StateUpdate::from(*state).into())?,
+            Command::RestoreV2(state) => self.restore_state(StateUpdate::from(*state).into())?,
+            Command::Version3(command) => return self.dispatch_command(*command),
         }
         Ok(Output::Done)
     }

@@ -2,8 +2,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, Attach, HoldScope, NodeDescription, PoolCommand, RegisterNode,
-    ReportOpenVolumes, Setting, VolumeCommand,
+    AdminCommand, Administer, Attach, Detach, HoldScope, NodeDescription, PoolCommand,
+    RegisterNode, ReportOpenVolumes, Setting, VolumeCommand,
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{
@@ -11,7 +11,7 @@ use qblock_protocol::{
 };
 
 use super::version_1::AdminRequestV1;
-use super::{AdminRequest, Command, StateMachine, StateMachineV1};
+use super::{AdminRequest, Command, StateMachine, StateMachineV1, StateMachineV2};
 use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value, parse_hex};
 
 /// Returns commands that together fill every collection of the state.
@@ -96,7 +96,7 @@ fn create_commands() -> Vec<Command> {
     let member = Member { node_id: NodeId::new(1), incarnation: Incarnation::new(1) };
     commands
         .push(Command::RecordWitnesses(vec![Witness { member, position: LogPosition::default() }]));
-    commands
+    commands.into_iter().map(|command| Command::Version3(Box::new(command))).collect()
 }
 
 fn apply_commands(commands: Vec<Command>) -> StateMachine {
@@ -109,29 +109,58 @@ fn apply_commands(commands: Vec<Command>) -> StateMachine {
 
 /// The file has one line for each command, and a last line for the resulting state.
 #[test]
-fn encodes_commands_and_their_result_as_in_format_version_2() {
+fn encodes_commands_and_their_result_as_in_format_version_3() {
     let mut lines: Vec<_> = create_commands().iter().map(encode_as_hex).collect();
     lines.push(encode_as_hex(&apply_commands(create_commands())));
 
     let actual = lines.join("\n") + "\n";
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/machine-v2.hex");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/machine-v3.hex");
     if std::env::var_os("QBLOCK_UPDATE_GOLDEN").is_some() {
         std::fs::write(path, &actual).unwrap();
     }
     assert!(actual == std::fs::read_to_string(path).unwrap(), "actual:\n{actual}");
 }
 
-#[test]
-fn reaches_migrated_snapshot_by_replaying_log_of_format_version_1() {
-    let mut lines: Vec<_> =
-        include_str!("../../tests/golden/machine-v1.hex").lines().map(parse_hex).collect();
-    let migrate = |machine: StateMachineV1| StateMachine::from(machine);
-    let migrated = decode_and_migrate(&lines.pop().unwrap(), migrate).unwrap();
+/// `text` has one line for each command, and a last line for the resulting state.
+fn assert_replay_reaches_migrated_snapshot(text: &str) {
+    let mut lines: Vec<_> = text.lines().map(parse_hex).collect();
+    let migrated: StateMachine =
+        decode_and_migrate(&lines.pop().unwrap(), StateMachineV1::into, StateMachineV2::into)
+            .unwrap();
 
     let replayed = apply_commands(lines.iter().map(|line| decode_value(line).unwrap()).collect());
 
     assert_eq!(encode_as_hex(&replayed), encode_as_hex(&migrated));
     assert_eq!(migrated.state().find_volume("v").unwrap().snapshots[0].name, "s");
+}
+
+#[test]
+fn reaches_migrated_snapshot_by_replaying_log_of_format_version_1() {
+    assert_replay_reaches_migrated_snapshot(include_str!("../../tests/golden/machine-v1.hex"));
+}
+
+#[test]
+fn reaches_migrated_snapshot_by_replaying_log_of_format_version_2() {
+    assert_replay_reaches_migrated_snapshot(include_str!("../../tests/golden/machine-v2.hex"));
+}
+
+#[test]
+fn keeps_last_attachment_after_detach_unless_command_has_format_version_2() {
+    for (is_clean, is_version_3) in [(true, true), (false, true), (true, false), (false, false)] {
+        let mut machine = apply_commands(create_commands());
+        let volume_id = VolumeId::new(1);
+        let (holder, attach_epoch) =
+            (Holder { name: "g".into(), session_id: 3 }, AttachEpoch::new(4));
+        let command =
+            Command::Detach(Detach { volume_id, holder: holder.clone(), attach_epoch, is_clean });
+        let command = if is_version_3 { Command::Version3(Box::new(command)) } else { command };
+
+        machine.apply_command(command).unwrap();
+
+        let volume = machine.get_volume(volume_id).unwrap();
+        assert_eq!(volume.holder, None);
+        assert_eq!(volume.get_last_attachment(), is_version_3.then_some((&holder, attach_epoch)));
+    }
 }
 
 #[test]

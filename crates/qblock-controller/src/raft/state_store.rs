@@ -15,7 +15,7 @@ use super::TypeConfig;
 use super::database::{DatabaseError, Mutation};
 use super::storage::Storage;
 use crate::encoding::{DecodeError, decode_and_migrate, decode_value, encode_value};
-use crate::machine::{Output, StateMachine, StateMachineV1};
+use crate::machine::{Output, StateMachine, StateMachineV1, StateMachineV2};
 
 /// Its data is an encoded [`AppliedState`].
 pub(super) type Snapshot = SnapshotOf<TypeConfig, Bytes>;
@@ -30,9 +30,13 @@ struct AppliedState {
 }
 
 fn decode_state(bytes: &[u8]) -> Result<AppliedState, DecodeError> {
-    decode_and_migrate(bytes, |(last_log_id, last_membership, machine): (_, _, StateMachineV1)| {
-        AppliedState { last_log_id, last_membership, machine: machine.into() }
-    })
+    decode_and_migrate(bytes, migrate_state::<StateMachineV1>, migrate_state::<StateMachineV2>)
+}
+
+fn migrate_state<M: Into<StateMachine>>(
+    ((last_log_id, last_membership), machine): (AppliedPosition, M),
+) -> AppliedState {
+    AppliedState { last_log_id, last_membership, machine: machine.into() }
 }
 
 /// Verifies `bytes`, and reads the snapshot's metadata from the first two fields.

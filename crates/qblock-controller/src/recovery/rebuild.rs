@@ -166,7 +166,7 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 fn fence_volume(volume: &mut VolumeEntry) {
     let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
-    volume.holder = None;
+    volume.remove_holder();
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();
     volume.head_layer_id =

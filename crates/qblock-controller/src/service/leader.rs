@@ -112,6 +112,7 @@ impl Leader {
         if !matches!(command, Command::CheckRevision { .. } | Command::Restore(_)) {
             self.wait_for_revision_check().await?;
         }
+        let command = Command::Version3(Box::new(command));
         let result = wait_for_majority(self.replica.log.commit(command)).await;
         self.changed.notify_waiters();
         Ok(result??)

@@ -15,6 +15,7 @@ mod settings;
 mod signed;
 mod update;
 mod version_1;
+mod version_2;
 mod volume;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ pub use self::settings::Settings;
 pub use self::signed::SignedUpdate;
 pub use self::update::{Revised, StateUpdate};
 pub use self::version_1::StateUpdateV1;
+pub use self::version_2::StateUpdateV2;
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
 use crate::{GroupId, NodeId, Revision, VolumeId};
 

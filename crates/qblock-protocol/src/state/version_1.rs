@@ -3,14 +3,14 @@
 //! A type that is imported here has the same encoding in both versions. Copy it into this module
 //! before changing it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
     DeletedVolumes, GroupEntry, Holder, NodeEntry, Parent, Revised, Revocations, Settings,
-    Snapshot, StateUpdate, VolumeEntry, VolumeLimits,
+    Snapshot, StateUpdate, VolumeEntry,
 };
 use crate::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 
@@ -84,10 +84,7 @@ impl From<VolumeEntryV1> for VolumeEntry {
             branches: volume.branches,
             snapshots: volume.snapshots,
             parent: volume.parent,
-            is_flattened: false,
-            locked_gateways: BTreeSet::new(),
-            pool: None,
-            limits: VolumeLimits::default(),
+            ..Self::default()
         }
     }
 }

@@ -77,6 +77,11 @@ pub struct VolumeEntry {
     /// Name of the pool whose quota the volume's blocks count against.
     pub pool: Option<String>,
     pub limits: VolumeLimits,
+    /// The session and epoch of the latest attachment, while `holder` is `None`.
+    pub ended_attachment: Option<(Holder, AttachEpoch)>,
+    /// The sessions that had the volume open and were silent when another gateway attached it, each
+    /// with the epoch of that attachment.
+    pub displaced_sessions: BTreeMap<Holder, AttachEpoch>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
@@ -87,6 +92,19 @@ pub fn compute_device_bytes(size_bytes: u64) -> u64 {
 }
 
 impl VolumeEntry {
+    /// Returns the session that attached last and the epoch of that attachment, also after its end.
+    pub fn get_last_attachment(&self) -> Option<(&Holder, AttachEpoch)> {
+        let ended = self.ended_attachment.as_ref().map(|(holder, epoch)| (holder, *epoch));
+        self.holder.as_ref().map(|holder| (holder, self.attach_epoch)).or(ended)
+    }
+
+    /// Moves `holder` to `ended_attachment`. Must precede the increment of `attach_epoch`.
+    pub fn remove_holder(&mut self) {
+        if let Some(holder) = self.holder.take() {
+            self.ended_attachment = Some((holder, self.attach_epoch));
+        }
+    }
+
     pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.name == name)
     }

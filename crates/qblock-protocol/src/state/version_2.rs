@@ -1,0 +1,98 @@
+//! The cluster state as format version 2 of the catalog and of the node journal stored it.
+//!
+//! A type that is imported here has the same encoding in both versions. Copy it into this module
+//! before changing it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{
+    DeletedVolumes, GroupEntry, Holder, NodeEntry, Parent, Pools, Revised, Revocations, Settings,
+    Snapshot, StateUpdate, VolumeEntry, VolumeLimits,
+};
+use crate::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateUpdateV2 {
+    base_revision: Revision,
+    revision: Revision,
+    settings: Option<Revised<Settings>>,
+    nodes: Vec<NodeEntry>,
+    group_count: u32,
+    groups: Vec<(GroupId, GroupEntry)>,
+    volumes: Vec<VolumeEntryV2>,
+    deleted_volumes: Option<Revised<DeletedVolumes>>,
+    revocations: Option<Revised<Revocations>>,
+    pools: Option<Revised<Pools>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct VolumeEntryV2 {
+    revision: Revision,
+    volume_id: VolumeId,
+    name: String,
+    size_bytes: u64,
+    is_multi_attach: bool,
+    is_incomplete: bool,
+    attach_epoch: AttachEpoch,
+    unclean_epoch: Option<AttachEpoch>,
+    first_unclean_layer_id: LayerId,
+    revert_epoch: AttachEpoch,
+    forced_detach_epoch: AttachEpoch,
+    holder: Option<Holder>,
+    head_layer_id: LayerId,
+    branches: BTreeMap<LayerId, LayerId>,
+    snapshots: Vec<Snapshot>,
+    parent: Option<Parent>,
+    is_flattened: bool,
+    locked_gateways: BTreeSet<String>,
+    pool: Option<String>,
+    limits: VolumeLimits,
+}
+
+impl From<StateUpdateV2> for StateUpdate {
+    fn from(update: StateUpdateV2) -> Self {
+        Self {
+            base_revision: update.base_revision,
+            revision: update.revision,
+            settings: update.settings,
+            nodes: update.nodes,
+            group_count: update.group_count,
+            groups: update.groups,
+            volumes: update.volumes.into_iter().map(|volume| Arc::new(volume.into())).collect(),
+            deleted_volumes: update.deleted_volumes,
+            revocations: update.revocations,
+            pools: update.pools,
+        }
+    }
+}
+
+impl From<VolumeEntryV2> for VolumeEntry {
+    fn from(volume: VolumeEntryV2) -> Self {
+        Self {
+            revision: volume.revision,
+            volume_id: volume.volume_id,
+            name: volume.name,
+            size_bytes: volume.size_bytes,
+            is_multi_attach: volume.is_multi_attach,
+            is_incomplete: volume.is_incomplete,
+            attach_epoch: volume.attach_epoch,
+            unclean_epoch: volume.unclean_epoch,
+            first_unclean_layer_id: volume.first_unclean_layer_id,
+            revert_epoch: volume.revert_epoch,
+            forced_detach_epoch: volume.forced_detach_epoch,
+            holder: volume.holder,
+            head_layer_id: volume.head_layer_id,
+            branches: volume.branches,
+            snapshots: volume.snapshots,
+            parent: volume.parent,
+            is_flattened: volume.is_flattened,
+            locked_gateways: volume.locked_gateways,
+            pool: volume.pool,
+            limits: volume.limits,
+            ..Self::default()
+        }
+    }
+}
