@@ -91,8 +91,6 @@ pub(crate) struct VolumeAdmission {
     limiter: RefCell<RateLimiter>,
     /// Makes the first read and the first write take turns at the limiter.
     limiter_lock: Mutex<()>,
-    /// Held by the one discard that lists stored blocks. Its parts are admitted as writes.
-    pub listing_lock: Mutex<()>,
 }
 
 #[derive(Default)]

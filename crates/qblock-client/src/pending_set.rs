@@ -40,13 +40,13 @@ impl PendingSet {
     }
 
     /// Waits for the operations that began before this call, and for no later one.
-    pub async fn wait_for_earlier_operations(&self) {
+    pub fn wait_for_earlier_operations(&self) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
         if !self.is_empty() {
-            let (sender, receiver) = oneshot::channel();
             let (end_id, pending_count) = (self.next_id.get(), self.pending_count.get());
             self.barriers.borrow_mut().push(Barrier { end_id, pending_count, sender });
-            receiver.await.ok();
         }
+        async { _ = receiver.await }
     }
 }
 

@@ -136,7 +136,6 @@ impl Volume {
                 let cost = RequestCost::from_discard(1, length);
                 self.state.submit_request(cost, open_epoch, range, None).await
             } else {
-                self.state.check_request_epoch(open_epoch).await?;
                 Box::pin(self.state.discard_stored_blocks(open_epoch, range)).await
             }
         }

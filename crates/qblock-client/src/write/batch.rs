@@ -98,6 +98,26 @@ impl VolumeState {
         result
     }
 
+    /// Zeroes `ranges`, each of which lies in a block of its own, as one write. Returns whether any
+    /// block has changed. This future must not be dropped.
+    pub(super) async fn discard_block_set(
+        self: &Rc<Self>,
+        open_epoch: AttachEpoch,
+        ranges: Vec<Range<u64>>,
+    ) -> Result<bool, VolumeError> {
+        let get_index = |range| get_touched_indexes(range, BLOCK_BYTES).start;
+        let block_indexes = Vec::from_iter(ranges.iter().map(get_index));
+        let lock = self.queue.borrow_mut().lock_block_set(block_indexes.clone());
+        lock.await.expect("the queue grants each lock");
+        let create_request =
+            |range| WriteRequest { open_epoch, range, data: None, result_sender: None };
+        let requests = Vec::from_iter(ranges.into_iter().map(create_request));
+        let result = self.apply_requests(&requests, false).await;
+        block_indexes.into_iter().for_each(|index| self.release_blocks(index..index + 1));
+        let is_changed = result.as_ref().is_ok_and(|write| !write.rounds.is_empty());
+        self.finish_attempt(result).await.map(|()| is_changed)
+    }
+
     fn release_blocks(self: &Rc<Self>, block_indexes: Range<u32>) {
         for batch in self.queue.borrow_mut().release_blocks(block_indexes) {
             spawn_local(Rc::clone(self).run_batch(batch));

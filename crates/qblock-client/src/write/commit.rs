@@ -22,9 +22,8 @@ fn record_commit(context: &ClientContext, proposal: &Proposal) {
         Content::Patch { .. } => (payload_base, &mut counters.patch_count),
     };
     *block_count += 1;
-    let stripe_key = StripeKey::new(key.volume_id, ballot.attach_epoch, key.block_index);
     let mut versions = context.versions.borrow_mut();
-    versions.get_entry(stripe_key).bases[key.block_index.to_stripe_offset()] = Some(base);
+    versions.get_entry(StripeKey::from_proposal(proposal)).set_base(key.block_index, base);
     context.read_cache.borrow_mut().remove_head_block(key.volume_id, key.block_index);
 }
 

@@ -1,5 +1,6 @@
 //! Discard of a range that is too large to visit block by block.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -16,32 +17,89 @@ use crate::volume_state::VolumeState;
 
 const MAX_CONCURRENT_STRIPES: usize = 32;
 
+/// One of the volume's pending requests, until its caller and all its started parts have ended.
+struct LargeDiscard {
+    volume: Rc<VolumeState>,
+    pending_id: u64,
+    open_epoch: AttachEpoch,
+    /// Whether a block may have changed.
+    is_changed: Cell<bool>,
+}
+
+impl Drop for LargeDiscard {
+    fn drop(&mut self) {
+        self.volume.pending_requests.end_operation(self.pending_id);
+    }
+}
+
 impl VolumeState {
-    /// Discards the stripes in `range` that may hold data, as separate requests.
+    /// Discards the blocks in `range` that may hold data. `range` must span several blocks.
     pub async fn discard_stored_blocks(
         self: &Rc<Self>,
         open_epoch: AttachEpoch,
         range: Range<u64>,
     ) -> Result<(), VolumeError> {
+        let earlier_requests = self.pending_requests.wait_for_earlier_operations();
+        let pending_id = self.pending_requests.begin_operation();
+        let (volume, is_changed) = (Rc::clone(self), Cell::new(false));
+        let discard = Rc::new(LargeDiscard { volume, pending_id, open_epoch, is_changed });
+        self.check_request_epoch(open_epoch).await?;
         drop(self.admit_request(RequestCost::from_discard(1, 0)).await);
-        let _listing_guard = self.admission.listing_lock.lock().await;
+        // These include the earlier large discards, so only one lists stored blocks at a time.
+        earlier_requests.await;
         // Only the holder may discard, even if the range is empty.
         drop(self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?);
-        self.pending_requests.wait_for_earlier_operations().await;
         self.resolve_indeterminate_writes(&range).await?;
-        let mut is_changed = false;
-        let result = self.discard_listed_stripes(open_epoch, &range, &mut is_changed).await;
-        result.map_err(|error| if is_changed { error.into_indeterminate() } else { error })
+        let result = discard.discard_range(range).await;
+        result.map_err(
+            |error| {
+                if discard.is_changed.get() { error.into_indeterminate() } else { error }
+            },
+        )
+    }
+}
+
+impl LargeDiscard {
+    /// The partial blocks can each need a slot, so they are one write that precedes all others (R2).
+    async fn discard_range(self: &Rc<Self>, range: Range<u64>) -> Result<(), VolumeError> {
+        let block_bytes = BLOCK_BYTES as u64;
+        let whole_range =
+            range.start.next_multiple_of(block_bytes)..range.end - range.end % block_bytes;
+        let mut edges = vec![range.start..whole_range.start, whole_range.end..range.end];
+        edges.retain(|edge| !edge.is_empty());
+        if !edges.is_empty() {
+            self.run_part(async |volume, open_epoch| {
+                volume.discard_block_set(open_epoch, edges).await
+            })
+            .await?;
+        }
+        self.discard_listed_stripes(&whole_range).await
     }
 
-    /// Sets `is_changed` once a stripe may have been discarded.
+    /// Runs a write that returns whether it may have changed a block. It continues if this future
+    /// is dropped.
+    async fn run_part(
+        self: &Rc<Self>,
+        write: impl AsyncFnOnce(&Rc<VolumeState>, AttachEpoch) -> Result<bool, VolumeError> + 'static,
+    ) -> Result<(), VolumeError> {
+        let discard = Rc::clone(self);
+        let part = async move {
+            let result = write(&discard.volume, discard.open_epoch).await;
+            if result.as_ref().map_or_else(VolumeError::is_indeterminate, |&is_changed| is_changed)
+            {
+                discard.is_changed.set(true);
+            }
+            result.map(drop)
+        };
+        self.volume.context.write_runner.run_to_completion(Box::pin(part)).await
+    }
+
+    /// Discards the stripes in `range` that may hold data, as separate requests.
     async fn discard_listed_stripes(
         self: &Rc<Self>,
-        open_epoch: AttachEpoch,
         range: &Range<u64>,
-        is_changed: &mut bool,
     ) -> Result<(), VolumeError> {
-        let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+        let reader = Reader::new(&self.volume.context, self.volume.volume_id, ReadTarget::Head);
         let mut stripe_indexes = get_touched_indexes(range, STRIPE_BYTES);
         let mut result = Ok(());
         while result.is_ok() && !stripe_indexes.is_empty() {
@@ -58,11 +116,12 @@ impl VolumeState {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
                     requests.extend(next_parts.map(|part| {
                         let cost = RequestCost::from_discard(0, part.end - part.start);
-                        self.submit_request(cost, open_epoch, part, None)
+                        self.run_part(async move |volume, open_epoch| {
+                            volume.submit_request(cost, open_epoch, part, None).await.map(|()| true)
+                        })
                     }));
                 }
                 let Some(part_result) = requests.next().await else { break };
-                *is_changed |= part_result.as_ref().err().is_none_or(VolumeError::is_indeterminate);
                 result = result.and(part_result);
             }
         }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
+use tokio::sync::oneshot;
 
 /// Merging never extends a batch beyond this many blocks, which always fit the overwrite share.
 const MAX_MERGED_BLOCKS: usize = 32;
@@ -22,6 +23,8 @@ pub(crate) struct WriteQueue<T> {
     /// Has an entry for each block that is locked or awaited.
     blocks: FxHashMap<u32, BlockQueue>,
     waiting_requests: FxHashMap<u64, (Range<u32>, T)>,
+    /// Requests for blocks that are not consecutive. They are never merged.
+    waiting_locks: FxHashMap<u64, (Vec<u32>, oneshot::Sender<()>)>,
     last_request_id: u64,
 }
 
@@ -33,8 +36,8 @@ struct BlockQueue {
 
 impl<T> WriteQueue<T> {
     pub fn new() -> Self {
-        let (blocks, waiting_requests) = Default::default();
-        Self { blocks, waiting_requests, last_request_id: 0 }
+        let (blocks, waiting_requests, waiting_locks) = Default::default();
+        Self { blocks, waiting_requests, waiting_locks, last_request_id: 0 }
     }
 
     pub fn is_locked(&self, block_index: u32) -> bool {
@@ -52,11 +55,53 @@ impl<T> WriteQueue<T> {
 
     /// Queues a request for which [`Self::try_lock_blocks`] has just failed.
     pub fn add_waiting_request(&mut self, block_indexes: Range<u32>, request: T) {
+        let request_id = self.join_queues(block_indexes.clone());
+        self.waiting_requests.insert(request_id, (block_indexes, request));
+    }
+
+    /// Queues a request for any distinct blocks. The receiver completes once all are locked, and
+    /// the caller must then release each.
+    pub fn lock_block_set(&mut self, block_indexes: Vec<u32>) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let request_id = self.join_queues(block_indexes.iter().copied());
+        self.waiting_locks.insert(request_id, (block_indexes, sender));
+        self.try_grant_lock(request_id);
+        receiver
+    }
+
+    fn join_queues(&mut self, block_indexes: impl Iterator<Item = u32>) -> u64 {
         self.last_request_id += 1;
-        for index in block_indexes.clone() {
+        for index in block_indexes {
             self.blocks.entry(index).or_default().request_ids.push_back(self.last_request_id);
         }
-        self.waiting_requests.insert(self.last_request_id, (block_indexes, request));
+        self.last_request_id
+    }
+
+    fn get_first_id(&self, block_index: u32) -> Option<u64> {
+        self.blocks.get(&block_index)?.request_ids.front().copied()
+    }
+
+    /// Gives each block to the first request in its queue.
+    fn pass_locks(&mut self, block_indexes: impl IntoIterator<Item = u32>) {
+        for index in block_indexes {
+            let block = self.blocks.entry(index).or_default();
+            block.is_locked = true;
+            block.request_ids.pop_front();
+        }
+    }
+
+    /// Has an effect only on a request of [`Self::lock_block_set`] whose blocks are all available.
+    fn try_grant_lock(&mut self, request_id: u64) {
+        let is_available =
+            |&index: &u32| self.get_first_id(index) == Some(request_id) && !self.is_locked(index);
+        if (self.waiting_locks.get(&request_id))
+            .is_some_and(|(indexes, _)| indexes.iter().all(is_available))
+            && let Some((indexes, sender)) = self.waiting_locks.remove(&request_id)
+        {
+            self.pass_locks(indexes);
+            // The receiver is dropped only with its runtime.
+            sender.send(()).ok();
+        }
     }
 
     /// Unlocks the blocks of a finished batch, and returns the batches that can start now.
@@ -73,6 +118,7 @@ impl<T> WriteQueue<T> {
 
     /// Starts the first request of a block, with every request that waits only for this batch.
     fn collect_batch(&mut self, block_index: u32) -> Option<Batch<T>> {
+        self.try_grant_lock(self.get_first_id(block_index)?);
         let mut batch = Batch { block_indexes: block_index..block_index, requests: smallvec![] };
         if !self.extend_batch(&mut batch, block_index) {
             return None;
@@ -83,24 +129,20 @@ impl<T> WriteQueue<T> {
 
     /// Moves the first request of a block into `batch`. Returns `false` if it has to wait.
     fn extend_batch(&mut self, batch: &mut Batch<T>, block_index: u32) -> bool {
-        let get_first_id = |index| self.blocks.get(&index)?.request_ids.front().copied();
-        let Some(request_id) = get_first_id(block_index) else { return false };
-        let indexes = self.waiting_requests[&request_id].0.clone();
+        let Some(request_id) = self.get_first_id(block_index) else { return false };
+        let Some((indexes, _)) = self.waiting_requests.get(&request_id) else { return false };
+        let indexes = indexes.clone();
         let locked = &batch.block_indexes;
         let merged = locked.start.min(indexes.start)..locked.end.max(indexes.end);
         let is_too_large = !locked.is_empty() && merged.len() > locked.len().max(MAX_MERGED_BLOCKS);
         let is_available = |index| {
-            get_first_id(index) == Some(request_id)
+            self.get_first_id(index) == Some(request_id)
                 && (locked.contains(&index) || !self.is_locked(index))
         };
         if is_too_large || !indexes.clone().all(is_available) {
             return false;
         }
-        for index in indexes {
-            let block = self.blocks.entry(index).or_default();
-            block.is_locked = true;
-            block.request_ids.pop_front();
-        }
+        self.pass_locks(indexes);
         batch.block_indexes = merged;
         batch
             .requests
@@ -149,6 +191,21 @@ mod tests {
     #[test]
     fn stops_merging_at_block_limit() {
         assert_eq!(list_second_batches(&[0..1, 0..20, 19..32, 31..33]), [vec![1, 2]]);
+    }
+
+    #[test]
+    fn locks_block_set_after_earlier_requests_and_before_later_ones() {
+        let mut queue = WriteQueue::new();
+        queue.submit_request(9..10, 0);
+        let mut lock = queue.lock_block_set(vec![0, 9]);
+        assert!(queue.submit_request(0..1, 1).is_none());
+        assert!(queue.submit_request(1..9, 2).is_some());
+        assert!(lock.try_recv().is_err());
+
+        assert!(queue.release_blocks(9..10).is_empty());
+
+        assert_eq!(lock.try_recv(), Ok(()));
+        assert_eq!(queue.release_blocks(0..1)[0].requests[..], [1]);
     }
 
     proptest! {

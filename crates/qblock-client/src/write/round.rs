@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Context;
 
 use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, VoteHeader, WriteReply};
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE};
+use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
@@ -140,9 +140,13 @@ impl Round {
         }
         let mut voters =
             Vec::from_iter(group.iter_voters().map(|member| Voter::connect(context, member)));
-        // A patch needs no slot on the majority that holds its base (R2). That suffices unless one
-        // of them may be absent, or another may be unable to take the whole block.
+        // A patch needs no slot on a member that holds its base (R2). Any member can be absent
+        // without this client knowing it yet, so all three must have confirmed the base.
+        let is_base_confirmed = |block: &BlockWrite| {
+            context.versions.borrow().is_base_confirmed(&block.proposal, group.epoch)
+        };
         let relies_on_bases = blocks.iter().any(BlockWrite::is_patch)
+            && blocks.iter().filter(|block| block.is_patch()).all(is_base_confirmed)
             && voters.iter().all(|voter| {
                 voter.connection.as_ref().is_some_and(NodeConnection::is_ready)
                     && !context.cluster.is_node_suspected(voter.member.node_id)
@@ -185,6 +189,18 @@ impl Round {
 
     pub fn has_quorum(&self, index: usize) -> bool {
         self.get_quorum_mask() & (1 << index) != 0
+    }
+
+    /// Lets the next patch of each block that all members have accepted do without a reservation.
+    pub fn confirm_bases(&self) {
+        let has_all_votes = |&(index, _): &(usize, _)| {
+            let voters = self.voters.iter().filter(|voter| voter.accepted_mask & (1 << index) != 0);
+            voters.count() == REPLICA_COUNT
+        };
+        let mut versions = self.context.versions.borrow_mut();
+        for (_, block) in self.iter_blocks().filter(has_all_votes) {
+            versions.confirm_base(&block.proposal, self.group.epoch);
+        }
     }
 
     pub fn is_complete(&self) -> bool {

@@ -36,6 +36,7 @@ impl VolumeState {
         if round.voters.iter().any(Voter::is_waiting) {
             round.subscribe().set_callback(move || self.advance_late_round(pending_id, round));
         } else {
+            round.confirm_bases();
             round.settle_late_voters();
             self.pending_replicas.end_operation(pending_id);
         }

@@ -3,9 +3,12 @@
 //! An entry must never be stale: a member that missed a write would accept a patch on the older
 //! base. Entries are therefore keyed by attach epoch, within which only this client writes.
 
+use std::mem;
+
 use hashlink::LruCache;
+use qblock_protocol::message::block::Proposal;
 use qblock_protocol::{
-    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, LayerId, StripeIndex, Version, VolumeId,
+    AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, GroupEpoch, LayerId, StripeIndex, Version, VolumeId,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -42,6 +45,10 @@ impl StripeKey {
     pub fn new(volume_id: VolumeId, attach_epoch: AttachEpoch, block_index: BlockIndex) -> Self {
         Self(volume_id, attach_epoch, block_index.to_stripe_index())
     }
+
+    pub fn from_proposal(proposal: &Proposal) -> Self {
+        Self::new(proposal.key.volume_id, proposal.ballot.attach_epoch, proposal.key.block_index)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +56,16 @@ pub(super) struct StripeEntry {
     /// Differs from that of any earlier entry of the stripe.
     pub generation: u64,
     pub bases: StripeBases,
+    /// The blocks whose base all three members of `confirmed_epoch` have accepted.
+    confirmed_mask: u16,
+    confirmed_epoch: GroupEpoch,
+}
+
+impl StripeEntry {
+    pub fn set_base(&mut self, block_index: BlockIndex, base: Base) {
+        self.bases[block_index.to_stripe_offset()] = Some(base);
+        self.confirmed_mask &= !(1 << block_index.to_stripe_offset());
+    }
 }
 
 pub(crate) struct VersionCache {
@@ -66,7 +83,9 @@ impl VersionCache {
     pub(super) fn get_entry(&mut self, key: StripeKey) -> &mut StripeEntry {
         if !self.stripes.contains_key(&key) {
             self.last_generation += 1;
-            let entry = StripeEntry { generation: self.last_generation, bases: Default::default() };
+            let (bases, confirmed_mask, confirmed_epoch) = Default::default();
+            let generation = self.last_generation;
+            let entry = StripeEntry { generation, bases, confirmed_mask, confirmed_epoch };
             self.stripes.insert(key, entry);
         }
         self.stripes.get_mut(&key).expect("the newest entry is not evicted")
@@ -81,6 +100,27 @@ impl VersionCache {
         for (cached, &base) in entry.into_iter().flat_map(|entry| &mut entry.bases).zip(bases) {
             *cached = cached.or(base);
         }
+    }
+
+    /// Records that all members of `group_epoch` have accepted `proposal`, if it is still the base.
+    pub(super) fn confirm_base(&mut self, proposal: &Proposal, group_epoch: GroupEpoch) {
+        let offset = proposal.key.block_index.to_stripe_offset();
+        if let Some(entry) = self.stripes.peek_mut(&StripeKey::from_proposal(proposal))
+            && entry.bases[offset].and_then(Base::get_version) == Some(proposal.record.version)
+        {
+            if mem::replace(&mut entry.confirmed_epoch, group_epoch) != group_epoch {
+                entry.confirmed_mask = 0;
+            }
+            entry.confirmed_mask |= 1 << offset;
+        }
+    }
+
+    /// Returns whether all members of `group_epoch` have accepted the version that `proposal` replaces.
+    pub(super) fn is_base_confirmed(&self, proposal: &Proposal, group_epoch: GroupEpoch) -> bool {
+        self.stripes.peek(&StripeKey::from_proposal(proposal)).is_some_and(|entry| {
+            entry.confirmed_epoch == group_epoch
+                && entry.confirmed_mask & (1 << proposal.key.block_index.to_stripe_offset()) != 0
+        })
     }
 
     pub(super) fn remove_entry(&mut self, key: StripeKey) {

@@ -8,6 +8,7 @@ mod flatten;
 mod layer_space;
 mod model;
 mod open_volumes;
+mod partial_writes;
 mod pending_limits;
 mod pools;
 mod read_copies;

@@ -91,6 +91,8 @@ fn completes_write_whose_future_was_dropped() {
 #[test]
 fn sends_only_accepts_for_patch_with_cached_base_and_credits() {
     run_on_three_nodes(async |cluster, _, volume| {
+        // Only repeated demand requests credits.
+        write_data(&volume, 0, BLOCK, 0).await;
         write_data(&volume, 0, BLOCK, 1).await;
         let (reads, stages) = (record_requests::<Read>(cluster), record_requests::<Stage>(cluster));
         let accepts = record_requests(cluster);

@@ -1,0 +1,146 @@
+//! A request that lacks space for one block changes no other block (R2).
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
+use qblock_protocol::message::block::{Accept, Stage};
+use qblock_protocol::message::control::NodeCommand;
+use tokio::time::sleep;
+
+use crate::space::fill_volume;
+use crate::support::{
+    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, create_config, create_options,
+    create_snapshot, generate_data, get_error_kind, record_requests, run_on_three_nodes,
+    run_scenario, write_data,
+};
+
+const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
+
+#[test]
+fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
+    run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
+        for index in 0..32 {
+            write_data(&volume, 2 * index * BLOCK, BLOCK, index).await;
+        }
+        cluster.wait_until_healed().await;
+        let quota_bytes = cluster.compute_quota_bytes(40);
+        cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        cluster.kill_process("node-2");
+        write_data(&volume, BLOCK, BLOCK, 1).await;
+        cluster.start_process("node-2");
+        sleep(Duration::from_secs(10)).await;
+        write_data(&volume, 0, PAGE, 2).await;
+        let old_data = volume.read_bytes(0, 2 * BLOCK as usize).await.unwrap();
+        cluster.pause_process("node-0");
+
+        let result = volume.write(BLOCK - PAGE, generate_data(3, 2 * PAGE)).await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_content(&volume, 0, &old_data).await;
+    });
+}
+
+#[test]
+fn patches_base_of_all_members_without_reservation() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        let (stages, accepts) =
+            (record_requests::<Stage>(cluster), record_requests::<Accept>(cluster));
+
+        write_data(&volume, 0, PAGE, 2).await;
+
+        assert_eq!(stages.borrow().len(), 0);
+        assert_eq!(accepts.borrow()[0].1.credits.unwrap().attached_count, 0);
+    });
+}
+
+#[test]
+fn refuses_large_discard_whose_first_or_last_block_needs_slot() {
+    for (start, end) in [(PAGE, LARGE_BYTES + BLOCK), (0, LARGE_BYTES + PAGE)] {
+        let options = create_options(&[48; 3]);
+        run_scenario(options, create_config("first"), async |cluster, _, volume| {
+            let last_data = write_data(&volume, LARGE_BYTES, BLOCK, 1).await;
+            let stored_bytes = fill_volume(cluster, &volume).await;
+            let first_data = volume.read_bytes(0, stored_bytes as usize).await.unwrap();
+            create_snapshot(cluster, "disk", "old").await;
+
+            let result = volume.discard(start, end - start).await;
+
+            assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+            assert_content(&volume, 0, &first_data).await;
+            assert_content(&volume, LARGE_BYTES, &last_data).await;
+        });
+    }
+}
+
+#[test]
+fn refuses_large_discard_if_only_one_of_its_two_partial_blocks_fits() {
+    run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
+        let last_data = write_data(&volume, LARGE_BYTES, BLOCK, 1).await;
+        let stored_bytes = fill_volume(cluster, &volume).await;
+        volume.discard(stored_bytes - BLOCK, BLOCK).await.unwrap();
+        cluster.wait_until_healed().await;
+        create_snapshot(cluster, "disk", "old").await;
+
+        let result = volume.discard(PAGE, LARGE_BYTES).await;
+
+        assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        assert_content(&volume, 0, &generate_data(0, BLOCK)).await;
+        assert_content(&volume, LARGE_BYTES, &last_data).await;
+    });
+}
+
+#[test]
+fn completes_large_discard_among_writes_that_connect_its_partial_blocks() {
+    run_on_three_nodes(async |_, _, volume| {
+        let (length, zeros) = (LARGE_BYTES / 4 + BLOCK, vec![0; (LARGE_BYTES / 4) as usize]);
+        let first_data = write_data(&volume, 0, BLOCK, 1).await;
+        write_data(&volume, LARGE_BYTES, BLOCK, 2).await;
+        let discards = (0..4).map(async |index| {
+            volume.discard(PAGE + index * LARGE_BYTES / 4, length).await.unwrap();
+        });
+
+        let (result, _) = join(volume.discard(PAGE, LARGE_BYTES), join_all(discards)).await;
+
+        result.unwrap();
+        assert_content(&volume, 0, &[&first_data[..PAGE as usize], &zeros].concat()).await;
+        assert_zeros(&volume, LARGE_BYTES, BLOCK).await;
+    });
+}
+
+#[test]
+fn drains_large_discard() {
+    run_on_three_nodes(async |_, _, volume| {
+        for index in 0..LARGE_BYTES / STRIPE {
+            write_data(&volume, index * STRIPE, PAGE, index).await;
+        }
+        let last_offset = LARGE_BYTES - STRIPE;
+
+        let (result, data) = join(volume.discard(0, LARGE_BYTES), async {
+            volume.drain().await;
+            write_data(&volume, last_offset, PAGE, 99).await
+        })
+        .await;
+
+        result.unwrap();
+        assert_content(&volume, last_offset, &data).await;
+    });
+}
+
+#[test]
+fn drains_after_large_discard_was_dropped() {
+    run_on_three_nodes(async |_, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        assert!(volume.discard(PAGE, LARGE_BYTES).now_or_never().is_none());
+
+        volume.drain().await;
+
+        let data = write_data(&volume, 0, BLOCK, 2).await;
+        sleep(Duration::from_secs(5)).await;
+        assert_content(&volume, 0, &data).await;
+    });
+}
