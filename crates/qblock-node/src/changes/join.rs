@@ -53,6 +53,10 @@ pub(super) enum JoinError {
     #[error("a call to a remaining member failed: {0}")]
     Call(#[from] CallError),
     #[error(
+        "node {name:?} can hold the latest copies; start it, or run `qblock node remove`: {source}"
+    )]
+    SourceUnavailable { name: String, source: CallError },
+    #[error(
         "no reachable member has an intact payload for {0}; if the missing member is gone for good, \
          run `qblock node remove`"
     )]

@@ -1,18 +1,23 @@
 //! The joining node's part in an operator's rebuild of a group that has lost its majority (R9).
 //!
-//! No set of survivors is known to hold every committed record, so the node takes the highest one
-//! that any remaining disk has, whichever incarnation wrote it.
+//! No set of survivors is known to hold every committed record, so the node takes the highest
+//! readable one that any remaining disk has, whichever incarnation wrote it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::ReadCopy;
 use qblock_protocol::message::change::CollectCopies;
+use qblock_protocol::message::control::FetchLatestState;
 use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCopies};
 use qblock_protocol::message::repair::GroupHeader;
-use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{BlockState, NodeId, NodeMode, PageMask, RecordKind};
-use qblock_store::{Reservation, Scope, SpaceClass};
+use qblock_protocol::{
+    Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, PageMask, Pages, Record,
+    RecordKind, Version,
+};
+use qblock_quorum::CallError;
+use qblock_store::{Reservation, SpaceClass};
 
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
@@ -20,6 +25,7 @@ use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::replace_floors;
 use crate::replica::Replica;
+use crate::service::handle_list_copies;
 
 pub(super) async fn handle_collect_copies(
     replica: &Replica,
@@ -32,82 +38,148 @@ pub(super) async fn handle_collect_copies(
     result.map_err(|error| error.to_string())
 }
 
+/// A remaining disk's entry for one key.
+#[derive(Clone, Copy)]
+struct Source {
+    node_id: NodeId,
+    /// Otherwise the entry is left from an earlier membership.
+    is_member: bool,
+    copy: CopyReport,
+}
+
 async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), JoinError> {
     let GroupHeader { group_id, group_epoch } = header;
+    // These entries fence the writers that have cached the versions of the lost disks.
+    let request = FetchLatestState { known_revision: replica.cluster.state().revision() };
+    replica.cluster.merge_signed_state(replica.cluster.call_controller(&request).await??);
     let group = get_undecided_group(replica, (group_id, group_epoch))
         .filter(|group| group.change.map(|change| change.joining) == replica.identity.get_member())
         .filter(|group| replica.cluster.state().is_majority_lost(group))
         .ok_or(JoinError::GroupChanged(group_id))?;
     verify_local_copies(replica, group_id).await;
 
-    // Surplus copies can be of blocks that were discarded and purged since.
-    let mut stale_keys = BTreeSet::new();
-    if !group.members.iter().any(|member| replica.identity.is_own_node(member.node_id)) {
-        replica
-            .entries
-            .visit_entries(&Scope::Group(group_id), |key, _| _ = stale_keys.insert(key))
-            .await;
-    }
-    for source_id in group.members.map(|member| member.node_id) {
-        let mode = replica.cluster.state().get_node(source_id).map(|entry| entry.mode);
-        if mode == Some(NodeMode::Removed) || replica.identity.is_own_node(source_id) {
-            continue;
-        }
-        let known_revision = replica.cluster.state().revision();
-        replica.cluster.merge_signed_state(
-            replica.cluster.call_node(source_id, &FetchState { known_revision }).await?,
-        );
-        let mut cursor = Some(CopyCursor { group_id, after: None });
-        while let Some(start) = cursor {
-            let request = ListCopies { start, end_group_id: group_id.next(), is_verified: false };
-            let page = replica.cluster.call_node(source_id, &request).await?;
-            page.copies.iter().for_each(|copy| _ = stale_keys.remove(&copy.key));
-            stream::iter(page.copies)
-                .map(Ok)
-                .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, |copy| {
-                    merge_copy(replica, header, source_id, copy)
-                })
-                .await?;
-            cursor = page.next;
+    let has_survivor =
+        group.members.iter().any(|&member| !replica.cluster.state().is_member_lost(member));
+    let nodes: Vec<_> = replica.cluster.state().iter_nodes().cloned().collect();
+    let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
+    for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
+        let node_id = node.node_id;
+        let is_member = group.members.iter().any(|member| member.node_id == node_id);
+        if is_member || !has_survivor || node.liveness == Liveness::Up {
+            let copies = list_copies(replica, node_id, group_id).await.map_err(|source| {
+                JoinError::SourceUnavailable { name: node.name.clone(), source }
+            })?;
+            for copy in copies {
+                sources.entry(copy.key).or_default().push(Source { node_id, is_member, copy });
+            }
         }
     }
-    for key in stale_keys {
-        drop_entry(replica, header, key).await?;
-    }
+    stream::iter(sources)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
+            // If a survivor has no entry, surplus copies are of a block that was purged since.
+            if has_survivor && !sources.iter().any(|source| source.is_member) {
+                drop_entry(replica, header, key).await
+            } else {
+                merge_copies(replica, header, key, &sources).await
+            }
+        })
+        .await?;
     check_epoch(replica, header)?;
     replace_floors(replica, group_id, BTreeMap::new());
     Ok(())
 }
 
-async fn merge_copy(
+async fn list_copies(
+    replica: &Replica,
+    node_id: NodeId,
+    group_id: GroupId,
+) -> Result<Vec<CopyReport>, CallError> {
+    let is_local = replica.identity.is_own_node(node_id);
+    let mut copies = Vec::new();
+    let mut cursor = Some(CopyCursor { group_id, after: None });
+    while let Some(start) = cursor {
+        let request = ListCopies { start, end_group_id: group_id.next(), is_verified: false };
+        let page = if is_local {
+            handle_list_copies(replica, request).await
+        } else {
+            replica.cluster.call_node(node_id, &request).await?
+        };
+        copies.extend(page.copies);
+        cursor = page.next;
+    }
+    Ok(copies)
+}
+
+/// Lists the records of `sources` from the highest down. The absent record is the last.
+fn list_candidates(sources: &[Source]) -> Vec<BlockState> {
+    let mut candidates = Vec::new();
+    for Source { copy, .. } in sources {
+        candidates.push(copy.state);
+        candidates.extend(copy.committed_predecessor.map(|record| BlockState {
+            ballot: record.version.to_ballot(),
+            record,
+            ..BlockState::UNWRITTEN
+        }));
+    }
+    candidates.sort_by_key(|state| Reverse((state.ballot, state.is_committed)));
+    candidates.push(BlockState::UNWRITTEN);
+    candidates
+}
+
+/// Stores the highest record of `key` that needs no payload or has an intact one.
+async fn merge_copies(
     replica: &Replica,
     header: GroupHeader,
-    source_id: NodeId,
-    CopyReport { key, state, .. }: CopyReport,
+    key: BlockKey,
+    sources: &[Source],
 ) -> Result<(), JoinError> {
-    let get_merged_state = || {
-        let local = replica.store.get_state(key).unwrap_or(BlockState::UNWRITTEN);
-        let highest = if local.ballot > state.ballot { local } else { state };
-        BlockState { prepared: local.prepared.max(state.prepared), ..highest }
-    };
-    let version = state.record.version;
-    let (mut block, mut reservation) = (None, Reservation::default());
-    if state.record.kind == RecordKind::Payload
-        && get_merged_state().record == state.record
-        && !replica.store.has_payload(key, version)
-    {
-        let request = ReadCopy { key, version, pages: PageMask::ALL };
-        block = replica.cluster.call_node(source_id, &request).await?;
+    let candidates = list_candidates(sources);
+    let (mut merged, mut block) = (candidates[0], None);
+    for &candidate in &candidates {
+        merged = candidate;
+        let Record { version, kind } = candidate.record;
+        if kind != RecordKind::Payload || replica.store.has_payload(key, version) {
+            break;
+        }
+        block = fetch_block(replica, key, version, sources).await?;
+        if block.is_some() {
+            break;
+        }
+    }
+    merged.prepared = candidates.iter().fold(Ballot::ZERO, |ballot, it| ballot.max(it.prepared));
+    if merged.record != candidates[0].record {
+        // As in a resolution, the new ballot outranks the unreadable record but no later write.
+        let promise = merged.prepared.max(candidates[0].ballot);
+        merged.ballot = promise.to_next_round(replica.cluster.generate_random());
+        (merged.is_committed, merged.is_replicated) = (false, false);
+    }
+    let mut reservation = Reservation::default();
+    if block.is_some() {
         reservation = replica.store.reserve(SpaceClass::LastCopyRepair, 1).await?;
     }
     replica.log.wait_for_space(MUTATIONS_PER_COMMIT, 0).await;
     check_epoch(replica, header)?;
     if replica.entries.is_reachable(key) {
-        let merged = get_merged_state();
-        let block =
-            block.filter(|block| merged.record == state.record && block.verify(key).is_ok());
         replica.store.replace_state(key, merged, block.as_ref(), &mut reservation)?;
         replica.entries.drop_hidden_layers(key);
     }
     Ok(())
+}
+
+/// Returns `None` only if every other source has replied that it has no intact copy.
+async fn fetch_block(
+    replica: &Replica,
+    key: BlockKey,
+    version: Version,
+    sources: &[Source],
+) -> Result<Option<Pages>, JoinError> {
+    let request = ReadCopy { key, version, pages: PageMask::ALL };
+    for source in sources.iter().filter(|source| !replica.identity.is_own_node(source.node_id)) {
+        let block = replica.cluster.call_node(source.node_id, &request).await?;
+        if let Some(block) = block.filter(|block| block.verify(key).is_ok()) {
+            return Ok(Some(block));
+        }
+    }
+    Ok(None)
 }

@@ -22,7 +22,7 @@ use crate::space_report::convert_slots_to_bytes;
 const VERIFIED_PAGE_SIZE: usize = 256;
 const CONCURRENT_VERIFICATIONS: usize = 8;
 
-pub(super) async fn handle_list_copies(replica: &Replica, request: ListCopies) -> CopyPage {
+pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -> CopyPage {
     let ListCopies { start, end_group_id, is_verified } = request;
     let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
     let mut page = CopyPage::default();
