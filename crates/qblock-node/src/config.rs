@@ -1,5 +1,6 @@
 //! Parameters of a node.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use qblock_protocol::PAGES_PER_BLOCK;
@@ -17,6 +18,8 @@ pub struct NodeConfig {
     pub description: NodeDescription,
     /// The name in the node's certificate. If set, the store of another node is refused.
     pub name: Option<String>,
+    /// A file outside the data directory, in which the node keeps its latest log position (R9).
+    pub witness_path: Option<PathBuf>,
     pub store: StoreConfig,
     /// Equal for the nodes whose files share a filesystem, if that is known.
     pub filesystem_id: Option<u64>,
@@ -53,6 +56,7 @@ impl NodeConfig {
         Self {
             description,
             name: None,
+            witness_path: None,
             store,
             filesystem_id: None,
             cluster,

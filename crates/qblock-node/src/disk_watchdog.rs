@@ -49,12 +49,16 @@ pub(crate) async fn serve_while_disk_works<F: Future>(
         local_address: listener.local_address().into(),
         listener: Rc::new(RefCell::new(listener)),
     };
-    let mut detector = StallDetector::default();
+    let (mut detector, mut witness_detector) = <(StallDetector, StallDetector)>::default();
     let mut wait_until_hung = async |expected: bool| {
         let interval = replica.config.membership.heartbeat_interval;
         while replica.events.disk_stall.get().is_some() != expected {
             sleep(replica.scheduler.align_delay(interval)).await;
-            let duration: Duration = interval * detector.handle_sample(disk.get_counts());
+            let witness_sample =
+                [OperationCounts::default(), replica.log.get_witness_file_counts()];
+            let stalled_count = (detector.handle_sample(disk.get_counts()))
+                .max(witness_detector.handle_sample(witness_sample));
+            let duration: Duration = interval * stalled_count;
             let is_hung = duration >= replica.config.disk_timeout;
             replica.events.disk_stall.set(is_hung.then_some(duration));
         }

@@ -38,4 +38,6 @@ pub enum NodeError {
          {name:?}; use this node's own files or an empty data directory"
     )]
     WrongStore { stored_name: String, name: String },
+    #[error("cannot read the witness file {path:?}")]
+    WitnessFile { path: std::path::PathBuf, source: std::io::Error },
 }

@@ -8,6 +8,7 @@ use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Member, NodeMode};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
@@ -43,15 +44,17 @@ pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infalli
         };
         // The first heartbeat would redirect all clients to this process, and its position would
         // retire the original. A clone can advertise the original's address.
-        check_for_duplicate(replica, member.node_id).await?;
-        if replica.identity.get_member().is_none() {
-            continue;
-        }
+        let probe_passed = Notify::new();
+        let heartbeats = async {
+            check_for_duplicate(replica, member.node_id).await?;
+            probe_passed.notify_one();
+            send_heartbeats(sender, member).await
+        };
         tokio::select! {
             biased;
             () = replica.identity.member_lost.notified() => {}
-            Err(error) = send_heartbeats(sender, member) => return Err(error),
-            never = run_rollback_check(replica, member) => match never {},
+            Err(error) = heartbeats => return Err(error),
+            never = run_rollback_check(replica, member, &probe_passed) => match never {},
         }
     }
 }

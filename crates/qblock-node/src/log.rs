@@ -4,15 +4,20 @@
 //! journal. Every store mutation follows [`DurableLog::wait_for_space`], which logs the queue
 //! first, so no crash keeps a mutation without the state that permitted it.
 
+use std::cell::OnceCell;
 use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
+use qblock_disk::OperationCounts;
+use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_quorum::Cluster;
 use qblock_store::{JournalError, LogSequence, Store, WriteError};
 use tokio::time::sleep;
 
+use crate::identity::Identity;
 use crate::journal::Journal;
+use crate::membership::WitnessFile;
 use crate::ticket_lock::TicketLock;
 
 /// Delay before a journal write that the store refused as busy is repeated.
@@ -25,11 +30,40 @@ pub(crate) struct DurableLog {
     journal: Rc<Journal>,
     /// Held by the first of the client requests that wait for log space.
     queue: TicketLock,
+    witness_output: OnceCell<(WitnessFile, Rc<Identity>)>,
 }
 
 impl DurableLog {
     pub fn new(store: Store, cluster: Rc<Cluster>, journal: Rc<Journal>) -> Self {
-        Self { store, cluster, journal, queue: TicketLock::default() }
+        Self {
+            store,
+            cluster,
+            journal,
+            queue: TicketLock::default(),
+            witness_output: OnceCell::new(),
+        }
+    }
+
+    /// From now on, a sequence counts as durable only once `file` covers it too.
+    pub fn set_witness_file(&self, file: WitnessFile, identity: Rc<Identity>) {
+        self.witness_output.get_or_init(|| (file, identity));
+    }
+
+    /// Returns the file with the node's present witness. A retired node has none until its
+    /// retirement is durable, so the evidence for that is not overwritten earlier.
+    fn get_witness_output(&self) -> Option<(&WitnessFile, Witness)> {
+        let (file, identity) = self.witness_output.get()?;
+        Some((file, Witness { member: identity.get_member()?, position: identity.get_position() }))
+    }
+
+    /// Lowers `position` to what the witness file covers, which is all that a vote may report.
+    pub fn limit_position(&self, position: LogPosition) -> LogPosition {
+        let limit = self.get_witness_output().map(|(file, _)| file.get_stored_sequence());
+        LogPosition { sequence: position.sequence.min(limit.unwrap_or(u64::MAX)), ..position }
+    }
+
+    pub fn get_witness_file_counts(&self) -> OperationCounts {
+        self.witness_output.get().map(|(file, _)| file.get_counts()).unwrap_or_default()
     }
 
     /// Logs the queued journal changes, then waits like `Store::wait_for_log_space`.
@@ -64,6 +98,9 @@ impl DurableLog {
     /// Waits until a result of [`Self::include_metadata`] is durable.
     pub async fn wait_for_sequence(&self, sequence: LogSequence) {
         suspend_on_error(self.store.wait_until_durable(sequence).await).await;
+        if let Some((file, witness)) = self.get_witness_output() {
+            file.store_witness(witness, sequence.get()).await;
+        }
     }
 
     /// Waits until the present cluster state and metadata are durable.

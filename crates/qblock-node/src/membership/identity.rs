@@ -4,6 +4,7 @@ use qblock_protocol::Member;
 use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness};
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
+use super::WitnessFile;
 use super::metadata::{MetadataChange, Registration};
 use crate::NodeError;
 use crate::identity::IdentityEvent;
@@ -75,6 +76,16 @@ pub(crate) fn check_witness(replica: &Replica, witness: Witness) {
         handle_rollback(replica, witness.member, &witness.position);
     }
     check_incarnation(replica, witness.member);
+}
+
+/// Compares the log with the node's witness file, which is kept current from then on.
+pub(crate) fn check_witness_file(replica: &Replica) -> Result<(), NodeError> {
+    let Some(path) = &replica.config.witness_path else { return Ok(()) };
+    let (file, witness) = WitnessFile::open(path, replica.config.store.cluster_id)
+        .map_err(|source| NodeError::WitnessFile { path: path.clone(), source })?;
+    witness.into_iter().for_each(|witness| check_witness(replica, witness));
+    replica.log.set_witness_file(file, replica.identity.clone());
+    Ok(())
 }
 
 /// Retires the incarnation if `other` is a later incarnation of this node.

@@ -5,6 +5,7 @@ mod identity;
 mod metadata;
 mod probe;
 mod witness;
+mod witness_file;
 
 use std::rc::Rc;
 
@@ -14,7 +15,8 @@ use tokio::time::timeout;
 
 pub use self::config::MembershipConfig;
 pub(crate) use self::identity::{
-    check_incarnation, check_store_owner, check_witness, record_boot, request_incarnation,
+    check_incarnation, check_store_owner, check_witness, check_witness_file, record_boot,
+    request_incarnation,
 };
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;
@@ -22,6 +24,7 @@ pub(crate) use self::witness::{
     compare_with_partner, get_position_for, load_witnesses, record_witness, run_rollback_check,
     save_witnesses,
 };
+pub(crate) use self::witness_file::WitnessFile;
 use crate::partners::list_partners;
 use crate::replica::Replica;
 use crate::route::bind_handler;

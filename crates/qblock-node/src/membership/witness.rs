@@ -12,6 +12,7 @@ use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use qblock_rpc::{Refusal, RpcError};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::identity::{check_witness, check_witness_durably};
@@ -30,13 +31,18 @@ const IDLE_RETRY_INTERVAL_COUNT: u32 = 16;
 const WITNESS_WAIT_PART_COUNT: u32 = 10;
 
 /// Compares this node's log with all reachable witnesses, and then with those of the other partners
-/// as they become reachable.
-pub(crate) async fn run_rollback_check(replica: &Replica, member: Member) -> Infallible {
+/// as they become reachable. It calls nobody before `probe_passed` has ruled out a duplicate.
+pub(crate) async fn run_rollback_check(
+    replica: &Replica,
+    member: Member,
+    probe_passed: &Notify,
+) -> Infallible {
     if !replica.identity.needs_rollback_check() {
         return pending().await;
     }
     // In the meantime, a gateway that cannot reach this node passes its witness to the others.
     wait_for_witnesses(replica, member).await;
+    probe_passed.notified().await;
     let comparisons = compare_with_partners(replica, list_current_partners(replica));
     join(compare_with_controllers(replica, member), comparisons).await;
     replica.identity.handle_event(IdentityEvent::CheckEnded(member));

@@ -92,7 +92,7 @@ impl VoteQueue {
         let sequence = self.replica.log.include_metadata(sequence).await;
         let send_vote = move |position| responder.send_reply(&Ok(Vote { position, value }));
         let vote = PendingVote::<SendVote>::new(sequence, Box::new(send_vote), arrival_time);
-        let position = self.replica.identity.get_position();
+        let position = self.get_durable_position();
         if sequence.get() <= position.sequence {
             self.send_vote(vote, position);
         } else if self.votes.borrow_mut().insert_vote(vote) {
@@ -116,8 +116,12 @@ impl VoteQueue {
         }
     }
 
+    fn get_durable_position(&self) -> LogPosition {
+        self.replica.log.limit_position(self.replica.identity.get_position())
+    }
+
     fn send_durable_votes(&self) {
-        let position = self.replica.identity.get_position();
+        let position = self.get_durable_position();
         while let Some(vote) = self.votes.borrow_mut().pop_durable_vote(position) {
             self.send_vote(vote, position);
         }

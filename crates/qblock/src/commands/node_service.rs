@@ -64,6 +64,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let listener = network.listen(&arguments.listen)?;
     let mut config = create_config(&directory, &arguments, listener.local_address())?;
     config.name = Some(directory.name().into());
+    config.witness_path = Some(directory.path().join("witness"));
     config.filesystem_id = read_filesystem_id(&arguments.data);
     // Peers can take this long to notice the connections that a reboot has ended.
     let uptime = Duration::from_secs(rustix::system::sysinfo().uptime as u64);
