@@ -6,9 +6,19 @@ Found by a model-run review of the journal of 965defd.
 
 A crash directly after a write with two copies, and one restored disk, lose it for good, although its intact copy returns. A paused witness gives an old read.
 
-## State
+## Cause and fix
 
-Open. Commit f0d3e33 kept the log position in a file outside the data directory, and the scripts passed. It was reverted: after a power loss on disks that ignore syncs, two nodes retired and 128 of 256 groups had no majority.
+As in [the case without witnesses](bug-restored-node-votes-without-witnesses.md). Both cases of the script passed 3 of 3 runs.
+
+## What remains
+
+An image of the whole machine also restores the witness file. Let A be restored, B be down, and C have missed the write. A and
+C then hold exactly the bytes of an execution in which A crashed before the write was sent, and there promise 3 requires an
+answer. So the old read cannot be prevented.
+
+The write could still be recovered when B returns, if each write with two votes waited for a durable commit mark on both
+voters. Without the mark, B's record looks like a dead gateway's unacknowledged write, which R5 must suppress. That needs
+another round trip and sync before nearly every acknowledgement, and is not built. `--with-witness-file` shows the case.
 
 ## Test
 

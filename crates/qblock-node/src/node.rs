@@ -48,7 +48,7 @@ impl Node {
         membership::check_store_owner(&replica)?;
         let subsystems = Rc::new(Subsystems::new(replica.clone(), network.clone(), disk.clone()));
         membership::record_boot(&replica, &recovery).await?;
-        membership::check_witness_file(&replica)?;
+        membership::check_witness_file(&replica, &recovery)?;
         membership::load_witnesses(&replica);
         subsystems.heartbeats.map_observer.start().await;
         replica.entries.restore_layer_overwrites().await;

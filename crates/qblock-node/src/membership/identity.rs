@@ -79,11 +79,14 @@ pub(crate) fn check_witness(replica: &Replica, witness: Witness) {
 }
 
 /// Compares the log with the node's witness file, which is kept current from then on.
-pub(crate) fn check_witness_file(replica: &Replica) -> Result<(), NodeError> {
+pub(crate) fn check_witness_file(replica: &Replica, recovery: &Recovery) -> Result<(), NodeError> {
     let Some(path) = &replica.config.witness_path else { return Ok(()) };
     let (file, witness) = WitnessFile::open(path, replica.config.store.cluster_id)
         .map_err(|source| NodeError::WitnessFile { path: path.clone(), source })?;
-    witness.into_iter().for_each(|witness| check_witness(replica, witness));
+    // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
+    if let (Some(witness), RecoveryOutcome::Intact) = (witness, recovery.outcome) {
+        check_witness(replica, witness);
+    }
     replica.log.set_witness_file(file, replica.identity.clone());
     Ok(())
 }
