@@ -2,21 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::message::control::{
-    Attach, AttachReply, ControlError, Detach, RenewAttachment,
-};
-use qblock_protocol::{AttachEpoch, LayerId, Version, VolumeEntry};
+use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
+use qblock_protocol::{AttachEpoch, LayerId, Version};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::VolumeError;
-use crate::context::ClientContext;
-use crate::session::fetch_latest_state;
-use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
+use crate::{RequestStamp, VolumeError};
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
 const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -56,21 +50,6 @@ pub(crate) struct AttachmentState {
     drain_lock: RwLock<()>,
     /// Held by the one write that calls the controllers.
     attach_lock: Mutex<()>,
-    /// Epoch of the latest attachment, until this client releases the volume.
-    unreleased_epoch: Cell<Option<AttachEpoch>>,
-    /// The result of `find_revoked_epoch` when the latest attachment was taken.
-    earlier_revoked_epoch: Cell<Option<AttachEpoch>>,
-    /// Latest attach epoch in which a lock refused a write. The unlock then applies to all handles.
-    refused_epoch: Cell<AttachEpoch>,
-    lock_lookup: SharedCall<bool>,
-}
-
-impl AttachmentState {
-    /// Returns the latest of this client's attach epochs to which a forced detach applies.
-    fn find_revoked_epoch(&self, entry: &VolumeEntry) -> Option<AttachEpoch> {
-        let epoch = self.unreleased_epoch.get().filter(|&epoch| epoch < entry.forced_detach_epoch);
-        epoch.or(self.earlier_revoked_epoch.get())
-    }
 }
 
 /// What follows the end of an attachment.
@@ -119,71 +98,21 @@ impl VolumeState {
         (*entry.holder.as_ref()? != self.context.holder).then_some(entry.attach_epoch)
     }
 
-    /// Returns whether a handle that was opened during `open_epoch` predates a revert or a forced
-    /// detach of this client. This covers what a lock cannot: a handle of which the controllers did
-    /// not know, and the queued writes of a client that was paused until after the unlock.
-    pub fn is_handle_stale(&self, open_epoch: AttachEpoch) -> bool {
-        self.is_epoch_stale(self.compute_request_epoch(open_epoch))
-    }
-
-    /// Returns the `open_epoch` of a request that the handle submits now. The request keeps it, so
-    /// that an unlock applies only to later requests.
-    pub fn compute_request_epoch(&self, open_epoch: AttachEpoch) -> AttachEpoch {
-        open_epoch.max(self.attachment.refused_epoch.get())
-    }
-
-    /// Checks a request before it waits in a queue, where it could outlast the current lock.
-    pub async fn check_request_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
-        self.refresh_lock().await;
-        self.check_open_epoch(open_epoch)
-    }
-
-    fn is_epoch_stale(&self, open_epoch: AttachEpoch) -> bool {
-        self.context.cluster.state().get_volume(self.volume_id).is_some_and(|entry| {
-            open_epoch < entry.revert_epoch
-                || Some(open_epoch) <= self.attachment.find_revoked_epoch(entry)
-        })
-    }
-
-    /// Checks that a handle that was opened during `open_epoch` may still write. Otherwise a guest
-    /// would undo a forced detach with its next write, or write its cache over reverted content.
-    fn check_open_epoch(&self, open_epoch: AttachEpoch) -> Result<(), VolumeError> {
-        let gateway_name = &self.context.holder.name;
-        if let Some(entry) = self.context.cluster.state().get_volume(self.volume_id)
-            && entry.locked_gateways.contains(gateway_name)
-        {
-            self.attachment.refused_epoch.set(entry.attach_epoch);
-            let (name, gateway_name) = (entry.name.clone(), gateway_name.clone());
-            return Err(ControlError::VolumeLocked { name, gateway_name }.into());
-        }
-        if self.is_epoch_stale(open_epoch) { Err(VolumeError::StaleHandle) } else { Ok(()) }
-    }
-
-    /// Fetches the latest entry if the cached one locks this client, so that an unlock applies to the
-    /// next write.
-    async fn refresh_lock(&self) {
-        let ClientContext { cluster, holder, .. } = &*self.context;
-        let is_locked = |entry: &Arc<VolumeEntry>| entry.locked_gateways.contains(&holder.name);
-        if cluster.state().get_volume(self.volume_id).is_some_and(is_locked) {
-            Box::pin(self.attachment.lock_lookup.run_call(fetch_latest_state(cluster))).await;
-        }
-    }
-
-    /// Attaches if necessary, for a handle that was opened during `open_epoch`. This client does not
-    /// end the attachment while the guard exists.
+    /// Attaches if necessary, for the requests that have `stamps`. This client does not end the
+    /// attachment while the guard exists.
     pub async fn acquire_attachment(
         &self,
-        open_epoch: AttachEpoch,
+        stamps: &[&RequestStamp],
         deadline: Instant,
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         self.refresh_lock().await;
         let guard = self.attachment.drain_lock.read().await;
-        self.check_open_epoch(open_epoch)?;
+        self.check_stamps(stamps)?;
         if let Some(attachment) = self.get_attachment() {
             return Ok((attachment, guard));
         }
         // Boxed to keep the future of the common case small.
-        match Box::pin(timeout_at(deadline, self.request_attachment(open_epoch, deadline))).await {
+        match Box::pin(timeout_at(deadline, self.request_attachment(stamps, deadline))).await {
             Ok(Some(result)) => Ok((result?, guard)),
             Ok(None) | Err(_) => {
                 let timeout = self.context.cluster.config().quorum_timeout;
@@ -195,13 +124,13 @@ impl VolumeState {
     /// Returns `None` if `deadline` passes.
     async fn request_attachment(
         &self,
-        open_epoch: AttachEpoch,
+        stamps: &[&RequestStamp],
         deadline: Instant,
     ) -> Option<Result<Rc<Attachment>, VolumeError>> {
         let _guard = self.attachment.attach_lock.lock().await;
         let mut backoff = self.context.create_backoff(deadline);
         loop {
-            if let Err(error) = self.check_open_epoch(open_epoch) {
+            if let Err(error) = self.check_stamps(stamps) {
                 return Some(Err(error));
             }
             if let Some(attachment) = self.get_attachment() {
@@ -217,6 +146,10 @@ impl VolumeState {
         }
     }
 
+    fn check_stamps(&self, stamps: &[&RequestStamp]) -> Result<(), VolumeError> {
+        stamps.iter().try_for_each(|stamp| self.check_stamp(stamp))
+    }
+
     async fn send_attach(&self) -> Result<(), VolumeError> {
         // No write uses this epoch, and the controllers would wait for this client to release it.
         if let Some(attach_epoch) = self.get_held_epoch() {
@@ -225,7 +158,7 @@ impl VolumeState {
         let request = Attach {
             volume_id: self.volume_id,
             holder: self.context.holder.clone(),
-            expected_epoch: self.context.get_volume(self.volume_id)?.attach_epoch,
+            expected_epoch: self.observe_entry()?.attach_epoch,
         };
         let reply = self.context.cluster.call_controller(&request).await??;
         self.install_attachment(reply, request.expected_epoch);
@@ -241,8 +174,7 @@ impl VolumeState {
         {
             tracing::debug!(volume = self.name, attach_epoch = %entry.attach_epoch, "attached");
             self.context.counters.borrow_mut().attach_count += 1;
-            self.attachment.earlier_revoked_epoch.set(self.attachment.find_revoked_epoch(&entry));
-            self.attachment.unreleased_epoch.set(Some(entry.attach_epoch));
+            self.writer_history.record_attachment(&entry);
             self.attachment.latest.replace(Some(Rc::new(Attachment {
                 epoch: entry.attach_epoch,
                 layer_id: entry.head_layer_id,
@@ -273,7 +205,7 @@ impl VolumeState {
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
         if mode != DetachMode::RenewIfOpen || !self.is_open() {
-            self.attachment.unreleased_epoch.take();
+            self.writer_history.record_release();
             return self.send_detach(attach_epoch).await;
         }
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };

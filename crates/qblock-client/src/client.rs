@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::request_stamp::HandleState;
 use crate::session::Session;
 use crate::volume_state::VolumeState;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
@@ -76,7 +77,8 @@ impl Client {
         {
             let volume = self.session.get_volume_state(entry);
             let deadline = Instant::now() + self.cluster().config().call_timeout;
-            if let Err(error) = volume.acquire_attachment(entry.attach_epoch, deadline).await {
+            let stamp = volume.create_stamp(&HandleState::new(entry.attach_epoch));
+            if let Err(error) = volume.acquire_attachment(&[&stamp], deadline).await {
                 tracing::warn!(volume = entry.name, %error, "cannot take the attachment back");
             }
         }

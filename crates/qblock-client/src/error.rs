@@ -36,8 +36,17 @@ pub enum VolumeError {
     RequestTooLarge { length_bytes: usize },
     #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
     ReadOnly,
-    #[error("the volume was reverted or detached by force after it was opened; open it again")]
+    #[error(
+        "the volume was reverted, detached by force or taken over by another client after it was \
+         opened; open it again"
+    )]
     StaleHandle,
+    #[error(
+        "the volume was locked, detached by force or attached by another client while the request \
+         waited, or its connection closed{}",
+        .holder_name.as_ref().map(|name| format!("; {name:?} holds it")).unwrap_or_default()
+    )]
+    StaleRequest { holder_name: Option<String> },
     #[error(
         "out of space on node {node_name:?}: {shortage}; {}", get_remedy(.shortage)
     )]
@@ -83,6 +92,7 @@ impl VolumeError {
             Self::OutOfRange { .. } | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
             Self::ReadOnly
             | Self::StaleHandle
+            | Self::StaleRequest { .. }
             | Self::Refused(
                 ControlError::VolumeInUse { .. }
                 | ControlError::VolumeLocked { .. }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AttachEpoch, Snapshot, VolumeEntry, VolumeId, compute_device_bytes};
+use qblock_protocol::{Snapshot, VolumeEntry, VolumeId, compute_device_bytes};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
@@ -15,8 +15,9 @@ use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
 use crate::counters::RequestKind;
 use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
+use crate::request_stamp::HandleState;
 use crate::volume_state::VolumeState;
-use crate::{ChangeExtent, Client, ErrorKind, Extent, Segment, VolumeError};
+use crate::{ChangeExtent, Client, ErrorKind, Extent, RequestStamp, Segment, VolumeError};
 
 /// Largest length of a read or write.
 pub const MAX_REQUEST_BYTES: usize = 32 << 20;
@@ -30,14 +31,14 @@ pub const MAX_REQUEST_BYTES: usize = 32 << 20;
 ///
 /// The first write attaches the volume. Other clients' writes then fail with
 /// [`ErrorKind::NotPermitted`] while this client has a handle, unless a hand-over is permitted.
-/// So do this handle's writes once it is [stale](Self::is_stale).
+/// So do this handle's writes once it is [stale](Self::is_stale), and a write during whose wait
+/// another client has attached the volume.
 pub struct Volume {
     client: Client,
     state: Rc<VolumeState>,
     target: ReadTarget,
     initial_size_bytes: u64,
-    /// The volume's attach epoch when this handle was opened.
-    open_epoch: AttachEpoch,
+    handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
     last_change_list: Cell<Option<ChangeList>>,
@@ -57,14 +58,16 @@ impl Volume {
                 (ReadTarget::Head, entry.size_bytes)
             }
         };
-        let (open_epoch, is_parent_expected) = (entry.attach_epoch, Cell::new(true));
+        // A takeover that precedes this handle must not be dated by a later attachment.
+        state.observe_entry().ok();
+        let (handle, is_parent_expected) = (HandleState::new(entry.attach_epoch), Cell::new(true));
         let last_change_list = Cell::new(None);
         Self {
             client,
             state,
             target,
             initial_size_bytes,
-            open_epoch,
+            handle,
             is_parent_expected,
             last_change_list,
         }
@@ -84,10 +87,22 @@ impl Volume {
         self.target != ReadTarget::Head
     }
 
-    /// Returns whether the client knows that, since this handle was opened, the volume was reverted
-    /// or this client was detached by force. Only a new handle can then write.
+    /// Returns whether the client knows that, since this handle was opened, the volume was reverted,
+    /// or this client was detached by force or replaced by another writer while it was silent. Only a
+    /// new handle can then write.
     pub fn is_stale(&self) -> bool {
-        !self.is_read_only() && self.state.is_handle_stale(self.open_epoch)
+        !self.is_read_only() && self.state.is_handle_stale(&self.handle)
+    }
+
+    /// Records the arrival of a request that waits in the caller before it is submitted.
+    pub fn create_stamp(&self) -> RequestStamp {
+        self.state.create_stamp(&self.handle)
+    }
+
+    /// Fails this handle's waiting and later writes and discards, because their sender has ended. They
+    /// could otherwise apply after the writes of its successor.
+    pub fn abandon_writes(&self) {
+        self.handle.is_abandoned.set(true);
     }
 
     /// Returns consecutive segments whose lengths add up to `length`, without copying payload.
@@ -112,13 +127,23 @@ impl Volume {
 
     /// Writes `data`, which is durable on a majority of each block's replica set on success.
     pub async fn write(&self, offset: u64, data: Bytes) -> Result<(), VolumeError> {
+        self.write_stamped(self.create_stamp(), offset, data).await
+    }
+
+    /// Like [`Self::write`], for a request that arrived when this handle created `stamp`.
+    pub async fn write_stamped(
+        &self,
+        stamp: RequestStamp,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), VolumeError> {
         let (start_time, length) = (Instant::now(), data.len());
         let result = async {
             self.check_writable()?;
             check_length(length)?;
             let Some(range) = self.check_range(offset, length as u64)? else { return Ok(()) };
             let cost = RequestCost::from_transfer(true, length);
-            self.state.submit_request(cost, self.compute_request_epoch(), range, Some(data)).await
+            self.state.submit_request(cost, stamp, range, Some(data)).await
         }
         .await;
         self.record_request(RequestKind::Write, length as u64, start_time, result)
@@ -127,16 +152,25 @@ impl Volume {
     /// Makes exactly this range read as zeros, durably, and frees the blocks that become all zeros.
     /// The length is unlimited; the time depends on the number of stored blocks in the range.
     pub async fn discard(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+        self.discard_stamped(self.create_stamp(), offset, length).await
+    }
+
+    /// Like [`Self::discard`], for a request that arrived when this handle created `stamp`.
+    pub async fn discard_stamped(
+        &self,
+        stamp: RequestStamp,
+        offset: u64,
+        length: u64,
+    ) -> Result<(), VolumeError> {
         let start_time = Instant::now();
         let result = async {
             self.check_writable()?;
             let Some(range) = self.check_range(offset, length)? else { return Ok(()) };
-            let open_epoch = self.compute_request_epoch();
             if length <= MAX_REQUEST_BYTES as u64 {
                 let cost = RequestCost::from_discard(1, length);
-                self.state.submit_request(cost, open_epoch, range, None).await
+                self.state.submit_request(cost, stamp, range, None).await
             } else {
-                Box::pin(self.state.discard_stored_blocks(open_epoch, range)).await
+                Box::pin(self.state.discard_stored_blocks(&stamp, range)).await
             }
         }
         .await;
@@ -182,7 +216,7 @@ impl Volume {
     pub async fn attach(&self) -> Result<(), VolumeError> {
         self.check_writable()?;
         let deadline = self.state.context.compute_deadline();
-        self.state.acquire_attachment(self.compute_request_epoch(), deadline).await.map(drop)
+        self.state.acquire_attachment(&[&self.create_stamp()], deadline).await.map(drop)
     }
 
     /// Waits for the writes and discards that any handle of this client has started on the volume.
@@ -212,10 +246,6 @@ impl Volume {
             is_parent_expected: Some(&self.is_parent_expected),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
         })
-    }
-
-    fn compute_request_epoch(&self) -> AttachEpoch {
-        self.state.compute_request_epoch(self.open_epoch)
     }
 
     fn get_current_size(&self) -> Option<u64> {

@@ -12,6 +12,7 @@ use crate::admission::VolumeAdmission;
 use crate::attachment::AttachmentState;
 use crate::context::ClientContext;
 use crate::pending_set::PendingSet;
+use crate::request_stamp::WriterHistory;
 use crate::shared_call::SharedCall;
 use crate::write::{WriteQueue, WriteRequest};
 
@@ -25,6 +26,7 @@ pub(crate) struct VolumeState {
     /// Shared by the reads that check another client's attachment.
     pub holder_check: SharedCall<()>,
     pub attachment: AttachmentState,
+    pub writer_history: WriterHistory,
     pub admission: VolumeAdmission,
     pub queue: RefCell<WriteQueue<WriteRequest>>,
     /// Writes and discards that have no result yet.
@@ -46,6 +48,7 @@ impl VolumeState {
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),
             attachment: AttachmentState::default(),
+            writer_history: WriterHistory::default(),
             admission: VolumeAdmission::default(),
             queue: RefCell::new(WriteQueue::new()),
             pending_requests: PendingSet::default(),

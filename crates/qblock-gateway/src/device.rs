@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
-use qblock_client::{ErrorKind, Volume, VolumeError};
+use qblock_client::{ErrorKind, RequestStamp, Volume, VolumeError};
 use qblock_nbd::{BlockDevice, DirtyExtent, ErrorCode, ExportInfo, Extent, RequestError, Segment};
 use qblock_protocol::BLOCK_BYTES;
 use tokio::time::Instant;
@@ -70,6 +70,16 @@ impl<'a> VolumeDevice<'a> {
 
 /// Segments and extents lie within the request, so their lengths fit in 32 bits.
 impl BlockDevice for VolumeDevice<'_> {
+    type Stamp = RequestStamp;
+
+    fn create_stamp(&self) -> RequestStamp {
+        self.volume.create_stamp()
+    }
+
+    fn abandon_writes(&self) {
+        self.volume.abandon_writes();
+    }
+
     async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
         let _request = self.poller.start_request();
         let result = self.volume.read(offset, length as usize).await;
@@ -81,13 +91,27 @@ impl BlockDevice for VolumeDevice<'_> {
         Ok(segments.into_iter().map(convert_segment).collect())
     }
 
-    async fn write(&self, offset: u64, data: Bytes) -> Result<(), RequestError> {
+    async fn write(
+        &self,
+        stamp: RequestStamp,
+        offset: u64,
+        data: Bytes,
+    ) -> Result<(), RequestError> {
         let _request = self.poller.start_request();
-        self.volume.write(offset, data).await.map_err(|error| self.report_error(&error))
+        self.volume
+            .write_stamped(stamp, offset, data)
+            .await
+            .map_err(|error| self.report_error(&error))
     }
 
-    async fn discard(&self, offset: u64, length: u32) -> Result<(), RequestError> {
-        self.volume.discard(offset, length.into()).await.map_err(|error| self.report_error(&error))
+    async fn discard(
+        &self,
+        stamp: RequestStamp,
+        offset: u64,
+        length: u32,
+    ) -> Result<(), RequestError> {
+        let result = self.volume.discard_stamped(stamp, offset, length.into()).await;
+        result.map_err(|error| self.report_error(&error))
     }
 
     async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {

@@ -9,6 +9,14 @@ use bytes::Bytes;
 /// A write or discard must be durable and visible to every connection when it completes, so flush
 /// and FUA need no method. The server polls each future to completion, also after a disconnect.
 pub trait BlockDevice {
+    /// The device's state at the arrival of a write or discard, which can start much later.
+    type Stamp: Clone;
+
+    fn create_stamp(&self) -> Self::Stamp;
+
+    /// Reports that the client has closed without `CMD_DISC`. Its unfinished writes may then fail.
+    fn abandon_writes(&self);
+
     /// Returns consecutive segments whose lengths add up to `length`.
     fn read(
         &self,
@@ -16,10 +24,20 @@ pub trait BlockDevice {
         length: u32,
     ) -> impl Future<Output = Result<Vec<Segment>, RequestError>>;
 
-    fn write(&self, offset: u64, data: Bytes) -> impl Future<Output = Result<(), RequestError>>;
+    fn write(
+        &self,
+        stamp: Self::Stamp,
+        offset: u64,
+        data: Bytes,
+    ) -> impl Future<Output = Result<(), RequestError>>;
 
     /// Makes exactly this range read as zeros. Serves both trim and write-zeroes.
-    fn discard(&self, offset: u64, length: u32) -> impl Future<Output = Result<(), RequestError>>;
+    fn discard(
+        &self,
+        stamp: Self::Stamp,
+        offset: u64,
+        length: u32,
+    ) -> impl Future<Output = Result<(), RequestError>>;
 
     /// Returns consecutive nonempty extents that cover a nonempty prefix of the range.
     fn list_extents(

@@ -1,7 +1,7 @@
 //! TCP and Unix stream sockets behind one type.
 
-use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{fmt, io};
@@ -70,15 +70,28 @@ fn configure_tcp_stream(stream: TcpStream) -> io::Result<Socket> {
 ///
 /// Duplicating the descriptor works in place, so it also works beneath a TLS stream.
 pub(crate) fn reregister_socket(socket: &mut Socket) -> io::Result<()> {
-    match socket {
-        Either::Left(stream) => {
-            *stream = TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-        }
-        Either::Right(stream) => {
-            *stream = UnixStream::from_std(stream.as_fd().try_clone_to_owned()?.into())?;
-        }
-    }
+    *socket = duplicate_socket(socket)?;
     Ok(())
+}
+
+fn duplicate_socket(socket: &Socket) -> io::Result<Socket> {
+    let descriptor = get_descriptor(socket).try_clone_to_owned()?;
+    Ok(match socket {
+        Either::Left(_) => Either::Left(TcpStream::from_std(descriptor.into())?),
+        Either::Right(_) => Either::Right(UnixStream::from_std(descriptor.into())?),
+    })
+}
+
+fn get_descriptor(socket: &Socket) -> BorrowedFd<'_> {
+    match socket {
+        Either::Left(stream) => stream.as_fd(),
+        Either::Right(stream) => stream.as_fd(),
+    }
+}
+
+/// Makes the input end after the bytes that have arrived.
+pub(crate) fn shut_down_input(socket: &Socket) -> io::Result<()> {
+    SockRef::from(&get_descriptor(socket)).shutdown(Shutdown::Read)
 }
 
 /// Returns the number of bytes written to `stream` that its peer has not acknowledged.
@@ -97,6 +110,15 @@ pub(crate) async fn wait_until_ready(socket: &Socket, interest: Interest) -> io:
         Either::Left(stream) => stream.ready(interest).await,
         Either::Right(stream) => stream.ready(interest).await,
     }
+}
+
+/// Completes once the peer has closed its side, however much input is unread.
+///
+/// It watches a duplicate of the descriptor, so that `socket` stays available meanwhile.
+pub(crate) fn wait_for_hangup(socket: &Socket) -> impl Future<Output = io::Result<()>> + use<> {
+    let duplicate = duplicate_socket(socket);
+    // No urgent data is registered for, so only a hangup satisfies this interest.
+    async move { wait_until_ready(&duplicate?, Interest::PRIORITY).await.map(drop) }
 }
 
 #[cfg(test)]

@@ -6,15 +6,19 @@
 pub mod support;
 
 use std::io::{ErrorKind, Write};
+use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_nbd::NbdClient;
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tokio_util::either::Either;
 
-use crate::support::raw_client::{CMD_DISC, RawClient, encode_request, encode_write};
+use crate::support::raw_client::{CMD_DISC, CMD_FLUSH, RawClient, encode_request, encode_write};
 use crate::support::test_server::{run_with_server, wait_until};
+
+const IN_FLIGHT_LIMIT: usize = 1024;
 
 #[tokio::test]
 async fn delays_new_connection_until_earlier_writes_finish() {
@@ -43,7 +47,6 @@ async fn delays_new_connection_until_earlier_writes_finish() {
 
 #[tokio::test]
 async fn discards_unread_writes_of_connection_closed_without_disconnect_command() {
-    const IN_FLIGHT_LIMIT: usize = 1024;
     for is_tcp in [false, true] {
         run_with_server(async |server| {
             let address = if is_tcp { &server.tcp_address } else { &server.unix_address };
@@ -199,4 +202,78 @@ async fn serves_open_tcp_connection_after_each_probe() {
         assert_eq!(old_client.read(0, 6).await.unwrap(), "xxxxxy");
     })
     .await;
+}
+
+#[tokio::test]
+async fn stamps_writes_before_they_wait_in_socket_or_for_earlier_connection() {
+    run_with_server(async |server| {
+        let (device, write_count) = (&server.device, IN_FLIGHT_LIMIT + 10);
+        let suspension = device.suspend_writes().await;
+        let mut first = RawClient::open_export(&server.unix_address, "disk").await;
+        first.send_bytes(&encode_write(0, b"old").repeat(write_count)).await;
+        wait_until(|| device.started_write_count.get() == IN_FLIGHT_LIMIT).await;
+        let mut second = RawClient::open_export(&server.unix_address, "disk").await;
+        second.send_bytes(&encode_write(0, b"old")).await;
+        assert_eq!(second.send_request(&encode_request(CMD_FLUSH, 0, 0, 0)).await, 0);
+
+        device.epoch.set(1);
+        drop(suspension);
+        first.receive_bytes(16 * write_count).await;
+        second.receive_simple_reply().await;
+        first.send_request(&encode_write(0, b"new")).await;
+
+        assert_eq!(*device.write_stamps.borrow(), [vec![0; write_count + 1], vec![1]].concat());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn abandons_writes_in_flight_when_client_closes_without_disconnect_command() {
+    for (is_tcp, write_count) in
+        [(false, 1), (false, IN_FLIGHT_LIMIT + 10), (true, IN_FLIGHT_LIMIT + 10)]
+    {
+        run_with_server(async |server| {
+            let address = if is_tcp { &server.tcp_address } else { &server.unix_address };
+            let _suspension = server.device.suspend_writes().await;
+            let mut client = RawClient::open_export(address, "disk").await;
+            client.send_bytes(&encode_write(0, b"old").repeat(write_count)).await;
+            let started_count = write_count.min(IN_FLIGHT_LIMIT);
+            wait_until(|| server.device.started_write_count.get() == started_count).await;
+            assert!(!server.device.has_abandoned_writes.get());
+
+            drop(client);
+
+            wait_until(|| server.device.has_abandoned_writes.get()).await;
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn completes_writes_before_disconnect_command_of_client_that_reads_no_reply() {
+    for is_tcp in [false, true] {
+        run_with_server(async |server| {
+            let address = if is_tcp { &server.tcp_address } else { &server.unix_address };
+            let write_count = 3 * IN_FLIGHT_LIMIT;
+            let suspension = server.device.suspend_writes().await;
+            let mut client = RawClient::open_export(address, "disk").await;
+            let writes = (0..write_count as u64).flat_map(|offset| encode_write(offset, b"x"));
+            client.send_bytes(&Vec::from_iter(writes.chain(encode_request(CMD_DISC, 0, 0, 0)))).await;
+            wait_until(|| server.device.started_write_count.get() == IN_FLIGHT_LIMIT).await;
+
+            drop(client);
+            let new_client = server.connect_client().await;
+            let last_offset = write_count as u64 - 1;
+            let (result, ()) = tokio::join!(biased; new_client.write(last_offset, "y".into()), async {
+                sleep(Duration::from_millis(50)).await;
+                assert!(!server.device.has_abandoned_writes.get());
+                drop(suspension);
+            });
+
+            result.unwrap();
+            let data = new_client.read(0, write_count as u32).await.unwrap();
+            assert_eq!(data, "x".repeat(write_count - 1) + "y");
+        })
+        .await;
+    }
 }

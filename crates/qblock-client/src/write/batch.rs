@@ -7,8 +7,8 @@ use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
-use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
+use qblock_protocol::BLOCK_BYTES;
+use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 
@@ -19,14 +19,13 @@ use super::plan::BlockWrite;
 use super::queue::Batch;
 use super::retry_loop::PlannedWrite;
 use super::third_member::CommittedWrite;
-use crate::VolumeError;
 use crate::admission::RequestCost;
 use crate::block_range::get_touched_indexes;
 use crate::volume_state::VolumeState;
+use crate::{RequestStamp, VolumeError};
 
 pub(crate) struct WriteRequest {
-    /// The attach epoch during which the submitting handle was opened.
-    open_epoch: AttachEpoch,
+    stamp: RequestStamp,
     range: Range<u64>,
     /// `None` for zeros.
     data: Option<Bytes>,
@@ -47,11 +46,11 @@ impl VolumeState {
     pub async fn submit_request(
         self: &Rc<Self>,
         cost: RequestCost,
-        open_epoch: AttachEpoch,
+        stamp: RequestStamp,
         range: Range<u64>,
         data: Option<Bytes>,
     ) -> Result<(), VolumeError> {
-        let request = WriteRequest { open_epoch, range, data, result_sender: None };
+        let request = WriteRequest { stamp, range, data, result_sender: None };
         let write = Box::pin(Rc::clone(self).run_request(cost, request));
         self.context.write_runner.run_to_completion(write).await
     }
@@ -69,10 +68,7 @@ impl VolumeState {
         // All later requests wait for this one, so it must not depend on its caller's polls.
         let volume = Rc::clone(&self);
         let task = spawn_local(async move {
-            // Concurrent, because the order of admission is that of the first polls.
-            let check = volume.check_request_epoch(request.open_epoch);
-            let (_permit, check_result) = join(volume.wait_for_admission(position), check).await;
-            check_result.inspect_err(|_| volume.pending_requests.end_operation(pending_id))?;
+            let _permit = volume.wait_for_admission(position).await;
             volume.run_admitted_request(request, pending_id).await
         });
         task.await.expect("a write is never aborted")
@@ -102,7 +98,7 @@ impl VolumeState {
     /// block has changed. This future must not be dropped.
     pub(super) async fn discard_block_set(
         self: &Rc<Self>,
-        open_epoch: AttachEpoch,
+        stamp: RequestStamp,
         ranges: Vec<Range<u64>>,
     ) -> Result<bool, VolumeError> {
         let get_index = |range| get_touched_indexes(range, BLOCK_BYTES).start;
@@ -110,7 +106,7 @@ impl VolumeState {
         let lock = self.queue.borrow_mut().lock_block_set(block_indexes.clone());
         lock.await.expect("the queue grants each lock");
         let create_request =
-            |range| WriteRequest { open_epoch, range, data: None, result_sender: None };
+            |range| WriteRequest { stamp: stamp.clone(), range, data: None, result_sender: None };
         let requests = Vec::from_iter(ranges.into_iter().map(create_request));
         let result = self.apply_requests(&requests, false).await;
         block_indexes.into_iter().for_each(|index| self.release_blocks(index..index + 1));
@@ -127,13 +123,14 @@ impl VolumeState {
     /// Runs requests that have waited for their blocks.
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
         let result = self.apply_requests(&batch.requests, false).await;
-        // Some of the merged requests may fit by themselves, or come from a newer handle.
+        // Some of the merged requests may fit by themselves, or have a later stamp.
         let needs_separate_attempts = batch.requests.len() > 1
             && matches!(
                 result,
                 Err(VolumeError::OutOfSpace { .. }
                     | VolumeError::PoolFull { .. }
-                    | VolumeError::StaleHandle)
+                    | VolumeError::StaleHandle
+                    | VolumeError::StaleRequest { .. })
             );
         if needs_separate_attempts {
             for request in batch.requests {
@@ -170,13 +167,12 @@ impl VolumeState {
         }
         let mut edits =
             collect_edits(requests.iter().map(|request| (&request.range, request.data.as_ref())));
-        let open_epoch =
-            requests.iter().map(|request| request.open_epoch).fold(AttachEpoch::MAX, Ord::min);
+        let stamps: SmallVec<[_; 1]> = requests.iter().map(|request| &request.stamp).collect();
         let space_timeout =
             if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
         let (parts, mut is_changed) = (RefCell::default(), false);
         loop {
-            let result = self.apply_edits(open_epoch, &edits, space_timeout, &parts).await;
+            let result = self.apply_edits(&stamps, &edits, space_timeout, &parts).await;
             let write = result
                 .map_err(|error| if is_changed { error.into_indeterminate() } else { error })?;
             let block_indexes = parts.borrow_mut().take_deferred_indexes();
@@ -192,14 +188,14 @@ impl VolumeState {
     /// Writes `edits`, except for those that `parts` defers.
     async fn apply_edits(
         self: &Rc<Self>,
-        open_epoch: AttachEpoch,
+        stamps: &[&RequestStamp],
         edits: &[BlockEdit],
         space_timeout: Duration,
         parts: &RefCell<DiscardParts>,
     ) -> Result<CommittedWrite, VolumeError> {
         let plan_write = async |needs_all_bases| {
             let (attachment, drain_guard) =
-                self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?;
+                self.acquire_attachment(stamps, self.context.compute_deadline()).await?;
             let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
             if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
                 self.check_pool_quota(edits).await?;

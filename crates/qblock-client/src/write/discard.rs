@@ -6,14 +6,14 @@ use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::{AttachEpoch, BLOCK_BYTES, STRIPE_BYTES};
+use qblock_protocol::{BLOCK_BYTES, STRIPE_BYTES};
 use qblock_quorum::ReadTarget;
 
-use crate::VolumeError;
 use crate::admission::RequestCost;
 use crate::block_range::{get_block_offset, get_touched_indexes};
 use crate::read::Reader;
 use crate::volume_state::VolumeState;
+use crate::{RequestStamp, VolumeError};
 
 const MAX_CONCURRENT_STRIPES: usize = 32;
 
@@ -21,7 +21,7 @@ const MAX_CONCURRENT_STRIPES: usize = 32;
 struct LargeDiscard {
     volume: Rc<VolumeState>,
     pending_id: u64,
-    open_epoch: AttachEpoch,
+    stamp: RequestStamp,
     /// Whether a block may have changed.
     is_changed: Cell<bool>,
 }
@@ -36,19 +36,19 @@ impl VolumeState {
     /// Discards the blocks in `range` that may hold data. `range` must span several blocks.
     pub async fn discard_stored_blocks(
         self: &Rc<Self>,
-        open_epoch: AttachEpoch,
+        stamp: &RequestStamp,
         range: Range<u64>,
     ) -> Result<(), VolumeError> {
         let earlier_requests = self.pending_requests.wait_for_earlier_operations();
         let pending_id = self.pending_requests.begin_operation();
         let (volume, is_changed) = (Rc::clone(self), Cell::new(false));
-        let discard = Rc::new(LargeDiscard { volume, pending_id, open_epoch, is_changed });
-        self.check_request_epoch(open_epoch).await?;
+        let discard =
+            Rc::new(LargeDiscard { volume, pending_id, stamp: stamp.clone(), is_changed });
         drop(self.admit_request(RequestCost::from_discard(1, 0)).await);
         // These include the earlier large discards, so only one lists stored blocks at a time.
         earlier_requests.await;
         // Only the holder may discard, even if the range is empty.
-        drop(self.acquire_attachment(open_epoch, self.context.compute_deadline()).await?);
+        drop(self.acquire_attachment(&[stamp], self.context.compute_deadline()).await?);
         self.resolve_indeterminate_writes(&range).await?;
         let result = discard.discard_range(range).await;
         result.map_err(
@@ -68,10 +68,8 @@ impl LargeDiscard {
         let mut edges = vec![range.start..whole_range.start, whole_range.end..range.end];
         edges.retain(|edge| !edge.is_empty());
         if !edges.is_empty() {
-            self.run_part(async |volume, open_epoch| {
-                volume.discard_block_set(open_epoch, edges).await
-            })
-            .await?;
+            self.run_part(async |volume, stamp| volume.discard_block_set(stamp, edges).await)
+                .await?;
         }
         self.discard_listed_stripes(&whole_range).await
     }
@@ -80,11 +78,11 @@ impl LargeDiscard {
     /// is dropped.
     async fn run_part(
         self: &Rc<Self>,
-        write: impl AsyncFnOnce(&Rc<VolumeState>, AttachEpoch) -> Result<bool, VolumeError> + 'static,
+        write: impl AsyncFnOnce(&Rc<VolumeState>, RequestStamp) -> Result<bool, VolumeError> + 'static,
     ) -> Result<(), VolumeError> {
         let discard = Rc::clone(self);
         let part = async move {
-            let result = write(&discard.volume, discard.open_epoch).await;
+            let result = write(&discard.volume, discard.stamp.clone()).await;
             if result.as_ref().map_or_else(VolumeError::is_indeterminate, |&is_changed| is_changed)
             {
                 discard.is_changed.set(true);
@@ -116,8 +114,8 @@ impl LargeDiscard {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
                     requests.extend(next_parts.map(|part| {
                         let cost = RequestCost::from_discard(0, part.end - part.start);
-                        self.run_part(async move |volume, open_epoch| {
-                            volume.submit_request(cost, open_epoch, part, None).await.map(|()| true)
+                        self.run_part(async move |volume, stamp| {
+                            volume.submit_request(cost, stamp, part, None).await.map(|()| true)
                         })
                     }));
                 }

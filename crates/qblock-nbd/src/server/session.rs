@@ -9,11 +9,11 @@ use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
-use futures::future::try_join_all;
+use futures::future::{Fuse, LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncWriteExt, Interest};
-use tokio::task::coop::unconstrained;
+use tokio::task::coop::{has_budget_remaining, unconstrained};
 
 use super::export::SessionParameters;
 use super::memory_limit::MemoryAccount;
@@ -21,9 +21,9 @@ use super::probe::Probe;
 use super::reply::{ReplyQueue, Response};
 use super::request::{Request, RequestDecoder, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
-use super::write_tracker::{TrackedConnection, WriteTracker};
-use crate::socket::{reregister_socket, wait_until_ready};
-use crate::transport::poll_input;
+use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
+use crate::socket::{reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready};
+use crate::transport::{OutputQueue, poll_input};
 use crate::wire::{RequestHeader, command};
 use crate::{BlockDevice, RequestError, Socket};
 
@@ -39,22 +39,32 @@ pub struct Session {
     input_state: InputState,
     decoder: RequestDecoder,
     replies: ReplyQueue,
+    /// The first failure to send. The input is still read, because it can end with `CMD_DISC`.
+    output_error: Option<io::Error>,
     memory: MemoryAccount,
 }
 
 enum InputState {
     Open,
-    /// The client has closed its side. These requests run only if `CMD_DISC` follows them.
+    /// The client has closed its side. From the first write on, these requests run only if `CMD_DISC`
+    /// follows them.
     Closing(Vec<Request>),
     /// No more input is read. Holds the requests that have yet to start.
     Ended(std::vec::IntoIter<Request>),
 }
 
 /// The requests of a connection that have been read and not yet answered.
-struct ActiveRequests<F> {
+struct ActiveRequests<'a, D: BlockDevice, F> {
+    device: &'a D,
     in_flight: FuturesUnordered<F>,
     /// A write that starts once the probe succeeds. No input is read until then.
     probed_write: Option<(F, Probe)>,
+    /// Taken when a limit stopped the reading of input, and used until that input has been read.
+    backlog_stamp: Option<D::Stamp>,
+    /// Wakes the session for a hangup while it reads no input. Created at the first backlog.
+    hangup: Option<Fuse<LocalBoxFuture<'a, io::Result<()>>>>,
+    /// Orders new connections after the writes that precede `CMD_DISC` and have yet to start.
+    final_writes: Option<WriteRegistration<'a>>,
 }
 
 impl Session {
@@ -66,6 +76,7 @@ impl Session {
             input: BytesMut::new(),
             input_state: InputState::Open,
             decoder: RequestDecoder::default(),
+            output_error: None,
             memory: MemoryAccount::new(),
         }
     }
@@ -79,9 +90,9 @@ impl Session {
     ///
     /// Requests that arrive after `shutdown` get no reply. QEMU resends those when it reconnects,
     /// whereas it would pass `ESHUTDOWN` to the guest as an I/O error.
-    pub async fn serve(
+    pub async fn serve<D: BlockDevice>(
         mut self,
-        device: &impl BlockDevice,
+        device: &D,
         write_tracker: &WriteTracker,
         shutdown: impl Future<Output = ()>,
     ) -> io::Result<()> {
@@ -93,18 +104,26 @@ impl Session {
         let connection = &write_tracker.add_connection();
 
         let parameters = &self.parameters.clone();
-        let start_request = |request: Request| {
+        let start_request = |request: Request, backlog_stamp: &Option<D::Stamp>| {
             let header = request.header;
+            let stamp = is_modification(header.command)
+                .then(|| backlog_stamp.clone().unwrap_or_else(|| device.create_stamp()));
             let registration =
                 is_modification(header.command).then(|| connection.register_write(&header));
             async move {
                 let _registration = registration;
                 connection.wait_for_earlier_writes(&header).await;
-                (header, execute_request(device, request, parameters).await)
+                (header, execute_request(device, request, stamp, parameters).await)
             }
         };
-        let mut requests =
-            ActiveRequests { in_flight: FuturesUnordered::new(), probed_write: None };
+        let mut requests = ActiveRequests {
+            device,
+            in_flight: FuturesUnordered::new(),
+            probed_write: None,
+            backlog_stamp: None,
+            hangup: None,
+            final_writes: None,
+        };
         let mut shutdown = pin!(shutdown.fuse());
         let result = poll_fn(|context| {
             if shutdown.as_mut().poll(context).is_ready() {
@@ -114,6 +133,7 @@ impl Session {
         })
         .await;
         connection.may_be_abandoned.set(true);
+        device.abandon_writes();
         requests.probed_write = None;
         while requests.in_flight.next().await.is_some() {}
         // Sends the TLS close notification if the client can still receive it.
@@ -121,17 +141,20 @@ impl Session {
         result
     }
 
-    fn poll_transmission<F: Future<Output = Completion>>(
+    fn poll_transmission<'a, D: BlockDevice, F: Future<Output = Completion>>(
         &mut self,
         context: &mut Context<'_>,
-        connection: &TrackedConnection<'_>,
-        ActiveRequests { in_flight, probed_write }: &mut ActiveRequests<F>,
-        start_request: impl Fn(Request) -> F,
+        connection: &'a TrackedConnection<'_>,
+        requests: &mut ActiveRequests<'a, D, F>,
+        start_request: impl Fn(Request, &Option<D::Stamp>) -> F,
     ) -> Poll<io::Result<()>> {
+        let ActiveRequests { device, in_flight, probed_write, backlog_stamp, hangup, final_writes } =
+            requests;
         loop {
             // Stays `None` if a limit stops the loop before the input does.
             let mut input_end = None;
-            while input_end.is_none() && self.has_capacity(in_flight.len()) {
+            // A closed connection is read to its end at once, which decides the fate of its writes.
+            while input_end.is_none() && (self.has_capacity(in_flight.len()) || self.is_closing()) {
                 if let Some((_, probe)) = probed_write {
                     let Self { stream, replies, .. } = self;
                     if probe.poll_acknowledgement(context, stream, replies)?.is_pending() {
@@ -139,26 +162,57 @@ impl Session {
                     }
                     in_flight.extend(probed_write.take().map(|(write, _)| write));
                 }
-                match self.poll_request(context)? {
+                match self.poll_request(context, *device)? {
                     Poll::Ready(Some(request)) => {
                         self.memory.add_request(&request.header);
                         if connection.may_have_successor() && self.may_miss_hangup(&request) {
-                            *probed_write = Some((start_request(request), Probe::new()));
+                            let write = start_request(request, backlog_stamp);
+                            *probed_write = Some((write, Probe::new()));
                         } else {
-                            in_flight.push(start_request(request));
+                            in_flight.push(start_request(request, backlog_stamp));
                         }
                     }
                     other => input_end = Some(other.map(drop)),
+                }
+            }
+            if input_end.is_none() {
+                backlog_stamp.get_or_insert_with(|| device.create_stamp());
+            } else if self.input.is_empty()
+                && self.decoder.get_payload_bytes().is_none()
+                && has_budget_remaining()
+            {
+                *backlog_stamp = None;
+            }
+            if final_writes.is_none() && self.has_final_writes() {
+                *final_writes = Some(connection.register_range(0..u64::MAX));
+            }
+            if input_end.is_none() && probed_write.is_none() {
+                let socket = get_socket(&mut self.stream);
+                let hangup =
+                    hangup.get_or_insert_with(|| wait_for_hangup(socket).boxed_local().fuse());
+                if matches!(hangup.poll_unpin(context), Poll::Ready(Ok(()))) && self.begin_closing()
+                {
+                    continue;
                 }
             }
             while let Poll::Ready(Some((header, result))) = in_flight.poll_next_unpin(context) {
                 self.memory.remove_request(&header);
                 self.replies.push_reply(&header, result);
             }
-            let flush = self.replies.output.poll_flush(&mut self.stream, context)?;
+            let flush = self.poll_replies(context);
+            if self.output_error.is_some() && self.begin_closing() {
+                if probed_write.is_some() {
+                    return Poll::Ready(self.output_error.take().map_or(Ok(()), Err));
+                }
+                // This fails only for a socket that is reset, whose input has ended as well.
+                shut_down_input(get_socket(&mut self.stream)).ok();
+                continue;
+            }
             let has_capacity = self.has_capacity(in_flight.len());
             match input_end {
-                Some(Poll::Ready(())) if in_flight.is_empty() => return flush.map(Ok),
+                Some(Poll::Ready(())) if in_flight.is_empty() => {
+                    return flush.map(|()| self.output_error.take().map_or(Ok(()), Err));
+                }
                 None if probed_write.is_none() && has_capacity => continue,
                 _ => {}
             }
@@ -166,6 +220,36 @@ impl Session {
             connection.may_be_abandoned.set(!is_open);
             return Poll::Pending;
         }
+    }
+
+    /// Sends the queued replies, or discards them after the first failure.
+    fn poll_replies(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.output_error.is_none() {
+            self.output_error =
+                ready!(self.replies.output.poll_flush(&mut self.stream, context)).err();
+        }
+        if self.output_error.is_some() {
+            self.replies.output = OutputQueue::default();
+        }
+        Poll::Ready(())
+    }
+
+    /// Returns whether the input was open until now.
+    fn begin_closing(&mut self) -> bool {
+        let is_open = matches!(self.input_state, InputState::Open);
+        if is_open {
+            self.input_state = InputState::Closing(Vec::new());
+        }
+        is_open
+    }
+
+    fn is_closing(&self) -> bool {
+        matches!(self.input_state, InputState::Closing(_))
+    }
+
+    fn has_final_writes(&self) -> bool {
+        let InputState::Ended(requests) = &self.input_state else { return false };
+        requests.as_slice().iter().any(|request| is_modification(request.header.command))
     }
 
     /// Returns whether `request` is a write that its client may have abandoned by a close that has
@@ -182,7 +266,11 @@ impl Session {
     }
 
     /// Returns the next request to start, or `None` if there will be no more.
-    fn poll_request(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<Request>>> {
+    fn poll_request(
+        &mut self,
+        context: &mut Context<'_>,
+        device: &impl BlockDevice,
+    ) -> Poll<io::Result<Option<Request>>> {
         loop {
             if let InputState::Ended(requests) = &mut self.input_state {
                 return Poll::Ready(Ok(requests.next()));
@@ -191,7 +279,13 @@ impl Session {
                 let frame_bytes = self.decoder.get_payload_bytes();
                 if ready!(poll_input(&mut self.stream, context, &mut self.input, frame_bytes))? == 0
                 {
-                    self.end_input(Vec::new());
+                    device.abandon_writes();
+                    let requests = match &mut self.input_state {
+                        InputState::Closing(requests) => std::mem::take(requests),
+                        _ => Vec::new(),
+                    };
+                    let is_read = |request: &Request| !is_modification(request.header.command);
+                    self.end_input(requests.into_iter().take_while(is_read).collect());
                 }
                 continue;
             };
@@ -223,22 +317,25 @@ fn has_hangup(stream: &mut Stream) -> bool {
     matches!(readiness.now_or_never(), Some(Ok(ready)) if ready.is_read_closed())
 }
 
-async fn execute_request(
-    device: &impl BlockDevice,
+async fn execute_request<D: BlockDevice>(
+    device: &D,
     Request { header, payload }: Request,
+    stamp: Option<D::Stamp>,
     parameters: &SessionParameters,
 ) -> Result<Response, RequestError> {
     validate_request(&header, parameters)?;
     let RequestHeader { command, offset, length, .. } = header;
-    match command {
-        command::READ => return device.read(offset, length).await.map(Response::Segments),
-        command::BLOCK_STATUS => {
+    match (command, stamp) {
+        (command::READ, _) => return device.read(offset, length).await.map(Response::Segments),
+        (command::BLOCK_STATUS, _) => {
             let contexts = parameters.contexts.iter();
             let lists = contexts.map(|context| context.list_descriptors(device, &header));
             return try_join_all(lists).await.map(Response::BlockStatus);
         }
-        command::WRITE => device.write(offset, payload).await?,
-        command::TRIM | command::WRITE_ZEROES => device.discard(offset, length).await?,
+        (command::WRITE, Some(stamp)) => device.write(stamp, offset, payload).await?,
+        (command::TRIM | command::WRITE_ZEROES, Some(stamp)) => {
+            device.discard(stamp, offset, length).await?
+        }
         // Every acknowledged write is already durable, and `CMD_CACHE` is only a hint.
         _ => {}
     }

@@ -69,6 +69,11 @@ impl TrackedConnection<'_> {
 
     /// Counts a write as in flight until the result is dropped.
     pub fn register_write(&self, header: &RequestHeader) -> WriteRegistration<'_> {
+        self.register_range(get_range(header))
+    }
+
+    /// Like [`Self::register_write`], for any writes within `range`.
+    pub fn register_range(&self, range: Range<u64>) -> WriteRegistration<'_> {
         let tracker = self.tracker;
         let sequence = tracker.take_sequence();
         self.latest_sequence.set(sequence);
@@ -76,7 +81,7 @@ impl TrackedConnection<'_> {
             tracker.latest_first_write_sequence.set(sequence);
             tracker.newest_writer_sequence.update(|newest| newest.max(self.start_sequence));
         }
-        let (range, may_be_abandoned) = (get_range(header), Rc::clone(&self.may_be_abandoned));
+        let may_be_abandoned = Rc::clone(&self.may_be_abandoned);
         tracker
             .active_writes
             .borrow_mut()

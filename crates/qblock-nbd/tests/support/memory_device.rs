@@ -18,6 +18,11 @@ pub struct MemoryDevice {
     pub write_error: RefCell<Option<RequestError>>,
     pub started_write_count: Cell<usize>,
     pub started_read_count: Cell<usize>,
+    /// The stamp of the requests that arrive now.
+    pub epoch: Cell<u64>,
+    /// The stamp of each started write.
+    pub write_stamps: RefCell<Vec<u64>>,
+    pub has_abandoned_writes: Cell<bool>,
 }
 
 impl MemoryDevice {
@@ -39,6 +44,16 @@ fn split_range(offset: u64, length: u32) -> impl Iterator<Item = (u64, Range<usi
 }
 
 impl BlockDevice for MemoryDevice {
+    type Stamp = u64;
+
+    fn create_stamp(&self) -> u64 {
+        self.epoch.get()
+    }
+
+    fn abandon_writes(&self) {
+        self.has_abandoned_writes.set(true);
+    }
+
     async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
         self.started_read_count.update(|count| count + 1);
         let pages = self.pages.borrow();
@@ -49,8 +64,9 @@ impl BlockDevice for MemoryDevice {
         Ok(segments.collect())
     }
 
-    async fn write(&self, offset: u64, mut data: Bytes) -> Result<(), RequestError> {
+    async fn write(&self, stamp: u64, offset: u64, mut data: Bytes) -> Result<(), RequestError> {
         self.started_write_count.update(|count| count + 1);
+        self.write_stamps.borrow_mut().push(stamp);
         let _guard = self.write_lock.read().await;
         self.write_error.borrow().clone().map_or(Ok(()), Err)?;
         let mut pages = self.pages.borrow_mut();
@@ -61,7 +77,7 @@ impl BlockDevice for MemoryDevice {
         Ok(())
     }
 
-    async fn discard(&self, offset: u64, length: u32) -> Result<(), RequestError> {
+    async fn discard(&self, _: u64, offset: u64, length: u32) -> Result<(), RequestError> {
         let mut pages = self.pages.borrow_mut();
         for (index, range) in split_range(offset, length) {
             if range.len() == PAGE_BYTES as usize {

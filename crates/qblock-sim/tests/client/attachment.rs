@@ -161,7 +161,7 @@ async fn take_over_volume(cluster: &Rc<Cluster>) -> (Volume, bytes::Bytes) {
 
 #[test]
 fn does_not_retry_sent_write_after_takeover() {
-    run_on_three_nodes(async |cluster, _, volume| {
+    run_on_three_nodes(async |cluster, client, volume| {
         write_data(&volume, 0, BLOCK, 1).await;
         cluster.network().add_rule(RuleAction::Hold, |message| {
             message.is_from("first") && message.is_request::<Accept>()
@@ -178,7 +178,9 @@ fn does_not_retry_sent_write_after_takeover() {
 
         assert!(result.unwrap_err().is_indeterminate());
         assert_content(&volume, 0, &data).await;
-        assert_content(&volume, 0, &write_data(&volume, 0, PAGE, 3).await).await;
+        assert_writes_not_permitted(&volume).await;
+        let reopened = client.open_volume("disk").await.unwrap();
+        assert_content(&volume, 0, &write_data(&reopened, 0, PAGE, 3).await).await;
     });
 }
 

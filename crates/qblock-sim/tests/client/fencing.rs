@@ -12,8 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach};
 use crate::support::{
-    BLOCK, assert_content, create_snapshot, generate_data, get_entry, open_as, run_on_three_nodes,
-    write_data,
+    BLOCK, assert_content, assert_zeros, create_snapshot, create_volume, generate_data, get_entry,
+    open_as, run_on_three_nodes, write_data,
 };
 
 pub fn create_revert(is_forced: bool) -> VolumeCommand {
@@ -236,4 +236,73 @@ fn refuses_writes_that_were_queued_before_unlock() {
             write_data(&volume, 0, BLOCK, 2).await;
         });
     }
+}
+
+fn isolate_first_client(cluster: &Cluster) {
+    let is_affected = |message: &Message| message.is_from("first") || message.is_to("first");
+    cluster.network().add_rule(RuleAction::Drop, is_affected);
+}
+
+#[test]
+fn refuses_write_during_whose_wait_another_client_has_written_and_closed() {
+    for (is_multi_attach, has_written) in [(false, false), (false, true), (true, true)] {
+        run_on_three_nodes(async |cluster, client, _| {
+            create_volume(cluster, "other", is_multi_attach).await;
+            let volume = client.open_volume("other").await.unwrap();
+            if has_written {
+                write_data(&volume, 0, BLOCK, 1).await;
+            }
+            isolate_first_client(cluster);
+            // The second write waits for the block of the first.
+            let writes = join_all([2, 3].map(|seed| volume.write(0, generate_data(seed, BLOCK))));
+            let fail_over = async {
+                let second = open_as(cluster, "second", "other").await;
+                let data = write_data(&second, 0, BLOCK, 4).await;
+                second.close().await;
+                cluster.network().remove_faults();
+                data
+            };
+
+            let (results, data) = join(writes, fail_over).await;
+
+            assert_content(&volume, 0, &data).await;
+            assert!(results.iter().all(Result::is_err), "results={results:?}");
+            assert_eq!(volume.is_stale(), has_written && !is_multi_attach);
+            write_data(&client.open_volume("other").await.unwrap(), 0, BLOCK, 5).await;
+        });
+    }
+}
+
+#[test]
+fn refuses_write_that_arrives_during_lock_and_starts_after_unlock() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        assert_writes_not_permitted(&volume).await;
+        let stamp = volume.create_stamp();
+        sleep(Duration::from_secs(1)).await;
+        cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+        write_data(&volume, 0, BLOCK, 2).await;
+
+        volume.write_stamped(stamp, BLOCK, generate_data(3, BLOCK)).await.unwrap_err();
+
+        assert_zeros(&volume, BLOCK, BLOCK).await;
+    });
+}
+
+#[test]
+fn refuses_waiting_write_of_abandoned_handle() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        isolate_first_client(cluster);
+        let abandon_writes = async {
+            sleep(Duration::from_secs(1)).await;
+            volume.abandon_writes();
+            cluster.network().remove_faults();
+        };
+
+        let (result, ()) = join(volume.write(0, generate_data(1, BLOCK)), abandon_writes).await;
+
+        assert!(!result.unwrap_err().is_indeterminate());
+        assert_zeros(&volume, 0, BLOCK).await;
+    });
 }

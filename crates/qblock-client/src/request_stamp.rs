@@ -1,0 +1,189 @@
+//! The rule that a write never applies after a change of writer that followed its arrival.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use qblock_protocol::message::control::ControlError;
+use qblock_protocol::{AttachEpoch, VolumeEntry};
+use tokio::task::spawn_local;
+
+use crate::VolumeError;
+use crate::session::fetch_latest_state;
+use crate::shared_call::SharedCall;
+use crate::volume_state::VolumeState;
+
+/// The state that a handle shares with its requests, which can outlive it.
+#[derive(Debug)]
+pub(crate) struct HandleState {
+    /// The volume's attach epoch when the handle was opened.
+    open_epoch: AttachEpoch,
+    /// Whether nobody waits for the results of the handle's requests any more.
+    pub is_abandoned: Cell<bool>,
+}
+
+impl HandleState {
+    pub fn new(open_epoch: AttachEpoch) -> Rc<Self> {
+        Rc::new(Self { open_epoch, is_abandoned: Cell::new(false) })
+    }
+}
+
+/// What the client knew of a volume when a write or discard arrived. Each attempt checks it.
+#[derive(Clone, Debug)]
+pub struct RequestStamp {
+    handle: Rc<HandleState>,
+    /// The handle's `open_epoch`, or the later epoch in which a lock has refused a write.
+    open_epoch: AttachEpoch,
+    /// The cached attach epoch. It can lag, which refuses a request but never admits one.
+    arrival_epoch: AttachEpoch,
+    /// Numbers the stamps of one volume.
+    sequence: u64,
+}
+
+/// The changes of writer that this client has seen, which the catalog entry does not retain.
+#[derive(Default)]
+pub(crate) struct WriterHistory {
+    /// Epoch of the latest attachment, until this client releases the volume.
+    unreleased_epoch: Cell<Option<AttachEpoch>>,
+    /// The result of `find_revoked_epoch` when the latest attachment was taken.
+    earlier_revoked_epoch: Cell<Option<AttachEpoch>>,
+    /// Latest epoch in which another session attached.
+    foreign_epoch: Cell<AttachEpoch>,
+    /// Latest epoch in which another session attached although this one had not released the volume.
+    takeover_epoch: Cell<AttachEpoch>,
+    /// Latest attach epoch in which a lock refused a write. The unlock then applies to all handles.
+    refused_epoch: Cell<AttachEpoch>,
+    last_sequence: Cell<u64>,
+    /// The stamps up to this one are older than a lookup that found the lock.
+    refused_sequence: Cell<u64>,
+    lock_lookup: SharedCall<()>,
+}
+
+impl WriterHistory {
+    /// Records that this client has taken the attachment in `entry`.
+    pub fn record_attachment(&self, entry: &VolumeEntry) {
+        self.earlier_revoked_epoch.set(self.find_revoked_epoch(entry));
+        self.unreleased_epoch.set(Some(entry.attach_epoch));
+    }
+
+    pub fn record_release(&self) {
+        self.unreleased_epoch.take();
+    }
+
+    /// Returns the latest of this client's attach epochs to which a forced detach applies.
+    fn find_revoked_epoch(&self, entry: &VolumeEntry) -> Option<AttachEpoch> {
+        let epoch = self.unreleased_epoch.get().filter(|&epoch| epoch < entry.forced_detach_epoch);
+        epoch.or(self.earlier_revoked_epoch.get())
+    }
+
+    fn is_epoch_stale(&self, entry: &VolumeEntry, open_epoch: AttachEpoch) -> bool {
+        open_epoch < entry.revert_epoch
+            || Some(open_epoch) <= self.find_revoked_epoch(entry)
+            || (open_epoch < self.takeover_epoch.get() && !entry.is_multi_attach)
+    }
+
+    /// Returns the epoch of the latest change that refuses the requests which arrived before it.
+    fn get_change_epoch(&self, entry: &VolumeEntry) -> AttachEpoch {
+        // Clean hand-overs are how the writers of a multi-attach volume take turns.
+        let epoch = if entry.is_multi_attach { &self.takeover_epoch } else { &self.foreign_epoch };
+        epoch.get().max(entry.forced_detach_epoch)
+    }
+}
+
+impl VolumeState {
+    /// Returns the cached entry, after adding its latest attachment to the history.
+    ///
+    /// An `Attach` must expect the epoch of an entry from this function. It then replaces no
+    /// attachment that the history lacks.
+    pub fn observe_entry(&self) -> Result<Arc<VolumeEntry>, VolumeError> {
+        let (entry, history) = (self.context.get_volume(self.volume_id)?, &self.writer_history);
+        if let Some((session, epoch)) = entry.get_last_attachment()
+            && *session != self.context.holder
+        {
+            history.foreign_epoch.set(epoch);
+            // Only the first attachment after this client's is a takeover.
+            let takeover_epochs = history.takeover_epoch.get()..epoch;
+            if history.unreleased_epoch.get().is_some_and(|own| takeover_epochs.contains(&own)) {
+                history.takeover_epoch.set(epoch);
+            }
+        }
+        if let Some(&epoch) = entry.displaced_sessions.get(&self.context.holder) {
+            history.takeover_epoch.update(|known_epoch| known_epoch.max(epoch));
+        }
+        Ok(entry)
+    }
+
+    /// Stamps a request of `handle` that arrives now.
+    pub fn create_stamp(self: &Rc<Self>, handle: &Rc<HandleState>) -> RequestStamp {
+        let (entry, history) = (self.observe_entry().ok(), &self.writer_history);
+        history.last_sequence.update(|sequence| sequence + 1);
+        if entry.as_ref().is_some_and(|entry| self.is_locked(entry)) {
+            // The request can wait in a queue until after the unlock.
+            let volume = Rc::clone(self);
+            spawn_local(async move { volume.refresh_lock().await });
+        }
+        RequestStamp {
+            handle: Rc::clone(handle),
+            open_epoch: handle.open_epoch.max(history.refused_epoch.get()),
+            arrival_epoch: entry.map(|entry| entry.attach_epoch).unwrap_or_default(),
+            sequence: history.last_sequence.get(),
+        }
+    }
+
+    /// Returns whether `handle` predates a revert, a takeover or a forced detach of this client. This
+    /// covers what a lock cannot: a handle of which the controllers did not know, and a client that
+    /// was paused until after the unlock.
+    pub fn is_handle_stale(&self, handle: &HandleState) -> bool {
+        let open_epoch = handle.open_epoch.max(self.writer_history.refused_epoch.get());
+        (self.observe_entry())
+            .is_ok_and(|entry| self.writer_history.is_epoch_stale(&entry, open_epoch))
+    }
+
+    /// Checks that the request may still write. Otherwise a guest would undo a forced detach with its
+    /// next write, or write its queue or its cache over reverted content or another writer's data.
+    pub fn check_stamp(&self, stamp: &RequestStamp) -> Result<(), VolumeError> {
+        let (entry, history) = (self.observe_entry()?, &self.writer_history);
+        let own = &self.context.holder;
+        if self.is_locked(&entry) {
+            history.refused_epoch.set(entry.attach_epoch);
+            let (name, gateway_name) = (entry.name.clone(), own.name.clone());
+            return Err(ControlError::VolumeLocked { name, gateway_name }.into());
+        }
+        if history.is_epoch_stale(&entry, stamp.open_epoch) {
+            return Err(VolumeError::StaleHandle);
+        }
+        if stamp.arrival_epoch < history.get_change_epoch(&entry)
+            || stamp.sequence <= history.refused_sequence.get()
+            || stamp.handle.is_abandoned.get()
+        {
+            let holder = entry.holder.as_ref().filter(|&holder| holder != own);
+            return Err(VolumeError::StaleRequest {
+                holder_name: holder.map(|holder| holder.name.clone()),
+            });
+        }
+        Ok(())
+    }
+
+    /// Fetches the latest entry if the cached one locks this client, so that an unlock applies to the
+    /// next write, and to no write that arrived before it.
+    pub async fn refresh_lock(&self) {
+        let history = &self.writer_history;
+        let find_lock = || self.observe_entry().ok().filter(|entry| self.is_locked(entry));
+        if find_lock().is_none() {
+            return;
+        }
+        let look_up_lock = async {
+            let sequence = history.last_sequence.get();
+            fetch_latest_state(&self.context.cluster).await;
+            if let Some(entry) = find_lock() {
+                history.refused_sequence.set(sequence);
+                history.refused_epoch.set(entry.attach_epoch);
+            }
+        };
+        Box::pin(history.lock_lookup.run_call(look_up_lock)).await;
+    }
+
+    fn is_locked(&self, entry: &VolumeEntry) -> bool {
+        entry.locked_gateways.contains(&self.context.holder.name)
+    }
+}
