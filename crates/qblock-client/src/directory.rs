@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -61,6 +62,8 @@ pub struct ClusterDirectory {
     description: ClusterDescription,
     certificate: CertificateInfo,
     poll_duration: Duration,
+    /// The latest node addresses, until a write of them succeeds.
+    unwritten_addresses: Arc<Mutex<Option<Vec<String>>>>,
 }
 
 impl ClusterDirectory {
@@ -78,7 +81,13 @@ impl ClusterDirectory {
             DirectoryError::InvalidDescription { path: description_path, error: Box::new(error) }
         })?;
         let certificate = read_certificate(path)?;
-        Ok(Self { path: path.into(), description, certificate, poll_duration: Duration::ZERO })
+        Ok(Self {
+            path: path.into(),
+            description,
+            certificate,
+            poll_duration: Duration::ZERO,
+            unwritten_addresses: Arc::default(),
+        })
     }
 
     /// Passes `poll_duration` to [`TcpNetwork::open_with_polling`].
@@ -139,17 +148,23 @@ impl ClusterDirectory {
     }
 
     /// Makes `cluster` and `cluster.toml` list `controllers`, which must be the leader's list.
+    /// Also repeats a failed write of either address file.
     pub async fn update_controllers(&mut self, cluster: &Cluster, controllers: &[ControllerInfo]) {
         let entries = controllers.iter().map(|info| (info.name.clone(), info.address.clone()));
         let controllers: BTreeMap<_, _> = entries.collect();
         cluster.set_controller_addresses(&Vec::from_iter(controllers.values().cloned()));
+        if self.lock_unwritten_addresses().is_some() {
+            self.start_address_write();
+        }
         if controllers == self.description.controllers {
             return;
         }
-        self.description.controllers = controllers;
-        let (path, text) = (self.path.join(DESCRIPTION_FILE), self.description.to_toml());
-        if let Ok(Err(error)) = spawn_blocking(move || write_file(path, &text)).await {
-            tracing::warn!(%error, "cannot record the current controllers");
+        let description = ClusterDescription { controllers, ..self.description.clone() };
+        let (path, text) = (self.path.join(DESCRIPTION_FILE), description.to_toml());
+        match spawn_blocking(move || write_file(path, &text)).await {
+            Ok(Ok(())) => self.description = description,
+            Ok(Err(error)) => tracing::warn!(%error, "cannot record the current controllers"),
+            Err(_) => {}
         }
     }
 
@@ -184,18 +199,31 @@ impl ClusterDirectory {
     }
 
     fn record_node_addresses(&self, state: &ClusterState) {
-        // A state without groups can list only some of the nodes.
-        if state.group_count() == 0 {
-            return;
+        if let Some(addresses) = Self::list_node_addresses(state) {
+            *self.lock_unwritten_addresses() = Some(addresses);
+            self.start_address_write();
         }
-        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
-        let addresses: Vec<_> = nodes.map(|node| node.address.clone()).collect();
+    }
+
+    fn lock_unwritten_addresses(&self) -> MutexGuard<'_, Option<Vec<String>>> {
+        self.unwritten_addresses.lock().expect("no holder panics")
+    }
+
+    fn start_address_write(&self) {
         let directory = self.clone();
         spawn_blocking(move || {
+            let Some(addresses) = directory.lock_unwritten_addresses().take() else { return };
             if let Err(error) = directory.write_node_addresses(&addresses) {
                 tracing::debug!(%error, "cannot record the node addresses");
+                directory.lock_unwritten_addresses().get_or_insert(addresses);
             }
         });
+    }
+
+    /// Returns `None` for a state without groups, which can list only some of the nodes.
+    pub fn list_node_addresses(state: &ClusterState) -> Option<Vec<String>> {
+        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        (state.group_count() > 0).then(|| nodes.map(|node| node.address.clone()).collect())
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytesize::ByteSize;
 use unicode_normalization::UnicodeNormalization;
 
+const MAX_DURATION_DIGITS: usize = 18;
 const MAX_LABEL_BYTES: usize = 64;
 const MIN_QUOTA_BYTES: u64 = 16 << 20;
 
@@ -15,6 +16,9 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
         normalized.push_str("ib");
     }
     match normalized.parse::<ByteSize>() {
+        Ok(ByteSize(0)) if normalized.contains(|digit| ('1'..='9').contains(&digit)) => {
+            Err("a size other than 0 must be at least 1 byte; add a unit, as in 0.5GiB".into())
+        }
         Ok(ByteSize(size_bytes)) if i64::try_from(size_bytes).is_ok() => Ok(size_bytes),
         Ok(_) => Err("a size must be below 8 EiB".into()),
         Err(_) => Err("expected a size such as 256MiB, 1.5G, 500 MB or 4096".into()),
@@ -49,6 +53,10 @@ pub fn format_fraction(fraction: f64) -> String {
 }
 
 pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    // The parser panics if nanoseconds carry into `u64::MAX` seconds.
+    if text.chars().filter(char::is_ascii_digit).count() > MAX_DURATION_DIGITS {
+        return Err(format!("a duration can have at most {MAX_DURATION_DIGITS} digits"));
+    }
     humantime::parse_duration(&text.trim().to_lowercase())
         .map_err(|_| "expected a duration with a unit, such as 30s, 5min or 2h".into())
 }

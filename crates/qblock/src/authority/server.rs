@@ -1,5 +1,6 @@
 //! Decides who receives a certificate.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -33,8 +34,8 @@ pub async fn serve_authority(
     lifetime: Duration,
 ) -> Result<()> {
     let directory = provisioner.directory().clone();
-    let address = listen_address.unwrap_or(get_authority_address(&directory)?);
-    let listener = directory.open_network()?.listen(address)?;
+    let default_address = choose_listen_address(get_authority_address(&directory)?);
+    let listener = directory.open_network()?.listen(listen_address.unwrap_or(&default_address))?;
     tracing::info!(address = listener.local_address(), "the authority is listening");
     let cluster = directory.connect(None)?;
     let authority = Authority { provisioner, admin: Admin::new(cluster.clone()), lifetime };
@@ -51,6 +52,17 @@ pub async fn serve_authority(
     tokio::select! {
         () = router.serve(listener) => Ok(()),
         error = ProcessReporter::new(&directory, cluster).run() => Err(error),
+    }
+}
+
+/// A machine can resolve its own name to a loopback address, which other machines cannot reach.
+fn choose_listen_address(address: &str) -> String {
+    let is_host_name = address.parse::<SocketAddr>().is_err() && !address.starts_with("localhost:");
+    match address.to_socket_addrs().ok().and_then(|mut addresses| addresses.next()) {
+        Some(resolved) if is_host_name && resolved.ip().is_loopback() => {
+            format!("0.0.0.0:{}", resolved.port())
+        }
+        _ => address.into(),
     }
 }
 
@@ -73,7 +85,8 @@ impl Authority {
                 self.lifetime,
             )?,
             description_toml: directory.description().to_toml(),
-            node_addresses: directory.read_node_addresses(),
+            node_addresses: ClusterDirectory::list_node_addresses(&self.admin.cluster().state())
+                .unwrap_or_default(),
         })
     }
 
@@ -91,7 +104,7 @@ impl Authority {
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
         let processes = self.admin.fetch_processes().await?;
         self.admin.merge_leader_state().await?;
-        if !self.is_cluster_new() {
+        if role != Role::Node || !self.is_cluster_new() {
             self.admin.fetch_state().await?;
         }
         let state = self.admin.cluster().state();

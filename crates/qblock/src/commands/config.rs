@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
+use clap::error::ErrorKind;
 use clap::{Subcommand, ValueEnum};
 use humantime::format_duration;
 use qblock_protocol::Settings;
@@ -95,9 +96,11 @@ impl Command {
         let (settings, selected_key) = match self {
             Self::Get { key } => (admin.fetch_state().await?.settings().clone(), key),
             Self::Set { key, value } => {
-                let setting = key.parse_value(&value).map_err(|cause| {
-                    anyhow!("invalid value {value:?} for {}: {cause}", key.get_name())
-                })?;
+                let setting = key.parse_value(&value).unwrap_or_else(|cause| {
+                    let message =
+                        format!("invalid value {value:?} for {}: {cause}\n", key.get_name());
+                    clap::Error::raw(ErrorKind::ValueValidation, message).exit()
+                });
                 admin.run_command(AdminCommand::ChangeSetting(setting)).await?;
                 // Lowering one limit can lower others, so all settings are shown.
                 (admin.cluster().state().settings().clone(), None)

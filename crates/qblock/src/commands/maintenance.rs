@@ -1,5 +1,6 @@
 //! `qblock maintenance`: planned outages of a host or rack.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -65,7 +66,13 @@ impl Command {
             }
             Self::Release(scope) => {
                 let scope = scope.into_hold_scope()?;
-                admin.run_command(AdminCommand::ReleaseHold { scope: scope.clone() }).await?;
+                // Labels match in any letter case, but a hold is stored under its own spelling.
+                let holds = admin.fetch_leader_status().await?.holds.into_iter();
+                let held_scopes = (holds.map(|hold| hold.scope))
+                    .filter(|held| held.to_string().eq_ignore_ascii_case(&scope.to_string()));
+                for scope in BTreeSet::from_iter(held_scopes.chain([scope.clone()])) {
+                    admin.run_command(AdminCommand::ReleaseHold { scope }).await?;
+                }
                 format!("Released the hold on {scope}.")
             }
         };

@@ -5,6 +5,11 @@ use anyhow::{Result, bail};
 /// Number of leading bytes that [`check_raw_format`] needs.
 pub const HEADER_BYTES: usize = 1024;
 
+/// Number of trailing bytes that [`check_raw_format`] needs.
+pub const FOOTER_BYTES: usize = 512;
+
+const VHD_SIGNATURE: &[u8] = b"conectix";
+
 type Signature = (&'static str, usize, &'static [u8]);
 
 /// The format's name in `qemu-img`, and the offset and value of its signature.
@@ -17,26 +22,38 @@ const CONTAINER_SIGNATURES: [Signature; 9] = [
     ("vhdx", 0, b"vhdxfile"),
     ("vmdk", 0, b"KDMV"),
     ("vmdk", 0, b"COWD"),
-    ("vpc", 0, b"conectix"),
+    ("vpc", 0, VHD_SIGNATURE),
 ];
 /// A VMDK descriptor is a text file, which always has this key.
 const VMDK_DESCRIPTOR_KEY: &str = "createtype";
 
 /// The command that writes the content to standard output, and the signature's offset and value.
-const ARCHIVE_SIGNATURES: [Signature; 7] = [
+const ARCHIVE_SIGNATURES: [Signature; 11] = [
+    ("7z e -so", 0, b"7z\xbc\xaf\x27\x1c"),
     ("bzip2 -dc", 4, b"1AY&SY"),
     ("gzip -dc", 0, b"\x1f\x8b\x08"),
     ("lz4 -dc", 0, b"\x04\x22\x4d\x18"),
+    ("lzip -dc", 0, b"LZIP\x01"),
     ("tar -xOf", 257, b"ustar"),
     ("unzip -p", 0, b"PK\x03\x04"),
     ("xz -dc", 0, b"\xfd7zXZ\0"),
+    ("xz -dc", 0, b"\x5d\0\0"),
     ("zstd -dc", 0, b"\x28\xb5\x2f\xfd"),
+    // The skippable frames 0x184D2A50 to 0x184D2A5F, with which `pzstd` starts.
+    ("zstd -dc", 1, b"\x2a\x4d\x18"),
 ];
 
-/// Fails, with the commands to use, if `header` starts a container, archive or compressed file.
-pub fn check_raw_format(header: &[u8], file_name: &str, volume_name: &str) -> Result<()> {
+/// Fails, with the commands to use, if `header` starts a container, archive or compressed file,
+/// or `footer` ends a fixed VHD.
+pub fn check_raw_format(
+    header: &[u8],
+    footer: &[u8],
+    file_name: &str,
+    volume_name: &str,
+) -> Result<()> {
     let (file, name) = (shell_words::quote(file_name), shell_words::quote(volume_name));
-    let advice = if let Some(format) = detect_container(header) {
+    let footer_format = footer.starts_with(VHD_SIGNATURE).then_some("vpc");
+    let advice = if let Some(format) = detect_container(header).or(footer_format) {
         format!(
             "is in {format} format, not raw; write it to a volume with:\n  \
              qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
@@ -81,7 +98,8 @@ mod tests {
             (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden - --size SIZE"),
         ];
         for (header, expected) in cases {
-            let message = check_raw_format(header, "my disk", "golden").unwrap_err().to_string();
+            let message =
+                check_raw_format(header, &[], "my disk", "golden").unwrap_err().to_string();
             assert!(message.contains(expected), "message={message}");
         }
     }
@@ -89,7 +107,7 @@ mod tests {
     #[test]
     fn accepts_short_and_zero_headers() {
         for header in [&b"QF"[..], &[0; 1024]] {
-            check_raw_format(header, "disk", "golden").unwrap();
+            check_raw_format(header, &[], "disk", "golden").unwrap();
         }
     }
 }

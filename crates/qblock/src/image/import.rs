@@ -55,7 +55,7 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
     if !options.raw {
         let file_name =
             if is_standard_stream(file) { "FILE".into() } else { file.to_string_lossy() };
-        check_raw_format(&reader.header, &file_name, name)?;
+        check_raw_format(&reader.header, &reader.footer, &file_name, name)?;
     }
     reader.size_bytes.map_or(Ok(()), |size_bytes| check_size(size_bytes, options.size))?;
     let expected_bytes = reader.size_bytes.or(options.size);

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -13,13 +13,15 @@ use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use tokio::sync::mpsc;
 
-use super::format::HEADER_BYTES;
+use super::format::{FOOTER_BYTES, HEADER_BYTES};
 use super::{Chunk, MAX_CHUNK_BYTES, is_standard_stream};
 
 pub struct ImageReader {
     file: File,
     /// The first `HEADER_BYTES` of the image, or all of a shorter one.
     pub header: Vec<u8>,
+    /// The last `FOOTER_BYTES` of the image. Empty for a stream or a shorter image.
+    pub footer: Vec<u8>,
     /// `None` for a stream.
     pub size_bytes: Option<u64>,
 }
@@ -39,7 +41,12 @@ impl ImageReader {
         }
         let mut header = Vec::new();
         (&file).take(HEADER_BYTES as u64).read_to_end(&mut header)?;
-        Ok(Self { file, header, size_bytes })
+        let mut footer = Vec::new();
+        if let Some(offset) = size_bytes.and_then(|size| size.checked_sub(FOOTER_BYTES as u64)) {
+            footer.resize(FOOTER_BYTES, 0);
+            file.read_exact_at(&mut footer, offset)?;
+        }
+        Ok(Self { file, header, footer, size_bytes })
     }
 
     /// Sends each run of nonzero blocks, and returns the size of the image.

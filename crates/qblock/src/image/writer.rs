@@ -38,9 +38,11 @@ impl PendingFile {
             if fs::metadata(&self.final_path).is_ok_and(|it| it.is_file() && it.len() == 0) {
                 fs::remove_file(&self.final_path)?;
             }
-            if let Err(failure) = self.temporary_path.persist_noclobber(self.final_path) {
+            if let Err(failure) = self.temporary_path.persist_noclobber(&self.final_path) {
+                // Some filesystems have neither hard links nor `RENAME_NOREPLACE`.
                 ensure!(failure.error.kind() != io::ErrorKind::AlreadyExists, EXISTS_MESSAGE);
-                return Err(failure.error.into());
+                ensure!(!self.final_path.try_exists()?, EXISTS_MESSAGE);
+                failure.path.persist(self.final_path)?;
             }
         }
         Ok(self.directory.sync_all()?)
