@@ -6,9 +6,10 @@ Found by an independent model-run test of 965defd.
 
 With Debian's default hosts file, the authority listens only on loopback.
 
-## State
+## Cause and fix
 
-Open. No fix has been attempted.
+The authority bound the address that its own machine resolves for its name. If a host name other than `localhost` resolves to
+loopback, it now binds the wildcard address. A literal address is bound as it is. No cost.
 
 ## Test
 

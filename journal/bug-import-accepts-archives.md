@@ -6,9 +6,10 @@ Found by an independent model-run test of 965defd.
 
 Import takes pzstd, LZMA and fixed VHD files for raw images.
 
-## State
+## Cause and fix
 
-Open. No fix has been attempted.
+Only some leading signatures were known. Skippable zstd frames, LZMA, lzip, 7z and the footer of a fixed VHD are now refused
+too. A stream's footer cannot be read in advance, so a fixed VHD from a pipe is still imported with its 512 extra bytes.
 
 ## Test
 

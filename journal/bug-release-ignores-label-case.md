@@ -6,9 +6,14 @@ Found by an independent model-run test of 965defd.
 
 `maintenance release` keeps a hold spelled in another case; a hold ends early if the next leader's clock is ahead.
 
-## State
+## Cause and fix
 
-Open. No fix has been attempted.
+A hold is stored under its spelling. The command now releases every hold whose label matches in any case. Changing the stored
+command instead would have changed the effect of old Raft log entries.
+
+## What remains
+
+A hold stores its end as the wall clock time of the leader that created it, and a later leader compares its own clock.
 
 ## Test
 
