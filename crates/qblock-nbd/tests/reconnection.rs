@@ -15,7 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::either::Either;
 
-use crate::support::raw_client::{CMD_DISC, CMD_FLUSH, RawClient, encode_request, encode_write};
+use crate::support::raw_client::{
+    CMD_DISC, CMD_FLUSH, EIO, RawClient, encode_request, encode_write,
+};
 use crate::support::test_server::{run_with_server, wait_until};
 
 const IN_FLIGHT_LIMIT: usize = 1024;
@@ -276,4 +278,55 @@ async fn completes_writes_before_disconnect_command_of_client_that_reads_no_repl
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn discards_write_of_closed_tcp_connection_that_arrives_with_disconnect_command_after_newer_write()
+ {
+    run_with_server(async |server| {
+        let mut old_client = RawClient::open_export(&server.tcp_address, "disk").await;
+        let new_client = NbdClient::connect(&server.tcp_address, "disk").await.unwrap();
+        new_client.write(0, Bytes::from("new")).await.unwrap();
+
+        old_client
+            .send_bytes(&[encode_write(0, b"old"), encode_request(CMD_DISC, 0, 0, 0)].concat())
+            .await;
+        old_client.socket.shutdown().await.unwrap();
+
+        old_client.assert_closed().await;
+        assert_eq!(new_client.read(0, 3).await.unwrap(), "new");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_original_from_open_tcp_connection_once_its_resent_copy_is_overwritten() {
+    run_with_server(async |server| {
+        // Like a proxy, this socket stays open after the new connection has started.
+        let mut old_client = RawClient::open_export(&server.tcp_address, "disk").await;
+        let new_client = server.connect_client().await;
+        for (offset, data) in [(0, "one"), (3, "two"), (3, "new")] {
+            new_client.write(offset, Bytes::from(data)).await.unwrap();
+        }
+
+        assert_eq!(old_client.send_request(&encode_write(0, b"one")).await, 0);
+        assert_eq!(old_client.send_request(&encode_write(3, b"two")).await, EIO);
+
+        assert_eq!(new_client.read(0, 6).await.unwrap(), "onenew");
+        assert_eq!(old_client.send_request(&encode_write(3, b"two")).await, 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn serves_read_while_overlapping_write_of_open_connection_waits_at_its_limit() {
+    run_with_server(async |server| {
+        let _suspension = server.device.suspend_writes().await;
+        let mut writer = RawClient::open_export(&server.unix_address, "disk").await;
+        writer.send_bytes(&encode_write(0, b"new").repeat(IN_FLIGHT_LIMIT + 10)).await;
+        wait_until(|| server.device.started_write_count.get() == IN_FLIGHT_LIMIT).await;
+
+        assert_eq!(server.connect_client().await.read(0, 3).await.unwrap(), [0; 3][..]);
+    })
+    .await;
 }

@@ -25,7 +25,7 @@ use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
 use crate::socket::{reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready};
 use crate::transport::{OutputQueue, poll_input};
 use crate::wire::{RequestHeader, command};
-use crate::{BlockDevice, RequestError, Socket};
+use crate::{BlockDevice, ErrorCode, RequestError, Socket};
 
 const MAX_IN_FLIGHT_REQUESTS: usize = 1024;
 
@@ -101,7 +101,7 @@ impl Session {
         // Events are delivered in order, so after this socket's first event the reactor has also
         // seen the hangup of each connection that the client closed earlier.
         wait_until_ready(socket, Interest::WRITABLE).await?;
-        let connection = &write_tracker.add_connection();
+        let connection = &write_tracker.add_connection(self.is_tcp());
 
         let parameters = &self.parameters.clone();
         let start_request = |request: Request, backlog_stamp: &Option<D::Stamp>| {
@@ -113,7 +113,7 @@ impl Session {
             async move {
                 let _registration = registration;
                 connection.wait_for_earlier_writes(&header).await;
-                (header, execute_request(device, request, stamp, parameters).await)
+                (header, execute_request(device, connection, request, stamp, parameters).await)
             }
         };
         let mut requests = ActiveRequests {
@@ -153,8 +153,8 @@ impl Session {
         loop {
             // Stays `None` if a limit stops the loop before the input does.
             let mut input_end = None;
-            // A closed connection is read to its end at once, which decides the fate of its writes.
-            while input_end.is_none() && (self.has_capacity(in_flight.len()) || self.is_closing()) {
+            loop {
+                // The probed write already has its memory, so its probe must not wait for capacity.
                 if let Some((_, probe)) = probed_write {
                     let Self { stream, replies, .. } = self;
                     if probe.poll_acknowledgement(context, stream, replies)?.is_pending() {
@@ -162,7 +162,12 @@ impl Session {
                     }
                     in_flight.extend(probed_write.take().map(|(write, _)| write));
                 }
-                match self.poll_request(context, *device)? {
+                // A closed connection is read to its end at once, which decides the fate of its writes.
+                if input_end.is_some() || !(self.has_capacity(in_flight.len()) || self.is_closing())
+                {
+                    break;
+                }
+                match self.poll_request(context, *device, connection)? {
                     Poll::Ready(Some(request)) => {
                         self.memory.add_request(&request.header);
                         if connection.may_have_successor() && self.may_miss_hangup(&request) {
@@ -216,7 +221,9 @@ impl Session {
                 None if probed_write.is_none() && has_capacity => continue,
                 _ => {}
             }
-            let is_open = input_end == Some(Poll::Pending) && !has_hangup(&mut self.stream);
+            let is_open = matches!(self.input_state, InputState::Open)
+                && probed_write.is_none()
+                && !has_hangup(&mut self.stream);
             connection.may_be_abandoned.set(!is_open);
             return Poll::Pending;
         }
@@ -257,7 +264,11 @@ impl Session {
     fn may_miss_hangup(&mut self, request: &Request) -> bool {
         is_modification(request.header.command)
             && matches!(self.input_state, InputState::Open)
-            && matches!(get_socket(&mut self.stream), Socket::Left(_))
+            && self.is_tcp()
+    }
+
+    fn is_tcp(&mut self) -> bool {
+        matches!(get_socket(&mut self.stream), Socket::Left(_))
     }
 
     fn has_capacity(&mut self, in_flight_count: usize) -> bool {
@@ -270,6 +281,7 @@ impl Session {
         &mut self,
         context: &mut Context<'_>,
         device: &impl BlockDevice,
+        connection: &TrackedConnection<'_>,
     ) -> Poll<io::Result<Option<Request>>> {
         loop {
             if let InputState::Ended(requests) = &mut self.input_state {
@@ -279,18 +291,15 @@ impl Session {
                 let frame_bytes = self.decoder.get_payload_bytes();
                 if ready!(poll_input(&mut self.stream, context, &mut self.input, frame_bytes))? == 0
                 {
-                    device.abandon_writes();
-                    let requests = match &mut self.input_state {
-                        InputState::Closing(requests) => std::mem::take(requests),
-                        _ => Vec::new(),
-                    };
-                    let is_read = |request: &Request| !is_modification(request.header.command);
-                    self.end_input(requests.into_iter().take_while(is_read).collect());
+                    self.abandon_input(device);
                 }
                 continue;
             };
             let is_disconnect = request.header.command == command::DISC;
+            // Over TCP, the rest of a closed connection can arrive after its successor's writes.
+            let is_overtaken = is_disconnect && self.is_tcp() && connection.may_have_successor();
             match &mut self.input_state {
+                InputState::Closing(_) if is_overtaken => self.abandon_input(device),
                 InputState::Closing(requests) if is_disconnect => {
                     let requests = std::mem::take(requests);
                     self.end_input(requests);
@@ -306,6 +315,17 @@ impl Session {
         }
     }
 
+    /// Ends the input, and starts none of its remaining writes.
+    fn abandon_input(&mut self, device: &impl BlockDevice) {
+        device.abandon_writes();
+        let requests = match &mut self.input_state {
+            InputState::Closing(requests) => std::mem::take(requests),
+            _ => Vec::new(),
+        };
+        let is_read = |request: &Request| !is_modification(request.header.command);
+        self.end_input(requests.into_iter().take_while(is_read).collect());
+    }
+
     fn end_input(&mut self, remaining_requests: Vec<Request>) {
         self.input_state = InputState::Ended(remaining_requests.into_iter());
     }
@@ -319,11 +339,18 @@ fn has_hangup(stream: &mut Stream) -> bool {
 
 async fn execute_request<D: BlockDevice>(
     device: &D,
-    Request { header, payload }: Request,
+    connection: &TrackedConnection<'_>,
+    request: Request,
     stamp: Option<D::Stamp>,
     parameters: &SessionParameters,
 ) -> Result<Response, RequestError> {
-    validate_request(&header, parameters)?;
+    validate_request(&request.header, parameters)?;
+    if is_modification(request.header.command) && !connection.admit_write(&request) {
+        let message = "a newer connection has sent the same write and then overwritten its range, \
+                       so this one can be a delayed original; repeat it if it is not";
+        return Err(RequestError::new(ErrorCode::Io, message));
+    }
+    let Request { header, payload } = request;
     let RequestHeader { command, offset, length, .. } = header;
     match (command, stamp) {
         (command::READ, _) => return device.read(offset, length).await.map(Response::Segments),

@@ -1,13 +1,14 @@
 //! Orders the requests of a new connection after the writes of earlier connections.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
 use tokio::sync::Notify;
 
-use super::request::is_modification;
+use super::request::{Request, is_modification};
+use super::resend_filter::{MAX_RESENT_WRITES, ResendFilter, ResendMatch};
 use crate::wire::RequestHeader;
 
 /// The writes, trims and write-zeroes in flight on all connections to one export.
@@ -24,6 +25,9 @@ pub struct WriteTracker {
     newest_writer_sequence: Cell<u64>,
     /// The latest write that was the first of its connection.
     latest_first_write_sequence: Cell<u64>,
+    /// The starts of the open TCP connections.
+    tcp_sequences: RefCell<BTreeSet<u64>>,
+    resend_filter: RefCell<ResendFilter>,
 }
 
 struct ActiveWrite {
@@ -38,18 +42,24 @@ pub(super) struct TrackedConnection<'a> {
     first_write_sequence: OnceCell<u64>,
     /// The connection's latest write, or else its start.
     latest_sequence: Cell<u64>,
-    /// False while the connection waits for input and has seen no hangup.
+    /// The latest write that was no original of a resent one, or else the connection's start.
+    live_sequence: Cell<u64>,
+    write_count: Cell<usize>,
+    /// False while the connection is open and has seen no hangup.
     pub may_be_abandoned: Rc<Cell<bool>>,
 }
 
 impl WriteTracker {
-    pub(super) fn add_connection(&self) -> TrackedConnection<'_> {
+    pub(super) fn add_connection(&self, is_tcp: bool) -> TrackedConnection<'_> {
         let start_sequence = self.take_sequence();
+        self.tcp_sequences.borrow_mut().extend(is_tcp.then_some(start_sequence));
         TrackedConnection {
             tracker: self,
             start_sequence,
             first_write_sequence: OnceCell::new(),
             latest_sequence: Cell::new(start_sequence),
+            live_sequence: Cell::new(start_sequence),
+            write_count: Cell::new(0),
             may_be_abandoned: Rc::default(),
         }
     }
@@ -89,6 +99,29 @@ impl TrackedConnection<'_> {
         WriteRegistration { tracker, sequence }
     }
 
+    /// Returns whether a registered write may go to the device now. It must not if a newer connection
+    /// has resent it, and its range has been overwritten since.
+    pub fn admit_write(&self, Request { header, payload }: &Request) -> bool {
+        let (tracker, range, start_sequence) =
+            (self.tracker, get_range(header), self.start_sequence);
+        let (mut filter, tcp_sequences) =
+            (tracker.resend_filter.borrow_mut(), tracker.tcp_sequences.borrow());
+        if tcp_sequences.contains(&start_sequence) {
+            match filter.match_original(&range, payload, start_sequence, self.live_sequence.get()) {
+                ResendMatch::Overwritten => return false,
+                ResendMatch::Current => {}
+                ResendMatch::Absent => self.live_sequence.set(self.latest_sequence.get()),
+            }
+        }
+        self.write_count.update(|count| count + 1);
+        let may_be_resent = self.write_count.get() <= MAX_RESENT_WRITES
+            && tcp_sequences.first().is_some_and(|&oldest| oldest < start_sequence);
+        let first_write_sequence = self.first_write_sequence.get().filter(|_| may_be_resent);
+        let sequences = first_write_sequence.map(|&sequence| (start_sequence, sequence));
+        filter.record_write(&range, payload, sequences);
+        true
+    }
+
     /// Waits for the overlapping writes that a predecessor of this connection may have left.
     ///
     /// A read waits only for those of closed connections, so that a restarted client sees no later
@@ -105,6 +138,19 @@ impl TrackedConnection<'_> {
         let writes = &self.tracker.active_writes;
         while writes.borrow().range(..end_sequence).any(|(_, write)| is_conflict(write)) {
             self.tracker.write_finished.notified().await;
+        }
+    }
+}
+
+impl Drop for TrackedConnection<'_> {
+    fn drop(&mut self) {
+        let mut tcp_sequences = self.tracker.tcp_sequences.borrow_mut();
+        tcp_sequences.remove(&self.start_sequence);
+        if tcp_sequences
+            .first()
+            .is_none_or(|&oldest| oldest >= self.tracker.newest_writer_sequence.get())
+        {
+            self.tracker.resend_filter.borrow_mut().clear_copies();
         }
     }
 }

@@ -38,6 +38,7 @@ pub const CMD_BLOCK_STATUS: u16 = 7;
 pub const CMD_FLAG_FAST_ZERO: u16 = 1 << 4;
 
 pub const EPERM: u32 = 1;
+pub const EIO: u32 = 5;
 pub const EINVAL: u32 = 22;
 pub const ENOSPC: u32 = 28;
 pub const ENOTSUP: u32 = 95;
