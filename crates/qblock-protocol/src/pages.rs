@@ -26,13 +26,24 @@ pub enum PagesError {
     ChecksumMismatch { key: BlockKey, page_index: usize },
 }
 
-/// Returns the CRC-32C of `page` XOR a hash of its address, so a misdirected page is detected.
+/// Returns a hash of `page` XOR a hash of its address, so a misdirected page is detected.
+///
+/// The hash is not a CRC, which would be equal for all versions of a page that ends in its own CRC.
 pub fn compute_page_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u32 {
+    (xxh3_64(page) ^ hash_address(key, page_index)) as u32
+}
+
+/// Returns the checksum that releases up to 0.2.0 stored. A page keeps it until it is overwritten.
+fn compute_legacy_checksum(key: BlockKey, page_index: usize, page: &[u8]) -> u32 {
+    (checksum(CrcAlgorithm::Crc32Iscsi, page) ^ hash_address(key, page_index)) as u32
+}
+
+fn hash_address(key: BlockKey, page_index: usize) -> u64 {
     let address = u128::from(key.volume_id.get()) << 96
         | u128::from(key.layer_id.get()) << 64
         | u128::from(key.block_index.get()) << 32
         | page_index as u128;
-    (checksum(CrcAlgorithm::Crc32Iscsi, page) ^ xxh3_64(&address.to_le_bytes())) as u32
+    xxh3_64(&address.to_le_bytes())
 }
 
 /// One page borrowed from [`Pages`].
@@ -105,10 +116,11 @@ impl Pages {
     }
 
     pub fn verify(&self, key: BlockKey) -> Result<(), PagesError> {
-        match self
-            .iter()
-            .find(|page| compute_page_checksum(key, page.index, page.data) != page.checksum)
-        {
+        let is_invalid = |page: &Page| {
+            compute_page_checksum(key, page.index, page.data) != page.checksum
+                && compute_legacy_checksum(key, page.index, page.data) != page.checksum
+        };
+        match self.iter().find(is_invalid) {
             Some(page) => Err(PagesError::ChecksumMismatch { key, page_index: page.index }),
             None => Ok(()),
         }

@@ -15,9 +15,9 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 
 use super::Engine;
-use super::files::group_adjacent_extents;
+use super::files::{Extent, group_adjacent_extents};
 use crate::StoreFailed;
-use crate::format::{Layout, LogBoundary, Row};
+use crate::format::{Layout, LogBoundary, Row, RowHeader};
 use crate::state::{PatchWrite, State, TablePageWrite};
 
 /// Slots or table pages that one step plans, which bounds the delay of foreground requests.
@@ -62,23 +62,34 @@ impl Engine {
 
     async fn compact_log(&self) -> Result<(), StoreFailed> {
         let tail = self.update_state(State::start_compaction);
-        try_join3(
-            self.write_rows(tail),
-            self.write_row_map(tail.position),
-            self.write_patches(tail),
-        )
-        .await?;
-        let syncs = try_join(self.files.data.sync(), self.files.table.sync());
+        let checkpoint = try_join(self.write_table(tail), self.write_patches(tail)).await?.0;
+        let has_checkpoint = checkpoint.is_some();
+        let checkpoint = Vec::from_iter(checkpoint);
+        let syncs = try_join3(
+            self.files.table.write_durably(checkpoint, 1),
+            self.files.data.sync(),
+            self.files.table.sync(),
+        );
         // Whatever was not written depends on later entries, which must be durable instead.
         let sequence = self.state().log.get_last_sequence();
         let syncs = async { self.check_io("compaction sync", syncs.await) };
         try_join(syncs, self.wait_until_durable(sequence)).await?;
         self.wait_until(|state| state.log.is_written_before(tail)).await?;
-        self.truncate_log(tail).await
+        self.truncate_log(tail, has_checkpoint).await
     }
 
-    async fn truncate_log(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
-        self.update_superblock(|superblock| superblock.truncate_log(tail)).await?;
+    async fn truncate_log(
+        &self,
+        tail: LogBoundary,
+        has_checkpoint: bool,
+    ) -> Result<(), StoreFailed> {
+        self.update_superblock(|superblock| {
+            superblock.truncate_log(tail);
+            if has_checkpoint {
+                superblock.checkpoint_position = tail.position;
+            }
+        })
+        .await?;
         let mut superblock = self.superblock.lock().await;
         // Truncated frames of format 1 leave a gap.
         if self.check_io("log formatting", self.files.complete_log_area(&mut superblock).await)? {
@@ -134,8 +145,32 @@ impl Engine {
         Ok(())
     }
 
-    async fn write_rows(&self, tail: LogBoundary) -> Result<(), StoreFailed> {
+    /// Writes the rows and map pages that depend on the log before `tail`, except the first map page.
+    /// Returns that page, with `tail` as its checkpoint, unless the table is unchanged. It is written
+    /// last, so a concurrent copy of the file that has the checkpoint also has the rows.
+    async fn write_table(&self, tail: LogBoundary) -> Result<Option<Extent>, StoreFailed> {
         let page_indexes = self.state().list_expiring_table_pages(tail);
+        let is_map_changed = self.state().has_map_pages_before(tail.position);
+        if page_indexes.is_empty() && !is_map_changed {
+            return Ok(None);
+        }
+        let first_page = self.state.borrow_mut().take_checkpoint_page(tail.position);
+        let sequence = self.state().log.get_last_sequence();
+        let previous_bytes = self.state().counters.table_written_bytes;
+        try_join3(
+            self.write_rows(tail, &page_indexes),
+            self.write_row_map(tail.position),
+            self.wait_until_proven(sequence),
+        )
+        .await?;
+        let counters = &mut self.state.borrow_mut().counters;
+        Ok((is_map_changed || counters.table_written_bytes > previous_bytes).then(|| {
+            counters.table_written_bytes += PAGE_BYTES as u64;
+            (Layout::get_map_page_offset(0), first_page)
+        }))
+    }
+
+    async fn write_rows(&self, tail: LogBoundary, page_indexes: &[u32]) -> Result<(), StoreFailed> {
         for page_indexes in page_indexes.chunks(PLANNING_BATCH_SIZE) {
             let writes = self.update_state(|state| state.plan_table_writes(tail, page_indexes));
             let rows = writes.iter().flat_map(|write| &write.rows);
@@ -153,7 +188,10 @@ impl Engine {
         let (_guard, old_page) = self.lock_table_page(page_index).await?;
         let mut page = AlignedBuffer::from_slice(&old_page);
         for &(row_index, row) in &write.rows {
-            let checksums = Row::merge_checksums(row_index, salt, &page, &row.checksums);
+            let checksums =
+                row.header.map_or(row.checksums, |RowHeader { key, slot_index, .. }| {
+                    Row::merge_checksums(row_index, salt, &page, &row.checksums, key, slot_index)
+                });
             Row { checksums, ..row }.encode(row_index, salt, &mut page);
         }
         let page = page.into_bytes();

@@ -131,8 +131,13 @@ impl Files {
         for row_index in row_indexes.map(RowIndex) {
             if row_index.0.is_multiple_of(ROWS_PER_SEGMENT) {
                 let segment_index = row_index.to_segment_index();
-                let page =
-                    MapSector::encode_page(segment_index, &[], LogSequence::default(), self.salt);
+                let page = MapSector::encode_page(
+                    segment_index,
+                    &[],
+                    LogSequence::default(),
+                    0,
+                    self.salt,
+                );
                 let start = (Layout::get_map_page_offset(segment_index) - offset_bytes) as usize;
                 buffer[start..][..PAGE_BYTES].copy_from_slice(&page);
             }

@@ -1,7 +1,8 @@
-//! Converts a store from format 1, in place and in one superblock update.
+//! Converts a store from an earlier format, in place and in one superblock update.
 //!
-//! Only the log's frames differ. The update limits the log to the frames that format 1 recovers,
-//! and the rest of the log area joins it after being formatted, as in a new store.
+//! A store of format 2 is valid in format 3. In format 1 the log's frames differ. The update limits
+//! the log to the frames that format 1 recovers, and the rest of the log area joins it after being
+//! formatted, as in a new store.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -14,11 +15,19 @@ use crate::format::{
     DISK_FORMAT_VERSION, Frame, LogEntry, LogExtents, Superblock, decode_version_1_frame,
 };
 
-/// Changes `superblock` to format 2. The caller writes it.
+/// Changes `superblock` to the current format. The caller writes it.
 pub(super) async fn migrate_superblock(
     files: &Files,
     superblock: &mut Superblock,
 ) -> io::Result<()> {
+    if superblock.format_version == 1 {
+        migrate_log(files, superblock).await?;
+    }
+    superblock.format_version = DISK_FORMAT_VERSION;
+    Ok(())
+}
+
+async fn migrate_log(files: &Files, superblock: &mut Superblock) -> io::Result<()> {
     let (tail, area) = (superblock.log_tail, files.layout.get_log_area());
     let tail_offset = area.start + tail.position % files.layout.log_bytes;
     let extents = LogExtents::from_iter([tail_offset..area.end, area.start..tail_offset]);
@@ -48,7 +57,6 @@ pub(super) async fn migrate_superblock(
         end = frame.get_end();
     }
     tracing::info!(sequence = ?end.sequence, "migrating the store from format 1");
-    superblock.format_version = DISK_FORMAT_VERSION;
     superblock.log_extents = extents.locate_bytes(0..end.position - tail.position).collect();
     superblock.version_1_end = end.position;
     // A sequence above the end makes recovery report damage.

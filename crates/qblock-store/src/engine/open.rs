@@ -51,7 +51,10 @@ pub(crate) async fn open_engine(
     let frame = FrameBuilder::default();
     log.boundaries.push_back(header.get_end(frame.count_stored_bytes()));
 
-    let is_log_incomplete = superblock.is_damaged || log.is_damaged || sequence > end.sequence;
+    let is_log_incomplete = superblock.is_damaged
+        || log.is_damaged
+        || sequence > end.sequence
+        || loader.is_table_stale();
     let mut loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
     let journal_snapshot = read_snapshot(&*disk, &files, snapshot_location).await?;
@@ -186,6 +189,7 @@ fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superbloc
         is_damaged,
         log_extents: LogExtents::default(),
         version_1_end: 0,
+        checkpoint_position: 0,
     })
 }
 

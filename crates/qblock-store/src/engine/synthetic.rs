@@ -91,6 +91,7 @@ pub async fn write_synthetic_copies(
             segment_index,
             &used_rows,
             sequence,
+            superblock.checkpoint_position,
             files.salt,
         ));
         let offset_bytes = Layout::get_map_page_offset(segment_index);

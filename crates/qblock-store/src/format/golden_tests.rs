@@ -72,6 +72,7 @@ fn create_superblock() -> Superblock {
         is_damaged: true,
         log_extents: [204_800..458_752, 196_608..204_800].into_iter().collect(),
         version_1_end: 4096,
+        checkpoint_position: 8192,
     }
 }
 
@@ -111,7 +112,7 @@ fn encodes_rows_as_in_golden_file() {
 
 #[test]
 fn encodes_row_map_as_in_golden_file() {
-    let page = MapSector::encode_page(0, &[1 << 28, 1], LogSequence(8), SALT);
+    let page = MapSector::encode_page(0, &[1 << 28, 1], LogSequence(8), 8192, SALT);
 
     assert_matches_golden_file("map", &page);
     let sector = MapSector::decode(0, SALT, &page).unwrap();

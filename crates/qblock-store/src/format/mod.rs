@@ -31,7 +31,7 @@ pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
 pub(crate) use version_1::decode_version_1_frame;
 
 /// Version of the superblock, log and record table formats.
-pub const DISK_FORMAT_VERSION: u32 = 2;
+pub const DISK_FORMAT_VERSION: u32 = 3;
 /// File that holds the superblock, the journal snapshots, the log and the slots.
 pub const DATA_FILE_NAME: &str = "store.data";
 /// File that holds the record table and the row map.

@@ -119,15 +119,22 @@ impl Row {
         Some(Self { sequence: LogSequence(stored.sequence.get()), header, checksums })
     }
 
-    /// Returns the row's checksums in `page` with `change` applied.
+    /// Returns the row's checksums in `page` with `change` applied. A row with another `key` or
+    /// `slot_index` is outdated, and counts as damaged.
     pub fn merge_checksums(
         row_index: RowIndex,
         salt: u64,
         page: &[u8],
         change: &Checksums,
+        key: BlockKey,
+        slot_index: Option<SlotIndex>,
     ) -> Checksums {
-        let mut checksums =
-            Self::decode(row_index, salt, page).map_or(Checksums::LOST, |row| row.checksums);
+        let is_expected = |header: RowHeader| (header.key, header.slot_index) == (key, slot_index);
+        let mut checksums = match Self::decode(row_index, salt, page) {
+            _ if slot_index.is_none() => Checksums::default(),
+            Some(row) if row.header.is_some_and(is_expected) => row.checksums,
+            _ => Checksums::LOST,
+        };
         checksums.apply_change(change);
         checksums
     }

@@ -2,6 +2,7 @@
 //!
 //! The table file is a series of segments: one page of the map, then the rows that it covers.
 
+use std::mem::offset_of;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -29,6 +30,9 @@ pub(crate) struct MapSector {
     /// End of the log when the bits were copied.
     sequence: U64,
     words: [U64; WORDS_PER_SECTOR],
+    /// When this sector was written, the table reflected the log before this position. It is 0 before
+    /// format 3, and outside `crc`, so that earlier sectors stay valid.
+    checkpoint_position: U64,
 }
 
 impl MapSector {
@@ -42,6 +46,7 @@ impl MapSector {
         segment_index: u32,
         used_rows: &[u64],
         sequence: LogSequence,
+        checkpoint_position: u64,
         salt: u64,
     ) -> Bytes {
         let mut page = AlignedBuffer::zeroed(PAGE_BYTES);
@@ -49,7 +54,12 @@ impl MapSector {
             Self::get_segment_sectors(segment_index).zip(page.chunks_mut(SECTOR_BYTES))
         {
             let words = copy_words(sector_index, used_rows);
-            let mut sector = Self { crc: U32::ZERO, sequence: sequence.0.into(), words };
+            let mut sector = Self {
+                crc: U32::ZERO,
+                sequence: sequence.0.into(),
+                words,
+                checkpoint_position: checkpoint_position.into(),
+            };
             sector.crc = sector.compute_crc(sector_index, salt).into();
             sector.write_to_prefix(output).expect("it fits in a sector");
         }
@@ -65,6 +75,10 @@ impl MapSector {
 
     pub fn sequence(&self) -> LogSequence {
         LogSequence(self.sequence.get())
+    }
+
+    pub fn checkpoint_position(&self) -> u64 {
+        self.checkpoint_position.get()
     }
 
     pub fn has_used_rows(&self) -> bool {
@@ -84,7 +98,9 @@ impl MapSector {
 
     /// `sector_index` and `salt` detect a misdirected write and the table of another store.
     fn compute_crc(&self, sector_index: u32, salt: u64) -> u32 {
-        compute_crc(&self.as_bytes()[size_of::<U32>()..]) ^ sector_index ^ salt as u32
+        compute_crc(&self.as_bytes()[size_of::<U32>()..offset_of!(Self, checkpoint_position)])
+            ^ sector_index
+            ^ salt as u32
     }
 }
 

@@ -45,6 +45,8 @@ pub(crate) struct Superblock {
     pub log_extents: LogExtents,
     /// The frames before this position have format 1.
     pub version_1_end: u64,
+    /// The log's tail after the last compaction that wrote to the table. Earlier formats have 0.
+    pub checkpoint_position: u64,
 }
 
 impl Superblock {

@@ -75,6 +75,14 @@ impl StateLoader {
         }
     }
 
+    /// Returns whether the table may lack entries that the log has truncated. A copy of a running
+    /// store reads the first map page before any row, so no row is older than that page.
+    pub fn is_table_stale(&self) -> bool {
+        let sectors = self.map_sectors.iter().take(SECTORS_PER_MAP_PAGE as usize).flatten();
+        let position = sectors.map(MapSector::checkpoint_position).min().unwrap_or(0);
+        position < self.superblock.checkpoint_position
+    }
+
     /// Returns the rows to load after the map: those of each sector that may have one in use.
     pub fn list_row_ranges(&self) -> Vec<Range<u32>> {
         let row_count = self.superblock.row_count;
@@ -115,19 +123,20 @@ impl StateLoader {
     }
 
     /// Adds the log's rows and pending versions, after all table pages. `is_log_incomplete` says
-    /// that the log may end before entries that the table already reflects.
+    /// that the table may reflect entries after the log's end, or lack entries before its tail.
     pub fn build_state(
         mut self,
         config: StoreConfig,
         boundaries: VecDeque<LogBoundary>,
         is_log_incomplete: bool,
     ) -> LoadedState {
+        let is_table_stale = self.is_table_stale();
         let mut dirty_rows: Vec<_> =
             self.overlay.rows.iter().map(|(&index, dirty)| (index, *dirty.row)).collect();
         dirty_rows.sort_unstable_by_key(|&(row_index, _)| row_index);
         for (row_index, Row { header, checksums, .. }) in dirty_rows {
             let Some(header) = header else { continue };
-            // Checksums of a later version in the table would pass its pages off as this one's.
+            // Checksums of another version in the table would pass its pages off as this one's.
             let needs_table = header.slot_index.is_some() && checksums.known != PageMask::ALL;
             if is_log_incomplete && needs_table {
                 self.discarded_rows.push(row_index);
@@ -155,7 +164,10 @@ impl StateLoader {
         let is_map_damaged = self.map_sectors.iter().any(Option::is_none);
         let dirty_segments = ((0..).zip(self.map_sectors))
             .filter(|(index, sector)| {
-                !sector.as_ref().is_some_and(|sector| sector.is_current(*index, self.rows.words()))
+                (*index == 0 && is_table_stale)
+                    || !sector
+                        .as_ref()
+                        .is_some_and(|sector| sector.is_current(*index, self.rows.words()))
             })
             .map(|(index, _)| (index / SECTORS_PER_MAP_PAGE, self.superblock.log_tail.position))
             .collect();
@@ -167,6 +179,7 @@ impl StateLoader {
             slots: Slots::new(self.slots),
             rows: self.rows,
             dirty_segments,
+            checkpoint_position: self.superblock.checkpoint_position,
             loan: Default::default(),
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),

@@ -379,6 +379,7 @@ mod tests {
             is_damaged: false,
             log_extents: [slot, area.clone()].into_iter().collect(),
             version_1_end: 0,
+            checkpoint_position: 0,
         };
         let mut log = Log::new(&superblock, [superblock.log_tail].into(), Overlay::default());
         log.append(LogEntry::ClearRow { row_index: RowIndex(0) });

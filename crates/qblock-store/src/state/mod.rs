@@ -49,6 +49,8 @@ pub(crate) struct State {
     /// The segments whose map page differs from `rows`, with the position of the oldest frame that
     /// recovery needs to correct it.
     dirty_segments: BTreeMap<u32, u64>,
+    /// The checkpoint of the map pages that are written next. Only that of the first page counts.
+    checkpoint_position: u64,
     pub space: Space,
     pub table_cache: TableCache,
     /// Indexes of the table pages that have lost a row which the index still holds.

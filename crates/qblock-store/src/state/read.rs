@@ -113,7 +113,7 @@ impl State {
             for fragment in dirty_slot.into_iter().flat_map(|slot| &slot.fragments) {
                 plan.add_source(&mut remaining, fragment.current, &fragment.pages);
             }
-            match self.get_row_checksums(entry.row_index, remaining) {
+            match self.get_row_checksums(key, &entry, remaining) {
                 Some(checksums) => plan.checksums = checksums,
                 None => {
                     let page_index = entry.row_index.to_page_index();
@@ -204,13 +204,19 @@ impl State {
     }
 
     /// Returns checksums that cover `selection`, or `None` if they need an uncached table page.
-    fn get_row_checksums(&mut self, row_index: RowIndex, selection: PageMask) -> Option<Checksums> {
+    fn get_row_checksums(
+        &mut self,
+        key: BlockKey,
+        entry: &Entry,
+        selection: PageMask,
+    ) -> Option<Checksums> {
+        let row_index = entry.row_index;
         let dirty_row = self.log.overlay.rows.get(&row_index);
         let change = dirty_row.map(|dirty| dirty.row.checksums).unwrap_or_default();
         if (selection & !change.known).is_empty() {
             return Some(change);
         }
         let page = self.table_cache.get(&row_index.to_page_index())?;
-        Some(Row::merge_checksums(row_index, self.salt, page, &change))
+        Some(Row::merge_checksums(row_index, self.salt, page, &change, key, entry.slot_index))
     }
 }

@@ -25,11 +25,38 @@ impl State {
     /// indexes, and marks them clean. They reflect the log up to its last sequence.
     pub fn take_map_pages(&mut self, position: u64) -> Vec<(u32, Bytes)> {
         let (used_rows, sequence) = (self.rows.words(), self.log.get_last_sequence());
+        let checkpoint_position = self.checkpoint_position;
         (self.dirty_segments.extract_if(.., |_, oldest| *oldest < position).take(BATCH_PAGE_COUNT))
             .map(|(index, _)| {
-                (index, MapSector::encode_page(index, used_rows, sequence, self.salt))
+                (
+                    index,
+                    MapSector::encode_page(
+                        index,
+                        used_rows,
+                        sequence,
+                        checkpoint_position,
+                        self.salt,
+                    ),
+                )
             })
             .collect()
+    }
+
+    pub fn has_map_pages_before(&self, position: u64) -> bool {
+        self.dirty_segments.values().any(|&oldest| oldest < position)
+    }
+
+    /// Returns the first map page with `position` as its checkpoint. [`Self::take_map_pages`] then omits it.
+    pub fn take_checkpoint_page(&mut self, position: u64) -> Bytes {
+        self.checkpoint_position = position;
+        self.dirty_segments.retain(|&index, &mut oldest| index > 0 || oldest >= position);
+        MapSector::encode_page(
+            0,
+            self.rows.words(),
+            self.log.get_last_sequence(),
+            position,
+            self.salt,
+        )
     }
 
     fn mark_segment_dirty(&mut self, row_index: RowIndex) {

@@ -222,7 +222,7 @@ async fn corrupt_page(disk: &MemoryDisk, name: &str, offset_bytes: u64, rng: &mu
     file.write(offset_bytes, page.into_bytes(), Durability::Durable).await.unwrap();
 }
 
-async fn verify_readable_blocks(store: &Store, workload: &Workload) {
+pub async fn verify_readable_blocks(store: &Store, workload: &Workload) {
     for (key, state) in list_all_entries(store) {
         let committed = store.get_committed_record(key).map(|(_, record)| record.version);
         let cached = store.select_cached_copy(key).map(|candidate| candidate.version);

@@ -12,6 +12,7 @@ mod loan;
 mod migration;
 mod model;
 mod open;
+mod restore;
 mod row_map;
 mod slow_write;
 mod space;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use std::{env, thread};
 
+use crc_fast::{CrcAlgorithm, checksum};
 use qblock_disk::MemoryDisk;
 use qblock_protocol::{
     AttachEpoch, BlockIndex, BlockKey, BlockState, ClusterId, Content, LayerId, PAGE_BYTES,
@@ -86,11 +87,14 @@ pub fn create_record(sequence: u32, kind: RecordKind) -> Record {
     Record { version: create_version(sequence), kind }
 }
 
+/// Each page ends in its own CRC-32C, like ext4's metadata, so all pages have the same CRC-32C.
 pub fn create_pages(key: BlockKey, tags: &PageTags) -> Pages {
     let (mut mask, mut data) = (PageMask::EMPTY, Vec::new());
     for (page_index, tag) in tags.iter().enumerate().filter(|(_, tag)| **tag != 0) {
         mask = mask | PageMask::from_index(page_index);
-        data.extend(tag.to_le_bytes().repeat(PAGE_BYTES / 4));
+        let body = tag.to_le_bytes().repeat(PAGE_BYTES / 4 - 1);
+        data.extend(&body);
+        data.extend((checksum(CrcAlgorithm::Crc32Iscsi, &body) as u32).to_le_bytes());
     }
     Pages::new(key, mask, data.into())
 }
