@@ -57,8 +57,10 @@ fn rejects_encoding_whose_mask_disagrees_with_its_data() {
 
 #[test]
 fn keeps_checksum_and_placement_of_stored_data() {
-    assert_eq!(
-        (create_pages(4, 1).checksums()[0], KEY.compute_group_id(65_536).get()),
-        (3_076_034_291, 45_544)
-    );
+    let pages = create_pages(4, 1);
+    assert_eq!((pages.checksums()[0], KEY.compute_group_id(65_536).get()), (2_314_213_273, 45_544));
+    for (checksum, is_valid) in [(3_076_034_291, true), (3_076_034_290, false)] {
+        let legacy = Pages::from_parts(pages.mask(), vec![checksum].into(), pages.data().clone());
+        assert_eq!(legacy.unwrap().verify(KEY).is_ok(), is_valid, "checksum={checksum}");
+    }
 }

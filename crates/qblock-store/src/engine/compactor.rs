@@ -154,8 +154,7 @@ impl Engine {
         if page_indexes.is_empty() && !is_map_changed {
             return Ok(None);
         }
-        let first_page = self.state.borrow_mut().take_checkpoint_page(tail.position);
-        let sequence = self.state().log.get_last_sequence();
+        let (first_page, sequence) = self.state.borrow_mut().take_checkpoint_page(tail.position);
         let previous_bytes = self.state().counters.table_written_bytes;
         try_join3(
             self.write_rows(tail, &page_indexes),

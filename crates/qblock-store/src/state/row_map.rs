@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::State;
+use crate::LogSequence;
 use crate::format::{MapSector, RowIndex};
 
 /// Pages that one batch encodes, which bounds the delay of foreground requests.
@@ -46,17 +47,16 @@ impl State {
         self.dirty_segments.values().any(|&oldest| oldest < position)
     }
 
-    /// Returns the first map page with `position` as its checkpoint. [`Self::take_map_pages`] then omits it.
-    pub fn take_checkpoint_page(&mut self, position: u64) -> Bytes {
+    /// Returns the first map page with `position` as its checkpoint, and the sequence that must be
+    /// proven before it is written. [`Self::take_map_pages`] then omits it.
+    pub fn take_checkpoint_page(&mut self, position: u64) -> (Bytes, LogSequence) {
+        let sequence = match self.dirty_segments.contains_key(&0) {
+            true => self.log.get_last_sequence(),
+            false => self.log.get_proven_sequence(),
+        };
         self.checkpoint_position = position;
         self.dirty_segments.retain(|&index, &mut oldest| index > 0 || oldest >= position);
-        MapSector::encode_page(
-            0,
-            self.rows.words(),
-            self.log.get_last_sequence(),
-            position,
-            self.salt,
-        )
+        (MapSector::encode_page(0, self.rows.words(), sequence, position, self.salt), sequence)
     }
 
     fn mark_segment_dirty(&mut self, row_index: RowIndex) {
