@@ -23,8 +23,9 @@ use crate::repair::synchronize_keys;
 use crate::replica::Replica;
 
 const CONCURRENT_RESOLUTIONS: usize = 16;
-/// Syncs for which a live writer's record can stay pending: those of a block and its record in two phases.
-const SYNCS_PER_WRITE: u32 = 4;
+/// Syncs for which a live writer's record can stay pending: four for a block and its record in two
+/// phases, and six for a compaction of a partner whose log is full.
+const SYNCS_PER_WRITE: u32 = 10;
 
 /// Decides which unsettled entries the node resolves itself.
 struct ResolutionPlanner {
@@ -337,7 +338,7 @@ mod tests {
 
         planner.record_sync(Duration::from_secs(3));
 
-        assert_eq!(planner.compute_retry_timeout(ballot), Duration::from_secs(12));
+        assert_eq!(planner.compute_retry_timeout(ballot), Duration::from_secs(30));
     }
 
     #[test]
