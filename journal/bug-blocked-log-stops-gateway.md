@@ -6,9 +6,10 @@ Found by an independent model-run test of 965defd.
 
 A blocked standard error hangs a gateway's volumes and its shutdown.
 
-## State
+## Cause and fix
 
-Open. No fix has been attempted.
+Every thread wrote its log lines to standard error itself. They now go through a queue of 8,192 lines to one thread. Cost: lines
+are dropped while that queue is full, and a killed process can lose its last ones.
 
 ## Test
 

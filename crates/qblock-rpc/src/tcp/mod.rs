@@ -8,6 +8,7 @@ mod network_thread;
 mod poller;
 mod receive_queue;
 mod record;
+mod resolver;
 mod send_queue;
 mod signature;
 mod socket;

@@ -2,11 +2,19 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::sleep;
+
+use super::resolver::resolve_address;
 
 const LISTEN_BACKLOG: u32 = 4096;
+/// Time after which the next address of a name is tried too, as in RFC 8305.
+const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Listens on `address`. On loopback, accepted connections send without pacing.
 pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
@@ -18,14 +26,22 @@ pub fn bind_tcp_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// Connects to the first IP address of `address` (`host:port`) that accepts.
 pub(super) async fn connect_stream(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
-        result = async { create_socket(address)?.connect(address).await }.await;
-        if result.is_ok() {
-            break;
+    let mut addresses = resolve_address(address).await?.into_iter();
+    let mut attempts = FuturesUnordered::new();
+    let mut error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        let next = addresses.next();
+        attempts.extend(next.map(async |address| create_socket(address)?.connect(address).await));
+        tokio::select! {
+            biased;
+            result = attempts.next() => match result {
+                Some(Ok(stream)) => return Ok(stream),
+                Some(Err(failure)) => error = failure,
+                None => return Err(error),
+            },
+            () = sleep(ATTEMPT_DELAY), if addresses.len() > 0 => {}
         }
     }
-    result
 }
 
 /// Keeps the system's congestion control, unless it is BBR and `address` is on loopback. BBR paces

@@ -28,10 +28,13 @@ use clap_complete::Shell;
 use qblock_console::GlobalOptions;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::LocalRuntime;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 
 use crate::config_file::append_file_options;
 use crate::output::print_line;
+
+const MAX_QUEUED_LOG_LINES: usize = 8192;
 
 /// A replicated block store that serves volumes over NBD
 #[derive(Parser)]
@@ -138,7 +141,7 @@ fn run_command() -> Result<()> {
     let mut arguments = std::env::args_os().collect();
     append_file_options(CommandLine::command(), &mut arguments)?;
     let CommandLine { command, options } = CommandLine::parse_from(arguments);
-    initialize_logging();
+    let _log_guard = initialize_logging();
     // Controllers, gateways and `fsck` have a connection to every node.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
@@ -147,15 +150,20 @@ fn run_command() -> Result<()> {
     LocalRuntime::new()?.block_on(command.run(&options))
 }
 
-fn initialize_logging() {
+/// A thread writes the log, so that a blocked standard error loses lines but stops no request.
+/// Dropping the result flushes the log for up to a second.
+fn initialize_logging() -> WorkerGuard {
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LOG_LINES).finish(stderr());
     let filter = EnvFilter::try_from_env("QBLOCK_LOG");
     tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("qblock=info")))
-        .with_writer(stderr)
+        .with_writer(writer)
         .with_ansi(stderr().is_terminal())
         // Reporting a failed write to standard error would panic.
         .log_internal_errors(false)
         .init();
+    guard
 }
 
 fn print_completions(shell: Shell) -> Result<()> {
