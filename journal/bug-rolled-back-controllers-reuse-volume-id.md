@@ -6,10 +6,33 @@ Found by an independent model-run test of 965defd.
 
 Restored controllers start before the nodes. A volume disappears, and a new one reads its data.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+A new leader waited at most 3 s for the nodes to show a later revision, and counted only nodes that its old state listed
+as up. After that, even a liveness change reissued a revision, which hid the evidence.
+
+## Fix
+
+A leader commits nothing until its state is confirmed (`service/confirmation.rs`), however long that takes. Either:
+
+- In every group, at most one member has not sent a heartbeat. Two members store the entries on which a write depends.
+- A majority of the controllers has run without a restart since it followed a confirmed leader. Only a restart can roll a
+  disk back, so an ordinary change of leader needs no node.
+
+A member that can never report would block the commands that repair its group. A node that asks for a new incarnation is
+therefore not awaited, though it confirms nothing, and neither is one for which `node remove --force` was requested.
+`NodeNotFound`, which makes a node give up its incarnation, also waits for the confirmation.
+
+Rejected: letting every forced removal through. Its two revisions would hide a rollback from nodes that are merely late.
+
+## Cost
+
+After a majority of the controllers has restarted, nothing can be attached or changed while any group has two silent members,
+until one starts or is removed. `status` and each command name these nodes. Reads and attached volumes are unaffected.
+
+A revision that at most one member of each group knows can still be reissued. No acknowledged write depends on such an entry.
 
 ## Test
 
-`tests/bugs/recovery/rolled_back_controllers_reuse_volume_id.py`.
+`tests/bugs/recovery/rolled_back_controllers_reuse_volume_id.py`, and in `crates/qblock-controller/tests/controller/recovery.rs`
+`issues_no_revision_after_restart_while_two_members_of_group_are_silent` and the two tests after it.

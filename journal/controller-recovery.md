@@ -21,8 +21,8 @@ A one-time bootstrap flag was rejected: it stays in service files, and does noth
 restored from one snapshot. Empty controllers may form a group, but issue no volume identifier until the
 groups are placed. A heartbeat with a revision that the log has not issued stops all service. That
 comparison is made in the log, because a deposed leader sees later revisions legitimately. A new leader
-commits nothing until all nodes that are up, but one, have sent a heartbeat, or for 3 s, so that it does not
-reissue the revisions first. If the nodes that know better are silent for that long, a rollback can go undetected.
+commits nothing until [its state is confirmed](bug-rolled-back-controllers-reuse-volume-id.md), so that it does not
+reissue the revisions first.
 
 At first a heartbeat carried only the revision up to which the node's state was complete, and two heartbeats
 ended the wait. On real processes at 9ca45ab, all controllers were rolled back just after a volume was created

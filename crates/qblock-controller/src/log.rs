@@ -22,5 +22,13 @@ pub(crate) trait ReplicatedLog {
     /// Commits and applies `command`. After an error it may or may not take effect.
     fn commit(&self, command: Command) -> LocalBoxFuture<'_, LeaderReply<CommandResult>>;
 
+    /// Records that the state in `term`, in which this controller leads, is known to be current.
+    /// Each follower of that term inherits the record. It ends with the process, because only a
+    /// restart can roll a disk back.
+    fn record_confirmation(&self, term: u64);
+
+    /// Returns whether a majority of the controllers is reachable and has such a record.
+    fn is_majority_confirmed(&self) -> bool;
+
     fn list_controllers(&self) -> ControllerList;
 }

@@ -28,6 +28,10 @@ struct Shared {
     addresses: Vec<String>,
     /// Number of `serve` futures for each address.
     server_counts: Vec<Cell<usize>>,
+    /// Whether each address has a server with the record of `record_confirmation`.
+    confirmations: Vec<Cell<bool>>,
+    confirmed_term: Cell<Option<u64>>,
+    is_restart_ignored: Cell<bool>,
     /// The latest service at each address.
     services: Vec<RefCell<Weak<Service>>>,
     leader_index: Cell<Option<usize>>,
@@ -46,6 +50,9 @@ impl MemoryLog {
         Self(Rc::new(Shared {
             config,
             server_counts: vec![Cell::new(0); addresses.len()],
+            confirmations: vec![Cell::new(false); addresses.len()],
+            confirmed_term: Cell::default(),
+            is_restart_ignored: Cell::default(),
             services: vec![RefCell::default(); addresses.len()],
             addresses,
             leader_index: Cell::default(),
@@ -78,6 +85,12 @@ impl MemoryLog {
     /// Sets the time that a commit takes before it is applied, and again before it is reported.
     pub fn set_commit_delay(&self, delay: Duration) {
         self.0.commit_delay.set(delay);
+    }
+
+    /// While set, the controllers act as if they had never restarted, and so need no confirmation
+    /// from the nodes.
+    pub fn set_restart_ignored(&self, is_restart_ignored: bool) {
+        self.0.is_restart_ignored.set(is_restart_ignored);
     }
 
     /// Starts a new term with the next running controller as leader. The soft state is lost.
@@ -123,6 +136,7 @@ impl RunningGuard {
         if log.0.leader_index.get().is_none() {
             log.rotate_leader();
         }
+        log.0.confirmations[index].set(log.0.confirmed_term.get() == Some(log.0.term.get()));
         Self { log: log.clone(), index }
     }
 }
@@ -130,6 +144,7 @@ impl RunningGuard {
 impl Drop for RunningGuard {
     fn drop(&mut self) {
         self.log.0.server_counts[self.index].update(|count| count - 1);
+        self.log.0.confirmations[self.index].set(false);
         self.log.rotate_leader();
     }
 }
@@ -180,6 +195,22 @@ impl ReplicatedLog for ControllerView {
             self.contact_majority().await?;
             Ok(result)
         })
+    }
+
+    fn record_confirmation(&self, term: u64) {
+        let Shared { server_counts, confirmations, confirmed_term, .. } = &*self.shared;
+        if term == self.shared.term.get() {
+            confirmed_term.set(Some(term));
+            for (confirmation, server_count) in confirmations.iter().zip(server_counts) {
+                confirmation.set(server_count.get() > 0);
+            }
+        }
+    }
+
+    fn is_majority_confirmed(&self) -> bool {
+        let confirmations = &self.shared.confirmations;
+        self.shared.is_restart_ignored.get()
+            || confirmations.iter().filter(|it| it.get()).count() * 2 > confirmations.len()
     }
 
     fn list_controllers(&self) -> ControllerList {

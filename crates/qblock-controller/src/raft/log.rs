@@ -120,6 +120,19 @@ impl ReplicatedLog for RaftLog {
         })
     }
 
+    fn record_confirmation(&self, term: u64) {
+        self.peers.confirmed_term.set(Some(term));
+    }
+
+    fn is_majority_confirmed(&self) -> bool {
+        let mut voters = self.list_members();
+        voters.retain(|member| member.is_voter);
+        let confirmed = (voters.iter()).filter(|voter| {
+            voter.is_reachable == Some(true) && self.peers.is_confirmed(voter.raft_id)
+        });
+        confirmed.count() * 2 > voters.len()
+    }
+
     fn list_controllers(&self) -> ControllerList {
         let mut controllers = self.list_members();
         for ControllerInfo { raft_id, address, .. } in &mut controllers {

@@ -1,21 +1,23 @@
 //! Forming the Raft group, joining it, and removing a controller from it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::ChangeMembers;
-use qblock_protocol::define_methods;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, ControllerInfo, RemoveController,
 };
 use qblock_protocol::message::session::LeaderReply;
+use qblock_protocol::{Role, define_methods};
 use qblock_rpc::{Router, ServerConnection};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::duplicate::{GetProcessId, ProcessId, find_duplicate};
 use super::log::RaftLog;
 use super::peers::{DiskReport, Peers};
 use super::{ControllerAddress, ControllerConfig, RaftId};
@@ -27,10 +29,12 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(15);
+/// Time without a `Join` after which the leader removes a learner. It exceeds the timeout of one.
+const LEARNER_TIMEOUT: Duration = Duration::from_secs(30);
 
 define_methods! {
     160: Probe => ProbeReply, [Controller];
-    161: Join => LeaderReply<()>, [Controller];
+    161: Join => LeaderReply<Result<(), JoinRefusal>>, [Controller];
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +55,19 @@ struct ProbeReply {
 struct Join {
     raft_id: RaftId,
     address: String,
+    process_id: ProcessId,
+    /// Whether `raft_id` has ever been a voter.
+    has_joined: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum JoinRefusal {
+    /// The group has no controller of this name any more.
+    Removed,
+    /// A later database of this controller has replaced the sender's.
+    Superseded,
+    /// Another process of this controller answers at `address`.
+    Duplicate { address: String },
 }
 
 pub(super) struct Membership {
@@ -59,11 +76,24 @@ pub(super) struct Membership {
     peers: Rc<Peers>,
     /// Held during each change, so that the next one starts from its result.
     change_lock: Mutex<()>,
+    process_id: ProcessId,
+    /// Set once no duplicate was found. Until then this process reveals no disk position.
+    duplicate_checked: SetOnce<()>,
+    /// When each learner last asked to join, or else was first seen.
+    join_times: RefCell<BTreeMap<RaftId, Instant>>,
 }
 
 impl Membership {
     pub fn new(config: ControllerConfig, log: Rc<RaftLog>, peers: Rc<Peers>) -> Rc<Self> {
-        Rc::new(Self { config, log, peers, change_lock: Mutex::default() })
+        Rc::new(Self {
+            config,
+            log,
+            peers,
+            change_lock: Mutex::default(),
+            process_id: rand::random(),
+            duplicate_checked: SetOnce::new(),
+            join_times: RefCell::default(),
+        })
     }
 
     pub fn add_routes(
@@ -71,11 +101,12 @@ impl Membership {
         router: Router<ServerConnection>,
     ) -> Router<ServerConnection> {
         let (for_probe, for_join, for_removal) = (self.clone(), self.clone(), self.clone());
+        let process_id = self.process_id;
         router
-            .route::<Probe>(async move |_, request| for_probe.handle_probe(&request))
-            .route::<Join>(async move |connection, Join { raft_id, address }| {
-                let node = ControllerAddress { name: connection.peer().name.clone(), address };
-                for_join.run_change(for_join.admit_controller(raft_id, node)).await
+            .route::<GetProcessId>(async move |_, _| process_id)
+            .route::<Probe>(async move |_, request| for_probe.handle_probe(&request).await)
+            .route::<Join>(async move |connection, request| {
+                for_join.run_change(for_join.handle_join(&connection.peer().name, request)).await
             })
             .route::<RemoveController>(async move |connection, request| {
                 let reply =
@@ -87,14 +118,30 @@ impl Membership {
             })
     }
 
-    /// Exchanges witnesses with all controllers, and keeps this one in the group. Never returns.
-    pub async fn run_maintenance(&self) {
+    /// Exchanges witnesses with all controllers, and keeps this one in the group. Returns
+    /// the reason why this process or its database cannot belong to it.
+    pub async fn run_maintenance(&self) -> JoinRefusal {
+        let ControllerConfig { name, advertised_address, initial_controllers, .. } = &self.config;
+        let own_addresses = (initial_controllers.iter())
+            .filter_map(|(other, address)| (other == name).then_some(address))
+            .chain([advertised_address]);
+        if let Err(refusal) = self.check_for_duplicate(name, self.process_id, own_addresses).await {
+            return refusal;
+        }
+        let _ = self.duplicate_checked.set(());
         let mut interval = MIN_PROBE_INTERVAL;
         let mut warning_deadline = Instant::now() + WARNING_INTERVAL;
         loop {
             let replies = self.probe_controllers().await;
             self.peers.finish_comparison();
-            let result = self.maintain_membership(replies).await;
+            let result = match self.maintain_membership(replies).await {
+                Ok(Ok(())) => Ok(()),
+                Ok(Err(JoinRefusal::Removed)) => {
+                    Err("it was removed, and can return only under a new name".into())
+                }
+                Ok(Err(refusal)) => return refusal,
+                Err(reason) => Err(reason),
+            };
             if result.is_ok() || Instant::now() >= warning_deadline {
                 warning_deadline = Instant::now() + WARNING_INTERVAL;
                 if let Err(reason) = result {
@@ -107,7 +154,24 @@ impl Membership {
         }
     }
 
-    fn handle_probe(&self, request: &Probe) -> ProbeReply {
+    /// Fails if a process other than `process_id` answers as `name`, at one of `addresses` or at an
+    /// address that the Raft membership has for `name`.
+    async fn check_for_duplicate(
+        &self,
+        name: &str,
+        process_id: ProcessId,
+        addresses: impl IntoIterator<Item = &String>,
+    ) -> Result<(), JoinRefusal> {
+        let addresses: BTreeSet<String> = (self.log.list_members().into_iter())
+            .filter_map(|member| (member.name == name).then_some(member.address))
+            .chain(addresses.into_iter().cloned())
+            .collect();
+        let address = find_duplicate(self.peers.network(), name, process_id, addresses).await;
+        address.map_or(Ok(()), |address| Err(JoinRefusal::Duplicate { address }))
+    }
+
+    async fn handle_probe(&self, request: &Probe) -> ProbeReply {
+        self.duplicate_checked.wait().await;
         self.peers.verify_report(&request.report);
         let ControllerConfig { name, advertised_address, .. } = &self.config;
         ProbeReply {
@@ -134,7 +198,10 @@ impl Membership {
     }
 
     /// Takes the next step towards being a voter. The error says what prevents it.
-    async fn maintain_membership(&self, replies: Vec<ProbeReply>) -> Result<(), String> {
+    async fn maintain_membership(
+        &self,
+        replies: Vec<ProbeReply>,
+    ) -> Result<Result<(), JoinRefusal>, String> {
         let (raft_id, address) = (self.peers.raft_id(), self.config.advertised_address.clone());
         let own_view = self.log.list_members();
         let has_joined = {
@@ -144,10 +211,11 @@ impl Membership {
             metadata.has_joined
         };
         if own_view.is_empty() && replies.iter().all(|reply| reply.controllers.is_empty()) {
-            return self.form_group(replies).await;
+            return self.form_group(replies).await.map(Ok);
         }
         // A change that its leader did not finish is retried on the next pass if it fails here.
         let _ = self.run_change(self.finish_joint_change()).await;
+        let _ = self.run_change(self.remove_unusable_member()).await;
         let other_views = replies.iter().map(|reply| (reply.report.raft_id, &reply.controllers));
         let (leader, leader_view) = (other_views.chain([(raft_id, &own_view)]))
             .find_map(|(sender_id, view)| {
@@ -158,19 +226,16 @@ impl Membership {
             })
             .ok_or("the controllers have no leader; a majority must run with intact data")?;
         let leader_address = self.peers.resolve_address(leader.raft_id, &leader.address);
-        match leader_view.iter().find(|own| own.raft_id == raft_id) {
-            Some(own) if own.is_voter && own.address == address => Ok(()),
-            None if has_joined => {
-                Err("it was removed, and can return only under a new name".into())
-            }
-            _ => match self
-                .peers
-                .call_peer(&leader_address, &Join { raft_id, address }, CHANGE_TIMEOUT * 2)
-                .await
-            {
-                Ok(reply) => reply.map_err(|_| "the leader could not change the membership".into()),
-                Err(error) => Err(error.to_string()),
-            },
+        if leader_view
+            .iter()
+            .any(|own| own.raft_id == raft_id && own.is_voter && own.address == address)
+        {
+            return Ok(Ok(()));
+        }
+        let request = Join { raft_id, address, process_id: self.process_id, has_joined };
+        match self.peers.call_peer(&leader_address, &request, CHANGE_TIMEOUT * 2).await {
+            Ok(reply) => reply.map_err(|_| "the leader could not change the membership".into()),
+            Err(error) => Err(error.to_string()),
         }
     }
 
@@ -205,6 +270,46 @@ impl Membership {
         timeout(CHANGE_TIMEOUT, locked_change)
             .await
             .unwrap_or_else(|_| Err(self.log.create_redirect()))
+    }
+
+    async fn handle_join(&self, name: &str, request: Join) -> LeaderReply<Result<(), JoinRefusal>> {
+        let Join { raft_id, address, process_id, has_joined } = request;
+        if let Err(refusal) = self.check_for_duplicate(name, process_id, [&address]).await {
+            return Ok(Err(refusal));
+        }
+        // A deposed leader must not make a voter discard its database.
+        self.log.confirm_leadership().await?;
+        let members = self.log.list_members();
+        if has_joined && members.iter().all(|member| member.raft_id != raft_id) {
+            let is_listed = members.iter().any(|member| member.name == name);
+            return Ok(Err(if is_listed { JoinRefusal::Superseded } else { JoinRefusal::Removed }));
+        }
+        self.join_times.borrow_mut().insert(raft_id, Instant::now());
+        self.admit_controller(raft_id, ControllerAddress { name: name.into(), address })
+            .await
+            .map(Ok)
+    }
+
+    /// Removes a learner that no longer asks to join, or a member whose certificate is revoked.
+    /// Controllers that were empty admit the latter, until a rebuild restores the revocation.
+    async fn remove_unusable_member(&self) -> LeaderReply<()> {
+        let members = self.log.list_members();
+        let unusable = {
+            let (machine, mut join_times) =
+                (self.log.borrow_machine(), self.join_times.borrow_mut());
+            join_times.retain(|&raft_id, _| members.iter().any(|member| member.raft_id == raft_id));
+            members.iter().find(|member| {
+                let join_time = join_times.entry(member.raft_id).or_insert_with(Instant::now);
+                machine.cluster().revocations().contains(Role::Controller, &member.name)
+                    || (!member.is_voter && join_time.elapsed() >= LEARNER_TIMEOUT)
+            })
+        };
+        if let Some(member) = unusable
+            && self.remove_controller(member.raft_id).await?.is_ok()
+        {
+            tracing::info!(?member, "removed a revoked controller or a learner that has stopped");
+        }
+        Ok(())
     }
 
     /// Adds `raft_id` as a learner and, once it has caught up, exchanges it for the earlier

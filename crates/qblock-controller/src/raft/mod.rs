@@ -4,6 +4,7 @@
 //! damaged or rolled back therefore returns as a new learner, and its old identity never votes.
 
 mod database;
+mod duplicate;
 mod history;
 mod log;
 mod log_store;
@@ -32,7 +33,7 @@ use tokio::select;
 use self::database::{DatabaseError, discard_database};
 use self::log::RaftLog;
 use self::log_store::LogStore;
-use self::membership::Membership;
+use self::membership::{JoinRefusal, Membership};
 use self::network::{NetworkFactory, add_raft_routes};
 use self::peers::Peers;
 use self::state_store::StateStore;
@@ -80,6 +81,11 @@ pub enum ControllerError {
     InvalidGroupCount(u32),
     #[error("cannot use the controller's database in {data_directory:?}")]
     Storage { data_directory: PathBuf, source: io::Error },
+    #[error(
+        "controller {name:?} is already running at {address}; give a copied machine its own \
+         credentials and an empty data directory"
+    )]
+    Duplicate { name: String, address: String },
     #[error("the controller's Raft instance has stopped")]
     Raft(#[source] Box<dyn std::error::Error + Send + Sync>),
 }
@@ -138,16 +144,22 @@ async fn run_until_rollback(
     };
     let service = Service::new(service_config, log, network.clone());
     let wait = raft.wait(None);
+    let mut is_superseded = false;
     select! {
         biased;
         () = peers.wait_for_rollback() => {}
         _ = wait.metrics(|metrics| metrics.running_state.is_err(), "fatal error") => {}
         () = service.serve_with_router(router, Box::new(listener)) => {}
-        () = membership.run_maintenance() => {}
+        refusal = membership.run_maintenance() => match refusal {
+            JoinRefusal::Duplicate { address } => {
+                return Err(ControllerError::Duplicate { name: config.name.clone(), address });
+            }
+            _ => is_superseded = true,
+        },
         never = storage.run_disk_probes() => match never {},
     }
     // Only a rollback may return `Ok`, because the caller then discards the database.
-    if !peers.is_rolled_back() {
+    if !peers.is_rolled_back() && !is_superseded {
         let error = raft.is_initialized().await.err().unwrap_or(Fatal::Stopped);
         return Err(ControllerError::Raft(error.into()));
     }

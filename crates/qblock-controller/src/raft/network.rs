@@ -25,7 +25,7 @@ use super::{ControllerAddress, Raft, RaftId, TypeConfig};
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 define_methods! {
-    150: Envelope<AppendEntriesRequest<TypeConfig>> => Reply<AppendReply>, [Controller];
+    150: Envelope<AppendRequest> => Reply<AppendReply>, [Controller];
     151: Envelope<VoteRequest<TypeConfig>> => Reply<VoteResponse<TypeConfig>>, [Controller];
     152: Envelope<PreVote> => Reply<VoteResponse<TypeConfig>>, [Controller];
     153: Envelope<InstallSnapshot> => Reply<SnapshotResponse<TypeConfig>>, [Controller];
@@ -48,6 +48,7 @@ struct Reply<T> {
     body: Option<T>,
 }
 
+type AppendRequest = AppendEntriesRequest<TypeConfig>;
 type AppendReply = Result<Option<LogIdOf<TypeConfig>>, StreamAppendError<TypeConfig>>;
 type TransferLeader = TransferLeaderRequest<TypeConfig>;
 
@@ -65,23 +66,32 @@ pub(super) fn add_raft_routes(
     raft: &Raft,
     peers: &Rc<Peers>,
 ) -> Router<ServerConnection> {
-    router = add_route(router, raft, peers, async |raft, body| {
-        Some(raft.append_entries(body).await.ok()?.map_err(Into::into))
+    let follower = peers.clone();
+    router = add_route(router, raft, peers, async move |raft, report, body: AppendRequest| {
+        let term = Some(body.vote.leader_id().term);
+        let result = raft.append_entries(body).await.ok()?;
+        if result.is_ok() && report.confirmed_term == term {
+            follower.confirmed_term.set(term);
+        }
+        Some(result.map_err(Into::into))
     });
-    router = add_route(router, raft, peers, async |raft, body| raft.vote(body).await.ok());
-    router =
-        add_route(router, raft, peers, async |raft, PreVote(body)| raft.pre_vote(body).await.ok());
-    router = add_route(router, raft, peers, async |raft, InstallSnapshot { vote, bytes }| {
+    router = add_route(router, raft, peers, async |raft, _, body| raft.vote(body).await.ok());
+    router = add_route(router, raft, peers, async |raft, _, PreVote(body)| {
+        raft.pre_vote(body).await.ok()
+    });
+    router = add_route(router, raft, peers, async |raft, _, InstallSnapshot { vote, bytes }| {
         raft.install_full_snapshot(vote, parse_snapshot(bytes).ok()?).await.ok()
     });
-    add_route(router, raft, peers, async |raft, body| raft.handle_transfer_leader(body).await.ok())
+    add_route(router, raft, peers, async |raft, _, body| {
+        raft.handle_transfer_leader(body).await.ok()
+    })
 }
 
 fn add_route<T, R>(
     router: Router<ServerConnection>,
     raft: &Raft,
     peers: &Rc<Peers>,
-    handler: impl AsyncFn(&Raft, T) -> Option<R> + 'static,
+    handler: impl AsyncFn(&Raft, &DiskReport, T) -> Option<R> + 'static,
 ) -> Router<ServerConnection>
 where
     Envelope<T>: Method<Reply = Reply<R>>,
@@ -90,7 +100,7 @@ where
     router.route::<Envelope<T>>(async move |_, Envelope { report, target_id, body }| {
         peers.wait_for_comparison().await;
         let is_valid = peers.verify_report(&report) && target_id == peers.raft_id();
-        let body = if is_valid { handler(&raft, body).await } else { None };
+        let body = if is_valid { handler(&raft, &report, body).await } else { None };
         Reply { report: peers.create_report(), body }
     })
 }
@@ -167,11 +177,15 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         &mut self,
         vote: VoteOf<TypeConfig>,
         snapshot: Snapshot,
-        _: impl Future<Output = ReplicationClosed> + 'static,
+        cancellation: impl Future<Output = ReplicationClosed> + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<TypeConfig>, StreamingError<TypeConfig>> {
         let request = InstallSnapshot { vote, bytes: snapshot.snapshot };
-        Ok(self.call_target(request, option.soft_ttl()).await?)
+        tokio::select! {
+            biased;
+            closed = cancellation => Err(closed.into()),
+            reply = self.call_target(request, option.soft_ttl()) => Ok(reply?),
+        }
     }
 
     async fn transfer_leader(

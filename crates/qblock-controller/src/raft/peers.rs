@@ -1,10 +1,11 @@
 //! Connections to the other controllers, and the rollback check on every message between them.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use postcard::ser_flavors::Size;
 use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Connection, Network, RpcError};
@@ -16,6 +17,12 @@ use super::RaftId;
 use super::history::DiskHistory;
 use super::storage::Storage;
 
+/// A larger request gets its own connection, so that it delays no probe or heartbeat, whose timeout
+/// would close the connection and abort the transfer.
+const MAX_SHARED_REQUEST_BYTES: usize = 64 << 10;
+/// The timeout of such a request grows by the time of its transfer at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 64e3;
+
 /// What a controller knows about its own disk and about those of the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DiskReport {
@@ -23,6 +30,8 @@ pub(super) struct DiskReport {
     history: DiskHistory,
     witnesses: BTreeMap<RaftId, LogPosition>,
     is_hung: bool,
+    /// See [`Peers::confirmed_term`].
+    pub confirmed_term: Option<u64>,
 }
 
 pub(super) struct Peers {
@@ -33,6 +42,10 @@ pub(super) struct Peers {
     addresses: RefCell<BTreeMap<RaftId, String>>,
     /// The other controllers whose latest report shows a hung disk.
     hung_ids: RefCell<BTreeSet<RaftId>>,
+    /// The latest term in which this process led or followed with a state known to be current.
+    pub confirmed_term: Cell<Option<u64>>,
+    /// The other controllers whose latest report has a `confirmed_term`.
+    confirmed_ids: RefCell<BTreeSet<RaftId>>,
     /// Set once this disk has been compared with every reachable controller's witness.
     compared: SetOnce<()>,
     rolled_back: SetOnce<()>,
@@ -40,9 +53,22 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(network: Rc<dyn Network>, storage: Rc<Storage>, own_address: String) -> Self {
-        let (connections, hung_ids, compared, rolled_back) = Default::default();
         let addresses = RefCell::new([(storage.raft_id(), own_address)].into());
-        Self { network, storage, connections, addresses, hung_ids, compared, rolled_back }
+        Self {
+            network,
+            storage,
+            connections: RefCell::default(),
+            addresses,
+            hung_ids: RefCell::default(),
+            confirmed_term: Cell::default(),
+            confirmed_ids: RefCell::default(),
+            compared: SetOnce::new(),
+            rolled_back: SetOnce::new(),
+        }
+    }
+
+    pub fn network(&self) -> &Rc<dyn Network> {
+        &self.network
     }
 
     pub fn record_address(&self, raft_id: RaftId, address: String) {
@@ -66,16 +92,21 @@ impl Peers {
             history: self.storage.get_durable_history(),
             witnesses,
             is_hung: self.storage.is_disk_hung(),
+            confirmed_term: self.confirmed_term.get(),
         }
     }
 
     /// Returns whether neither this controller's disk nor the sender's is known to be rolled back,
     /// and if so records the sender's position.
     pub fn verify_report(&self, report: &DiskReport) -> bool {
-        if report.is_hung {
-            self.hung_ids.borrow_mut().insert(report.raft_id);
-        } else {
-            self.hung_ids.borrow_mut().remove(&report.raft_id);
+        let is_confirmed = report.confirmed_term.is_some();
+        for (ids, is_set) in [(&self.hung_ids, report.is_hung), (&self.confirmed_ids, is_confirmed)]
+        {
+            if is_set {
+                ids.borrow_mut().insert(report.raft_id);
+            } else {
+                ids.borrow_mut().remove(&report.raft_id);
+            }
         }
         let mut metadata = self.storage.borrow_metadata();
         let own_witness = report.witnesses.get(&metadata.raft_id);
@@ -101,6 +132,14 @@ impl Peers {
         self.hung_ids.borrow().contains(&raft_id)
     }
 
+    /// Returns whether the process of `raft_id` has run since its state was known to be current.
+    pub fn is_confirmed(&self, raft_id: RaftId) -> bool {
+        if raft_id == self.raft_id() {
+            return self.confirmed_term.get().is_some();
+        }
+        self.confirmed_ids.borrow().contains(&raft_id)
+    }
+
     pub fn is_rolled_back(&self) -> bool {
         self.rolled_back.initialized()
     }
@@ -124,7 +163,15 @@ impl Peers {
         request: &M,
         call_timeout: Duration,
     ) -> Result<M::Reply, RpcError> {
-        let connection = self.connect_peer(address);
+        let request_bytes = postcard::serialize_with_flavor(request, Size::default()).unwrap_or(0);
+        let (connection, call_timeout) = if request_bytes > MAX_SHARED_REQUEST_BYTES {
+            let transfer_time =
+                Duration::from_secs_f64(request_bytes as f64 / MIN_BYTES_PER_SECOND);
+            let connection = Connection::connect(&self.network, address, Role::Controller);
+            (connection, call_timeout + transfer_time)
+        } else {
+            (self.connect_peer(address), call_timeout)
+        };
         timeout(call_timeout, connection.call(request)).await.unwrap_or_else(|_| {
             connection.close();
             Err(RpcError::from_close_reason(format!("no reply within {call_timeout:?}")))

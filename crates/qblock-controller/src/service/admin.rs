@@ -29,7 +29,14 @@ impl Leader {
         request: Administer,
     ) -> HandlerResult<AdminReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        self.wait_for_revision_check().await?;
+        if let AdminCommand::Node { name, command: NodeCommand::Remove { is_forced: true } } =
+            &request.command
+            && connection.peer().role == Role::Admin
+            && let Some(node) = self.borrow_machine().cluster().find_node(name)
+        {
+            self.confirmation.borrow_mut().record_abandoned_node(node.node_id);
+        }
+        self.wait_before_command(request.request_id).await?;
         let Administer { request_id, command, pool, .. } = request.clone();
         let peer = connection.peer();
         let recorded_result = || self.borrow_machine().get_result(request_id);
@@ -112,6 +119,7 @@ impl Leader {
     ) -> HandlerResult<()> {
         self.commit(Command::Restore(Box::new(request.state))).await?;
         log_change(connection.peer(), format_args!("RestoreState"));
+        self.confirm_revision();
         self.restart_silence_timers();
         self.refused_addresses.take();
         Ok(())

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::QUORUM_SIZE;
 use qblock_protocol::message::control::MAX_CONTROL_WAIT;
 use qblock_protocol::message::session::NotLeader;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use super::confirmation::Confirmation;
 use super::liveness::NodeMonitor;
 use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
@@ -22,12 +22,10 @@ pub(super) const MAJORITY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader that has not reached a majority for this long is paused, overloaded or cut off itself.
 const STALL_THRESHOLD: Duration = MAJORITY_CHECK_INTERVAL.saturating_add(Duration::from_secs(1));
 
-/// Longest time for which a new leader waits for the nodes to confirm its revision.
-const REVISION_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
-
 pub(super) struct Leader {
     pub replica: Rc<Replica>,
     pub term: u64,
+    pub confirmation: RefCell<Confirmation>,
     pub nodes: RefCell<NodeMonitor>,
     pub sessions: RefCell<Sessions>,
     pub processes: RefCell<ProcessReports>,
@@ -40,8 +38,7 @@ pub(super) struct Leader {
     listening_since: Cell<Instant>,
     majority_contact_time: Cell<Instant>,
     /// Until then a session may have yet to report a volume that it opened without a leader.
-    session_report_deadline: Instant,
-    revision_check_deadline: Cell<Instant>,
+    session_report_deadline: Cell<Instant>,
 }
 
 impl Leader {
@@ -53,6 +50,7 @@ impl Leader {
         Self {
             replica,
             term,
+            confirmation: RefCell::new(Confirmation::new()),
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
@@ -61,12 +59,7 @@ impl Leader {
             changed: Notify::new(),
             listening_since: Cell::new(now),
             majority_contact_time: Cell::new(now),
-            session_report_deadline,
-            revision_check_deadline: Cell::new(if has_history {
-                now + REVISION_CHECK_TIMEOUT
-            } else {
-                now
-            }),
+            session_report_deadline: Cell::new(session_report_deadline),
         }
     }
 
@@ -88,13 +81,19 @@ impl Leader {
 
     /// Delays a request until the running sessions have had time to report their open volumes.
     pub async fn wait_for_session_reports(&self, deadline: Instant) -> HandlerResult<()> {
-        if Instant::now() < self.session_report_deadline {
-            sleep_until(self.session_report_deadline.min(deadline)).await;
+        if Instant::now() < self.session_report_deadline.get() {
+            sleep_until(self.session_report_deadline.get().min(deadline)).await;
         }
-        if Instant::now() < self.session_report_deadline {
+        if Instant::now() < self.session_report_deadline.get() {
             return Err(self.create_retry_error());
         }
         Ok(())
+    }
+
+    /// Gives the sessions, whose polls were refused, as much time as a new leader does.
+    pub fn restart_session_timers(&self) {
+        self.restart_silence_timers();
+        self.session_report_deadline.set(Instant::now() + self.replica.config.holder_timeout);
     }
 
     pub fn restart_silence_timers(&self) {
@@ -132,32 +131,6 @@ impl Leader {
             }
         };
         timeout(MAX_CONTROL_WAIT, waiting).await.is_ok()
-    }
-
-    /// Delays a command until the nodes have had the chance to show a later revision.
-    ///
-    /// If all controllers were rolled back together, the command would reuse a revision, and
-    /// thereby also hide the evidence of the rollback.
-    pub async fn wait_for_revision_check(&self) -> HandlerResult<()> {
-        let request_deadline = Instant::now() + MAX_CONTROL_WAIT;
-        while Instant::now() < self.revision_check_deadline.get() {
-            if Instant::now() >= request_deadline {
-                return Err(self.create_retry_error());
-            }
-            let deadline = request_deadline.min(self.revision_check_deadline.get());
-            let _ = timeout_at(deadline, self.changed.notified()).await;
-        }
-        Ok(self.borrow_machine().check_not_lost()?)
-    }
-
-    /// Ends the revision check once the heartbeats of all nodes that are up, but one, were accepted.
-    /// Two nodes store each command and each attachment that has written.
-    pub fn update_revision_check(&self) {
-        let now = Instant::now();
-        if now < self.revision_check_deadline.get() && self.count_unreported_nodes() < QUORUM_SIZE {
-            self.revision_check_deadline.set(now);
-            self.changed.notify_waiters();
-        }
     }
 
     /// Returns the reply that makes the caller repeat its request on this leader.

@@ -1,7 +1,7 @@
 //! Handlers for node registration and heartbeats.
 
 use qblock_protocol::message::control::{
-    Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode,
+    ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode,
 };
 use qblock_protocol::{Liveness, Member, Revision, StateUpdate};
 use qblock_rpc::ServerConnection;
@@ -18,6 +18,9 @@ impl Leader {
         request: RegisterNode,
     ) -> HandlerResult<Member> {
         let name = connection.peer().name.clone();
+        if let Some(node) = self.borrow_machine().cluster().find_node(&name) {
+            self.confirmation.borrow_mut().record_emptied_node(node.node_id);
+        }
         let output = self.commit(Command::RegisterNode { name, request }).await?;
         let Output::Node(member) = output else { unreachable!("output={output:?}") };
         self.nodes.borrow_mut().record_contact(member.node_id);
@@ -34,7 +37,12 @@ impl Leader {
         let Heartbeat { witness, description, known_revision, highest_revision, report } = request;
         let name = &connection.peer().name;
         self.check_node_revision(name, &description.address, highest_revision).await?;
-        if self.borrow_machine().authenticate_member(name, witness.member).is_err() {
+        let refusal = self.borrow_machine().authenticate_member(name, witness.member).err();
+        if let Some(refusal) = refusal {
+            if matches!(refusal, ControlError::NodeNotFound { .. }) {
+                // The node would give up its incarnation on the word of an outdated state.
+                self.wait_for_revision_check().await?;
+            }
             // A deposed leader must not tell a node that its new incarnation is outdated.
             self.confirm_state().await?;
         }
@@ -45,6 +53,7 @@ impl Leader {
         let needs_map = report.needs_map;
         self.nodes.borrow_mut().record_report(witness.member.node_id, report);
         self.replica.record_witness(witness);
+        self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();
         if self.borrow_machine().is_description_new(witness, &description) {
             self.commit(Command::DescribeNode { witness, description }).await?;

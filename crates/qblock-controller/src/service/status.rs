@@ -25,6 +25,7 @@ impl Leader {
     ) -> HandlerResult<ClusterStatus> {
         self.confirm_state().await?;
         let update = self.replica.create_update(request.known_revision).await;
+        let confirmation_error = self.check_awaited_nodes().err();
         let machine = self.borrow_machine();
         let nodes = machine.cluster().iter_nodes().filter_map(|node| {
             let (node_id, group_count) =
@@ -39,6 +40,7 @@ impl Leader {
         let rates = self.nodes.borrow().rates.compute_rates();
         Ok(ClusterStatus {
             update,
+            confirmation_error,
             placement_wait_reason: self.explain_placement_wait(),
             nodes: nodes.collect(),
             space: self.get_space_summary(),

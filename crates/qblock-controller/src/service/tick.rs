@@ -8,9 +8,13 @@ use crate::placement::Topology;
 impl Leader {
     pub async fn run_tick(&self) -> HandlerResult<()> {
         self.borrow_machine().check_not_lost()?;
+        let is_confirmed = self.update_revision_check();
         self.nodes.borrow_mut().expire_space_summary();
         self.nodes.borrow_mut().handle_tick();
         self.remove_ended_sessions();
+        if !is_confirmed {
+            return self.wait_for_revision_check().await;
+        }
         for plan_command in [
             Self::plan_placement,
             Self::plan_liveness,

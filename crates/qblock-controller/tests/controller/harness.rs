@@ -287,6 +287,12 @@ impl TestCluster {
         (self.log, self.controllers) = start_controllers(&self.network, self.nodes.len(), 1);
     }
 
+    /// Restarts all controllers together, which is when their disks can have been rolled back.
+    pub async fn restart_controllers(&mut self) {
+        self.controllers.shutdown().await;
+        self.controllers = serve_log(&self.network, &self.log);
+    }
+
     /// Waits until every running node has the placed groups and the current revision.
     pub async fn wait_for_distribution(&self) {
         wait_until("the nodes have the state", async || {
@@ -327,11 +333,16 @@ fn start_controllers(
     group_count: u32,
 ) -> (MemoryLog, JoinSet<()>) {
     let log = MemoryLog::new(ServiceConfig::new(node_count, group_count), CONTROLLER_NAMES);
+    let tasks = serve_log(network, &log);
+    (log, tasks)
+}
+
+fn serve_log(network: &MemoryNetwork, log: &MemoryLog) -> JoinSet<()> {
     let mut tasks = JoinSet::new();
     for name in CONTROLLER_NAMES {
         let endpoint = network.create_endpoint(Role::Controller, name);
         let listener = endpoint.listen(name).unwrap();
         tasks.spawn_local(log.clone().serve(endpoint, listener));
     }
-    (log, tasks)
+    tasks
 }

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_controller::{ControllerConfig, RebuildOptions, rebuild_controllers, run_controller};
+use qblock_controller::{
+    ControllerConfig, ControllerError, RebuildOptions, rebuild_controllers, run_controller,
+};
 use qblock_protocol::message::control::{
     ControlError, ControllerInfo, ListControllers, RemoveController,
 };
@@ -14,6 +17,7 @@ use qblock_protocol::{Method, Revision, Role};
 use qblock_rpc::{Connection, MemoryNetwork};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::harness::{CONTROLLER_NAMES, TestAdmin, TestNode, describe_node, run_test, wait_until};
 
@@ -51,22 +55,32 @@ impl RaftCluster {
     }
 
     fn start_controller(&mut self, name: &str) {
+        let process = self.create_process(name, name);
+        self.processes
+            .entry(name.into())
+            .or_default()
+            .spawn_local(async { process.await.unwrap() });
+    }
+
+    /// Returns a process of controller `name` whose data directory is named after its `address`.
+    fn create_process(
+        &self,
+        name: &str,
+        address: &str,
+    ) -> impl Future<Output = Result<(), ControllerError>> + use<> {
         let config = ControllerConfig {
             name: name.into(),
-            advertised_address: name.into(),
-            data_directory: self.directory.path().join(name),
+            advertised_address: address.into(),
+            data_directory: self.directory.path().join(address),
             initial_controllers: CONTROLLER_NAMES.map(|name| (name.into(), name.into())).into(),
             expected_node_count: 3,
             group_count: 16,
         };
         fs::create_dir_all(&config.data_directory).unwrap();
         let network = self.network.create_endpoint(Role::Controller, name);
-        let listener = network.listen(name).unwrap();
+        let listener = network.listen(address).unwrap();
         // Dropping the inner set ends all the controller's tasks at once, like a crash.
-        let process = async {
-            LocalSet::new().run_until(run_controller(network, listener, config)).await.unwrap()
-        };
-        self.processes.entry(name.into()).or_default().spawn_local(process);
+        async { LocalSet::new().run_until(run_controller(network, listener, config)).await }
     }
 
     async fn stop_controller(&mut self, name: &str) {
@@ -331,6 +345,60 @@ async fn serves_nothing_until_rebuild_after_all_controllers_are_rolled_back() {
 
         assert_eq!(cluster.admin.fetch_volume("second").await.volume_id, second_id);
         assert!(cluster.admin.create_volume("third").await > second_id);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn refuses_second_process_of_running_controller_with_or_without_its_data() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let original = cluster.find_controller(|controller| !controller.is_leader).await;
+        cluster.stop_controller(&original.name).await;
+        fs::create_dir(cluster.directory.path().join("copy")).unwrap();
+        fs::copy(cluster.get_database_path(&original.name), cluster.get_database_path("copy"))
+            .unwrap();
+        cluster.start_controller(&original.name);
+        cluster.wait_for_volumes(&original.name, 1).await;
+
+        for address in ["copy", "empty-copy"] {
+            let process = cluster.create_process(&original.name, address);
+            let result = timeout(Duration::from_secs(20), process).await;
+            assert!(
+                matches!(result, Ok(Err(ControllerError::Duplicate { .. }))),
+                "result={result:?}"
+            );
+        }
+
+        let controllers = cluster.list_controllers().await;
+        assert_eq!(controllers.len(), 3, "controllers={controllers:?}");
+        assert!(controllers.iter().any(|controller| controller.raft_id == original.raft_id));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn rejoins_with_database_that_a_later_one_has_replaced() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let first = cluster.find_controller(|controller| !controller.is_leader).await;
+        let path = cluster.get_database_path(&first.name);
+        cluster.wait_for_volumes(&first.name, 1).await;
+        cluster.stop_controller(&first.name).await;
+        let first_database = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        cluster.start_controller(&first.name);
+        wait_until("the first identity is replaced", async || {
+            cluster.list_controllers().await.iter().all(|other| other.raft_id != first.raft_id)
+        })
+        .await;
+        let second = cluster.find_controller(|controller| controller.name == first.name).await;
+        cluster.stop_controller(&first.name).await;
+        fs::write(&path, first_database).unwrap();
+
+        cluster.start_controller(&first.name);
+
+        cluster.verify_rejoin(&second, 1).await;
     })
     .await;
 }

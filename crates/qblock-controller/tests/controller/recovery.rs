@@ -5,7 +5,9 @@ use std::time::Duration;
 use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
-use qblock_protocol::message::control::{ControlError, RegisterNode, RestoreState, VolumeCommand};
+use qblock_protocol::message::control::{
+    ControlError, NodeCommand, RegisterNode, RestoreState, VolumeCommand,
+};
 use qblock_protocol::{
     ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
     VolumeEntry, VolumeId,
@@ -100,6 +102,77 @@ async fn reuses_no_volume_id_that_only_two_late_nodes_know_after_rollback() {
             tokio::join!(cluster.admin.run_command(build_creation("disk", false)), start_nodes);
 
         assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn issues_no_revision_after_restart_while_two_members_of_group_are_silent() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let revision = cluster.fetch_state().await.revision();
+        let volume = VolumeEntry {
+            revision: revision.next(),
+            volume_id: VolumeId::new(1),
+            ..Default::default()
+        };
+        let pushed = StateUpdate { volumes: vec![volume.into()], ..StateUpdate::default() };
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
+            node.peer.cluster.merge_state(pushed.clone());
+        }
+        cluster.restart_controllers().await;
+        sleep(Duration::from_secs(600)).await;
+        cluster.log.rotate_leader();
+
+        let error = cluster.run_command(build_creation("disk", false)).await.unwrap_err();
+
+        assert!(error.to_string().contains(r#"["node-0", "node-1"]"#), "error={error}");
+        assert_eq!(cluster.log.borrow_state().revision(), revision);
+        cluster.nodes[0].start_tasks();
+        wait_until("the controllers report the loss", async || {
+            matches!(cluster.fetch_status().await, Err(ControlError::StateLost { .. }))
+        })
+        .await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn serves_after_restart_with_one_node_down_and_after_leader_change_with_all_down() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        cluster.nodes[0].stop_tasks().await;
+        cluster.restart_controllers().await;
+        cluster.create_volume("first").await;
+
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+        cluster.log.rotate_leader();
+
+        cluster.create_volume("second").await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn serves_after_restart_once_silent_members_are_removed_by_force() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+        cluster.restart_controllers().await;
+        let remove_node =
+            async |name| cluster.change_node(name, NodeCommand::Remove { is_forced: true }).await;
+
+        let error = remove_node("node-0").await.unwrap_err();
+        assert!(error.to_string().contains(r#"["node-1", "node-2"]"#), "error={error}");
+        remove_node("node-1").await.unwrap();
+        remove_node("node-0").await.unwrap();
+
+        cluster.create_volume("disk").await;
     })
     .await;
 }

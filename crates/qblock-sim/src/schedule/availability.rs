@@ -111,6 +111,8 @@ impl Driver {
             node_names.iter().any(|name| message.is_to(name))
                 && (message.sender.starts_with("controller") || message.sender.starts_with("admin"))
         });
+        // Restarted controllers that no node reaches change nothing, and must not delay reads.
+        cluster.controller_log().set_restart_ignored(self.draw_bool(0.8));
         controller_names.iter().for_each(|name| cluster.restore_process(name));
         for volume in self.list_volumes() {
             let snapshot_name = self.pick_snapshot(&volume);
@@ -123,6 +125,7 @@ impl Driver {
             let _ = cluster.administer_volume(&volume.name, VolumeCommand::Unlock).await;
         }
         cluster.wait_for_commands().await;
+        cluster.controller_log().set_restart_ignored(false);
         let gateway = cluster.add_gateway();
         sleep(MAX_CONTROL_WAIT).await;
         if self.draw_bool(0.5) {

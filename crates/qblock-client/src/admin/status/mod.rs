@@ -167,6 +167,7 @@ impl Admin {
         let request = GetStatus { known_revision: self.cluster.state().revision() };
         let reply = self.query_leader(&request).await?;
         self.cluster.merge_state(reply.update);
+        reply.confirmation_error.map_or(Ok(()), Err)?;
         let status = Status {
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,

@@ -13,6 +13,8 @@ pub struct GetStatus {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub update: StateUpdate,
+    /// Set while the leader waits for silent nodes to confirm its state. It then updates no liveness.
+    pub confirmation_error: Option<super::ControlError>,
     /// Why the groups are not placed yet.
     pub placement_wait_reason: Option<String>,
     /// All nodes except removed ones that belong to no group, in the order of their identifiers.
