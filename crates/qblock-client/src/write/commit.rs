@@ -4,7 +4,6 @@ use qblock_protocol::message::block::{BlockError, CommitMark, Proposal};
 use qblock_protocol::{Content, REPLICA_COUNT, RecordKind};
 use qblock_quorum::QuorumError;
 
-use super::credits::Fullness;
 use super::plan::BlockWrite;
 use super::round::{Round, Voter};
 use super::version_cache::{Base, StripeKey};
@@ -83,9 +82,7 @@ impl Round {
     /// Sends the queued marks at once if they may free a slot on a full member, for which other
     /// clients may be waiting.
     pub fn send_urgent_marks(&self) {
-        let is_full = |voter: &Voter| {
-            matches!(voter.get_fullness(&self.context), Fullness::Low | Fullness::Exhausted)
-        };
+        let is_full = |voter: &Voter| voter.is_full(&self.context);
         if !self.blocks.iter().all(BlockWrite::is_patch) && self.voters.iter().any(is_full) {
             self.context.cluster.send_commit_marks();
         }

@@ -127,7 +127,7 @@ impl CreditAccount {
         let has_requested =
             mem::replace(&mut self.previous_window, mem::take(&mut self.window)) > 0;
         self.recent_interval_count = self.recent_interval_count.saturating_sub(1);
-        if self.is_idle() && self.fullness == Fullness::Free {
+        if self.is_idle() && self.fullness != Fullness::Exhausted {
             self.fullness = Fullness::Unknown;
         }
         // The reply to the last request can have been lost or dropped together with its grant.

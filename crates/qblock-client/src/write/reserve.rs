@@ -59,8 +59,10 @@ impl Round {
         let is_covered = |voter: &&Voter| {
             voter.credit_use.is_covered && (voter.credit_use.has_rows || !has_new_key)
         };
+        // A full member cannot stand in for one that has granted credits and then become silent.
+        let is_full = |voter: &Voter| !voter.credit_use.is_covered && voter.is_full(&self.context);
         self.voters.iter().filter(is_covered).count() >= QUORUM_SIZE
-            && !self.voters.iter().any(|voter| self.needs_space_check(voter))
+            && !self.voters.iter().any(|voter| is_full(voter) || self.needs_space_check(voter))
     }
 
     /// New blocks may do without a third member only while the cluster has free space for their

@@ -245,6 +245,15 @@ impl<'a> Write<'a> {
                 };
                 self.restart_rounds(health, delay).await
             }
+            // After the deadline, only a round that has lost its quorum ends the write. Each call
+            // in flight has a timeout of its own, and no failed one is repeated.
+            Failure::Rounds(Health::Stalled) => {
+                self.collect_votes(Health::Stalled).await.ok();
+                Ok(())
+            }
+            Failure::Rounds(Health::Outdated) if self.rounds.iter().all(Round::has_majority) => {
+                self.restart_rounds(Health::Outdated, Duration::ZERO).await
+            }
             Failure::Final(error) | Failure::Outdated(error) => Err(error),
             Failure::NoQuorum(error) => Err(error.into()),
             Failure::Rounds(_) | Failure::Space(_) => Err(self.report_error().into()),

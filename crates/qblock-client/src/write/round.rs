@@ -4,7 +4,9 @@ use std::mem;
 use std::rc::Rc;
 use std::task::Context;
 
-use qblock_protocol::message::block::{AcceptMode, Admission, BlockError, VoteHeader, WriteReply};
+use qblock_protocol::message::block::{
+    AcceptMode, Admission, BlockError, VoteError, VoteHeader, WriteReply,
+};
 use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
@@ -98,6 +100,10 @@ impl Voter {
     pub fn get_fullness(&self, context: &ClientContext) -> Fullness {
         (self.connection.as_ref())
             .map_or(Fullness::Unknown, |connection| context.spaces.get_fullness(connection))
+    }
+
+    pub fn is_full(&self, context: &ClientContext) -> bool {
+        matches!(self.get_fullness(context), Fullness::Low | Fullness::Exhausted)
     }
 
     fn record_result(&mut self, result: Result<WriteReply, CallError>, is_stage: bool) {
@@ -328,6 +334,18 @@ impl Round {
 
     pub fn is_current(&self) -> bool {
         self.context.cluster.is_header_current(self.header)
+    }
+
+    /// Returns whether a majority has neither failed nor refused, other than for an outdated epoch.
+    pub fn has_majority(&self) -> bool {
+        let get_possible_mask = |voter: &Voter| match &voter.status {
+            VoterStatus::Waiting(_)
+            | VoterStatus::Failed(CallError::Refused(VoteError::SenderBehind(_))) => {
+                self.get_full_mask()
+            }
+            _ => voter.stored_mask | self.get_granted_mask(voter),
+        };
+        compute_quorum_mask(self.voters.iter().map(get_possible_mask)) == self.get_full_mask()
     }
 
     /// Returns the health of an incomplete round.

@@ -18,3 +18,4 @@ mod space;
 mod stalls;
 mod support;
 mod write_back;
+mod write_deadline;

@@ -18,8 +18,9 @@ use crate::support::{
 
 const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 
-#[test]
-fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
+/// Patches two blocks while `node-0` is silent and the full `node-2` lacks the second one.
+/// The earlier overwrites decide whether the client holds credits.
+fn check_patches_without_majority(overwrite_count: u64, overwrite_bytes: u64) {
     run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
         for index in 0..32 {
             write_data(&volume, 2 * index * BLOCK, BLOCK, index).await;
@@ -32,7 +33,9 @@ fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
         write_data(&volume, BLOCK, BLOCK, 1).await;
         cluster.start_process("node-2");
         sleep(Duration::from_secs(10)).await;
-        write_data(&volume, 0, PAGE, 2).await;
+        for index in 0..overwrite_count {
+            write_data(&volume, 2 * index * BLOCK, overwrite_bytes, 2).await;
+        }
         let old_data = volume.read_bytes(0, 2 * BLOCK as usize).await.unwrap();
         cluster.pause_process("node-0");
 
@@ -41,6 +44,16 @@ fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
         assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
         assert_content(&volume, 0, &old_data).await;
     });
+}
+
+#[test]
+fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
+    check_patches_without_majority(1, PAGE);
+}
+
+#[test]
+fn refuses_patches_despite_credits_of_silent_member_while_third_member_is_full() {
+    check_patches_without_majority(8, BLOCK);
 }
 
 #[test]
