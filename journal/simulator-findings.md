@@ -166,6 +166,6 @@ Each of the three kinds is a rollback with no reachable witness, which is outsid
 | Seeds | Failure | State |
 | --- | --- | --- |
 | 110712574 | A wrong answer: [zeros from the snapshot of a clone that was being deleted](flatten.md) | Fixed afterwards. No million ran on the fix |
-| 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | **Open.** Nodes were offering groups, so the cause may be that of the two timeouts at e4acc9b |
+| 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | Fixed afterwards: [the deadline ended writes that had their majority](bug-accept-refused-for-space.md) |
 
 No campaign of a million has been free of failures in this release, and each found another rare one.
