@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
+use qblock_protocol::Member;
 use qblock_protocol::message::control::{ControlError, Heartbeat, HeartbeatReply, RegisterNode};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, NodeMode};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
 use tokio::sync::Notify;
@@ -17,7 +17,7 @@ use crate::identity::IdentityEvent;
 use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
-    request_incarnation, run_rollback_check,
+    request_incarnation, run_rollback_check, wait_for_removal,
 };
 use crate::missing_copies::MissingCopies;
 use crate::planner::Planning;
@@ -52,6 +52,7 @@ pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infalli
         };
         tokio::select! {
             biased;
+            () = wait_for_removal(replica, member.node_id) => return Err(NodeError::Removed),
             () = replica.identity.member_lost.notified() => {}
             Err(error) = heartbeats => return Err(error),
             never = run_rollback_check(replica, member, &probe_passed) => match never {},
@@ -127,10 +128,6 @@ async fn send_heartbeats(
     let mut is_first_reply = true;
     let mut last_failure = None;
     loop {
-        let mode = replica.cluster.state().get_node(member.node_id).map(|entry| entry.mode);
-        if mode == Some(NodeMode::Removed) {
-            return Err(NodeError::Removed);
-        }
         let known_revision = replica.cluster.state().revision();
         let request = Heartbeat {
             witness: Witness { member, position: replica.identity.get_position() },

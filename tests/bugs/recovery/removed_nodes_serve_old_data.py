@@ -3,6 +3,7 @@
 
 Their groups were rebuilt and written afterwards. A gateway that was stopped since before the removal then reads.
 Expected (docs/guarantees.md): the read returns the latest write, or fails. With --control, the current member stays up.
+With --isolated, every node that knows of the removal is down too.
 """
 
 from local_cluster import (
@@ -37,10 +38,12 @@ def run_test():
         write_generation(handle, 2, 4)
 
         cluster.kill_processes(*CONTROLLERS, *([] if IS_CONTROL else ["node-2"]))
+        print_progress("gateway-0 reads generations", set(read_generations(handle, 4)))
+        if "--isolated" in sys.argv and not IS_CONTROL:
+            cluster.kill_processes("node-3", "node-4")
         for name in [*REMOVED_NODES, "gateway-1"]:
             cluster.run_command("cluster", "start-process", name, check=False)
         time.sleep(2)
-        print_progress("gateway-0 reads generations", set(read_generations(handle, 4)))
         try:
             generations = set(read_generations(cluster.open_volume("quickstart", 1), 4))
         except nbd.Error:

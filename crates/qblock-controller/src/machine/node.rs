@@ -133,10 +133,14 @@ impl StateMachine {
             NodeCommand::Drain => node.mode = NodeMode::Draining,
             NodeCommand::CancelDrain => node.mode = NodeMode::Active,
             NodeCommand::Remove { is_forced } => {
-                if !is_forced && let Some(reason) = self.find_removal_risk(&node) {
-                    return Err(ControlError::NodeRequired { name: node.name, reason });
-                }
-                (node.mode, node.liveness) = (NodeMode::Removed, Liveness::Dead);
+                node.liveness = match self.find_removal_risk(&node) {
+                    Some(reason) if !is_forced => {
+                        return Err(ControlError::NodeRequired { name: node.name, reason });
+                    }
+                    Some(_) if self.is_version_3 => Liveness::Down,
+                    _ => Liveness::Dead,
+                };
+                node.mode = NodeMode::Removed;
             }
         }
         let (member, mode) = (node.to_member(), node.mode);

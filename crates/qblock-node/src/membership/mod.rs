@@ -4,6 +4,7 @@ mod config;
 mod identity;
 mod metadata;
 mod probe;
+mod removal;
 mod witness;
 mod witness_file;
 
@@ -20,6 +21,7 @@ pub(crate) use self::identity::{
 };
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;
+pub(crate) use self::removal::wait_for_removal;
 pub(crate) use self::witness::{
     compare_with_partner, get_position_for, load_witnesses, record_witness, run_rollback_check,
     save_witnesses,
@@ -34,6 +36,7 @@ const CALL_ATTEMPT_COUNT: usize = 3;
 
 pub(crate) fn spawn_tasks(replica: &Rc<Replica>, tasks: &mut JoinSet<()>) {
     tasks.spawn_local(witness::save_witnesses_periodically(Rc::clone(replica)));
+    tasks.spawn_local(removal::inform_removed_nodes(Rc::clone(replica)));
     let replica = Rc::clone(replica);
     tasks.spawn_local(async move {
         probe::run_partner_probes(&replica, || list_partners(&replica)).await;

@@ -50,6 +50,12 @@ impl NodeEntry {
         self.rack.eq_ignore_ascii_case(rack)
     }
 
+    /// Returns whether the node was removed by force while its groups needed it. Its liveness then
+    /// stays `Down`; that of any other removed node is `Dead`.
+    pub fn may_return_unaware(&self) -> bool {
+        (self.mode, self.liveness) == (NodeMode::Removed, Liveness::Down)
+    }
+
     pub fn to_member(&self) -> Member {
         Member { node_id: self.node_id, incarnation: self.incarnation }
     }
