@@ -6,6 +6,8 @@ Expected (docs/guarantees.md): the read returns the latest write, or fails. With
 With --isolated, every node that knows of the removal is down too.
 """
 
+import sys
+
 from local_cluster import (
     CONTROLLERS,
     IS_CONTROL,
