@@ -5,9 +5,9 @@
 //! therefore has a description of its own.
 
 use std::fs::{File, OpenOptions};
-use std::io;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::OFlags;
@@ -19,6 +19,9 @@ pub(crate) struct Descriptors {
     shared: Arc<File>,
     /// One is in use while an operation holds a clone of it.
     durable: Vec<Arc<File>>,
+    path: PathBuf,
+    /// The file's device and inode number.
+    file_id: (u64, u64),
 }
 
 impl Descriptors {
@@ -37,7 +40,22 @@ impl Descriptors {
         let hold_lock = |file: File| file.lock_shared().map(|()| Arc::new(file));
         let shared = hold_lock(shared)?;
         let durable = (0..MAX_DURABLE_WRITES).map(|_| hold_lock(options.open(path)?));
-        Ok(Self { shared, durable: durable.collect::<io::Result<_>>()? })
+        let (durable, metadata) = (durable.collect::<io::Result<_>>()?, shared.metadata()?);
+        Ok(Self { shared, durable, path: path.into(), file_id: (metadata.dev(), metadata.ino()) })
+    }
+
+    /// Fails if the path names no file or another one. Any other error is no evidence of that.
+    pub(crate) fn check_path(&self) -> io::Result<()> {
+        let is_detached = match self.path.metadata() {
+            Ok(metadata) => (metadata.dev(), metadata.ino()) != self.file_id,
+            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory),
+        };
+        if is_detached {
+            let message =
+                format!("{:?} was deleted, moved or replaced while it was open", self.path);
+            return Err(io::Error::new(ErrorKind::NotFound, message));
+        }
+        Ok(())
     }
 
     /// Returns the description for `operation`, which must hold it until it completes.

@@ -98,6 +98,10 @@ impl Disk for Directory {
     fn get_available_bytes(&self) -> io::Result<u64> {
         Ok(compute_available_bytes(&statvfs(&self.path)?))
     }
+
+    fn check_paths(&self) -> io::Result<()> {
+        self.files.borrow().values().try_for_each(|descriptors| descriptors.check_path())
+    }
 }
 
 fn compute_available_bytes(statistics: &StatVfs) -> u64 {

@@ -33,6 +33,12 @@ pub trait Disk {
 
     /// Returns the bytes that the filesystem can still allocate.
     fn get_available_bytes(&self) -> io::Result<u64>;
+
+    /// Fails if a file that was opened is no longer the one at its path, so that no restart would
+    /// find what is written to it.
+    fn check_paths(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// An open file.

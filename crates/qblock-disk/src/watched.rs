@@ -40,6 +40,10 @@ impl Disk for WatchedDisk {
     fn get_available_bytes(&self) -> io::Result<u64> {
         self.disk.get_available_bytes()
     }
+
+    fn check_paths(&self) -> io::Result<()> {
+        self.disk.check_paths()
+    }
 }
 
 struct WatchedFile {

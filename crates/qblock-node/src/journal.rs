@@ -26,6 +26,9 @@ use crate::pending_limits::{LimitChange, LimitLedger};
 use crate::rows::{LedgerChange, RowLedger};
 
 const JOURNAL_FORMAT_VERSION: u32 = 3;
+/// The size of a group's entry in a new map, and the size that the controllers assume.
+const MIN_GROUP_BYTES: u64 = 10;
+const ESTIMATED_GROUP_BYTES: u64 = 19;
 
 #[derive(Serialize, Deserialize)]
 enum Item<S, C, D> {
@@ -158,6 +161,8 @@ pub(crate) struct Journal {
     changed: Notify,
     /// Set while the logged records are those that a damaged store has recovered.
     needs_snapshot: Cell<bool>,
+    /// Bytes that were logged since the size of a snapshot was last measured, if it was.
+    unmeasured_bytes: Cell<Option<u64>>,
 }
 
 impl Journal {
@@ -197,6 +202,7 @@ impl Journal {
         Ok(Self {
             contents: RefCell::new(contents),
             needs_snapshot: Cell::new(is_damaged),
+            unmeasured_bytes: Cell::new(None),
             ..Self::default()
         })
     }
@@ -268,9 +274,22 @@ impl Journal {
             Some(result) => result?,
         });
         self.needs_snapshot.set(false);
+        self.unmeasured_bytes.update(|bytes| Some(bytes? + queue.len() as u64));
         // The first update holds the whole cluster map, so the allocation is not kept.
         *queue = Vec::new();
         Ok(())
+    }
+
+    /// Has the store allocate space ahead of the state's growth, which the controllers limit to it.
+    pub fn reserve_state_space(&self, store: &Store, state: &ClusterState, group_count: u32) {
+        let max_unmeasured_bytes = store.get_max_state_bytes() / 16;
+        if self.unmeasured_bytes.get().is_none_or(|bytes| bytes > max_unmeasured_bytes) {
+            self.unmeasured_bytes.set(Some(0));
+            let encoded_map_bytes = u64::from(state.group_count()) * MIN_GROUP_BYTES;
+            let other_bytes =
+                (self.encode_snapshot(state).len() as u64).saturating_sub(encoded_map_bytes);
+            store.reserve_state_space(other_bytes + u64::from(group_count) * ESTIMATED_GROUP_BYTES);
+        }
     }
 
     fn encode_snapshot(&self, state: &ClusterState) -> Bytes {

@@ -22,6 +22,8 @@ use crate::ticket_lock::TicketLock;
 
 /// Delay before a journal write that the store refused as busy is repeated.
 const JOURNAL_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Interval between checks of a filesystem that has no space for the journal's snapshot.
+const SPACE_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// No wait returns after a failure that stops the node.
 pub(crate) struct DurableLog {
@@ -119,11 +121,12 @@ impl DurableLog {
     }
 
     /// Makes changes durable that no request waits for. Returns the error that stops the node.
-    pub async fn run_journal_writer(&self) -> JournalError {
+    pub async fn run_journal_writer(&self, group_count: u32) -> JournalError {
         loop {
             if let Err(error) = self.log_journal_changes().await {
                 return error;
             }
+            self.journal.reserve_state_space(&self.store, &self.cluster.state(), group_count);
             if let Err(failure) = self.store.wait_until_durable(self.journal.get_sequence()).await {
                 return WriteError::from(failure).into();
             }
@@ -145,6 +148,15 @@ impl DurableLog {
             match result {
                 Err(JournalError::Write(WriteError::Busy { .. })) => {
                     sleep(JOURNAL_RETRY_DELAY).await;
+                }
+                Err(JournalError::SnapshotSpaceRequired { snapshot_bytes }) => {
+                    self.store.wait_for_state_space().await.map_err(WriteError::from)?;
+                    while self.store.get_max_state_bytes() < snapshot_bytes
+                        && self.journal.get_queued_bytes() == queued_bytes
+                    {
+                        sleep(SPACE_RETRY_DELAY).await;
+                        self.store.probe_filesystem();
+                    }
                 }
                 result => result?,
             }

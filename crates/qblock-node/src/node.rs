@@ -47,11 +47,15 @@ impl Node {
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
         membership::check_store_owner(&replica)?;
         let subsystems = Rc::new(Subsystems::new(replica.clone(), network.clone(), disk.clone()));
-        membership::record_boot(&replica, &recovery).await?;
-        membership::check_witness_file(&replica, &recovery)?;
-        membership::load_witnesses(&replica);
-        subsystems.heartbeats.map_observer.start().await;
-        replica.entries.restore_layer_overwrites().await;
+        let start = async {
+            membership::record_boot(&replica, &recovery).await?;
+            membership::check_witness_file(&replica, &recovery)?;
+            membership::load_witnesses(&replica);
+            subsystems.heartbeats.map_observer.start().await;
+            replica.entries.restore_layer_overwrites().await;
+            Ok(replica.store.wait_for_state_space().await?)
+        };
+        run_until_failure(&replica, start).await?;
         Ok(Self { replica, subsystems, network, disk })
     }
 
@@ -67,8 +71,7 @@ impl Node {
         self.subsystems.spawn_tasks(&mut tasks);
         tokio::select! {
             biased;
-            failure = self.replica.store.wait_for_failure() => failure.into(),
-            error = self.replica.log.run_journal_writer() => error.into(),
+            error = wait_for_failure(&self.replica) => error,
             Err(error) = heartbeat::run_incarnations(&self.subsystems.heartbeats) => error,
         }
     }
@@ -77,11 +80,11 @@ impl Node {
     pub async fn flush(&self) -> Result<(), NodeError> {
         let replica = &self.replica;
         membership::save_witnesses(replica);
-        tokio::select! {
-            biased;
-            failure = replica.store.wait_for_failure() => Err(failure.into()),
-            () = replica.log.wait_until_metadata_durable() => Ok(replica.store.flush().await?),
-        }
+        let flush = async {
+            replica.log.wait_until_metadata_durable().await;
+            Ok(replica.store.flush().await?)
+        };
+        run_until_failure(replica, flush).await
     }
 
     /// The node's storage, for inspection.
@@ -140,5 +143,25 @@ impl Node {
     /// Returns the node's space, repair backlog and counters.
     pub fn get_report(&self) -> NodeReport {
         self.subsystems.heartbeats.reporter.create_report()
+    }
+}
+
+/// Runs the journal's writer, and returns the error after which no wait of the log ends.
+async fn wait_for_failure(replica: &Replica) -> NodeError {
+    tokio::select! {
+        biased;
+        failure = replica.store.wait_for_failure() => failure.into(),
+        error = replica.log.run_journal_writer(replica.config.store.group_count) => error.into(),
+    }
+}
+
+async fn run_until_failure(
+    replica: &Replica,
+    task: impl Future<Output = Result<(), NodeError>>,
+) -> Result<(), NodeError> {
+    tokio::select! {
+        biased;
+        error = wait_for_failure(replica) => Err(error),
+        result = task => result,
     }
 }

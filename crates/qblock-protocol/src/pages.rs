@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::shared_payload::{self, DecodedPayload};
 use crate::{BlockKey, PAGE_BYTES, PAGES_PER_BLOCK, PageMask};
@@ -149,6 +149,12 @@ impl Pages {
             nonzero_pages
                 .fold(PageMask::EMPTY, |mask, page| mask | PageMask::from_index(page.index)),
         )
+    }
+
+    /// Returns a hash of a whole block that depends on neither its checksums nor which zero pages it omits.
+    pub fn compute_content_hash(&self) -> u64 {
+        let nonzero = self.select_nonzero_pages();
+        xxh3_64_with_seed(&nonzero.data, nonzero.mask.to_bits().into())
     }
 
     /// Replaces the pages in `changed` with those of `patch`, or with zeros where it has none.

@@ -6,8 +6,8 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::message::block::{Prepare, ReadCopy};
-use qblock_protocol::{Ballot, BlockKey, BlockState, NodeId, PageMask, QUORUM_SIZE};
+use qblock_protocol::message::block::{CopyStatus, Prepare, VerifyCopy};
+use qblock_protocol::{Ballot, BlockKey, BlockState, NodeId, QUORUM_SIZE};
 
 use crate::{Cluster, QuorumError, Resolution, Votes};
 
@@ -17,7 +17,7 @@ impl Cluster {
     /// if it has changed.
     ///
     /// Fails with `PayloadUnavailable` unless one member is lost, and both others have promised a new
-    /// ballot and replied that they lack the payload. A timeout is no evidence (R11).
+    /// ballot and replied that they lack the payload. A timeout or a read error is no evidence (R11).
     pub async fn resolve_without_lost_version(
         self: &Rc<Self>,
         key: BlockKey,
@@ -43,9 +43,9 @@ impl Cluster {
         let (_, state) = (states.iter_mut().find(|(member, _)| member.node_id == holder_id))
             .ok_or_else(unavailable)?;
         // A member can hold the payload without having accepted the record.
-        let request = ReadCopy { key, version: state.record.version, pages: PageMask::ALL };
+        let request = VerifyCopy { key, version: state.record.version };
         for member in survivors {
-            if !matches!(self.call_node(member.node_id, &request).await, Ok(None)) {
+            if !matches!(self.call_node(member.node_id, &request).await, Ok(CopyStatus::Absent)) {
                 return Err(unavailable());
             }
         }

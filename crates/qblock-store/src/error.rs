@@ -82,10 +82,11 @@ pub enum ReadError {
     /// No copy has this version, or it was superseded or dropped during the read.
     #[error("no copy of {key} has version={version}")]
     NotFound { key: BlockKey, version: Version },
-    /// The copy cannot be read. If the disk has lost it, it now reports `PayloadStatus::Damaged`, or
-    /// was dropped if it was cached.
-    #[error("damaged payload: {key} version={version}")]
-    Damaged { key: BlockKey, version: Version },
+    /// The copy cannot be read. If the disk may have lost it, it now reports `PayloadStatus::Damaged`,
+    /// or was dropped if it was cached. With `is_io_error`, no checksum has failed, and a later read
+    /// can succeed.
+    #[error("damaged payload: {key} version={version} is_io_error={is_io_error}")]
+    Damaged { key: BlockKey, version: Version, is_io_error: bool },
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -109,6 +110,9 @@ pub enum JournalError {
     SnapshotRequired { limit_bytes: u64 },
     #[error("snapshot_bytes={snapshot_bytes} exceeds limit_bytes={limit_bytes}")]
     SnapshotTooLarge { snapshot_bytes: u64, limit_bytes: u64 },
+    /// The store now allocates the space, as soon as the filesystem has it. The caller retries.
+    #[error("the journal's files must grow for snapshot_bytes={snapshot_bytes}")]
+    SnapshotSpaceRequired { snapshot_bytes: u64 },
     #[error(transparent)]
     Write(#[from] WriteError),
 }

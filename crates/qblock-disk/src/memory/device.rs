@@ -28,6 +28,7 @@ pub(super) struct Device {
     /// The time at which all submitted operations have transferred their bytes.
     idle_time: Option<Instant>,
     pub(super) fails_next_sync: bool,
+    pub(super) fails_reads: bool,
     /// The number of modifying operations that are still accepted before the power fails.
     pub(super) remaining_operation_count: u64,
     pub(super) is_powered_off: bool,
@@ -68,6 +69,7 @@ impl Device {
             bytes_per_second: None,
             idle_time: None,
             fails_next_sync: false,
+            fails_reads: false,
             remaining_operation_count: u64::MAX,
             is_powered_off: false,
             generation: 0,
@@ -178,7 +180,8 @@ impl Device {
         let mut applied = indices.clone();
         match &mut request.operation {
             Operation::Read { .. }
-                if file.unreadable_pages.range_cardinality(indices.clone()) > 0 =>
+                if self.fails_reads
+                    || file.unreadable_pages.range_cardinality(indices.clone()) > 0 =>
             {
                 return Err(Errno::IO.into());
             }

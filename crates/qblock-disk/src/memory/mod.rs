@@ -103,6 +103,11 @@ impl MemoryDisk {
         self.get_device().fails_next_sync = true;
     }
 
+    /// Makes every read fail with `EIO`, or ends that. The contents stay intact.
+    pub fn set_reads_failing(&self, is_failing: bool) {
+        self.get_device().fails_reads = is_failing;
+    }
+
     /// Inverts bit `bit_index` of the byte at `offset_bytes`, which must exist in the file `name`.
     pub fn flip_bit(&self, name: &str, offset_bytes: u64, bit_index: u8) {
         self.get_image(name).flip_bit(offset_bytes, bit_index);

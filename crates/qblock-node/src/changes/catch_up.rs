@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
-use qblock_protocol::message::block::ReadCopy;
+use qblock_protocol::message::block::{CopyStatus, ReadCopy, VerifyCopy};
 use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentBlock};
 use qblock_protocol::message::repair::{GroupHeader, Selection};
 use qblock_protocol::{
@@ -309,19 +309,30 @@ impl<'a> CatchUp<'a> {
                 return Ok(block);
             }
         }
-        match self.replica.cluster.call_node(leaving.node_id, &request).await {
+        let reply = self.replica.cluster.call_node(leaving.node_id, &request).await;
+        let is_lost =
+            get_member_health(&self.replica.cluster.state(), leaving) == MemberHealth::Lost;
+        let has_status = async |member: Member, expected| {
+            let request = VerifyCopy { key, version: request.version };
+            self.replica.cluster.call_node(member.node_id, &request).await.ok() == Some(expected)
+        };
+        let is_unreadable =
+            async |index| has_status(self.sources[index], CopyStatus::Unreadable).await;
+        match reply {
             Ok(Some(block)) if block.verify(key).is_ok() => Ok(Some(block)),
+            // The lost member may have acknowledged it. Its holder keeps it, and supplies it if the
+            // error ends.
+            _ if is_lost && (is_unreadable(0).await || is_unreadable(1).await) => Ok(None),
             // A second vote for a pending record would commit it over its intact predecessor. Its
             // holder gives it up instead (R17).
             _ if !state.is_committed && !is_on_both_sources => {
                 Err(JoinError::PayloadUnavailable(key))
             }
-            Ok(None) if state.is_committed => Ok(None),
-            _ if get_member_health(&self.replica.cluster.state(), leaving)
-                == MemberHealth::Lost =>
-            {
+            // The activation permits the leaving member to drop a copy that is only unreadable.
+            Ok(None) if state.is_committed && has_status(leaving, CopyStatus::Absent).await => {
                 Ok(None)
             }
+            _ if is_lost => Ok(None),
             _ => Err(JoinError::PayloadUnavailable(key)),
         }
     }

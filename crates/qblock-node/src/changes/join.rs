@@ -61,6 +61,11 @@ pub(super) enum JoinError {
          run `qblock node remove`"
     )]
     PayloadUnavailable(BlockKey),
+    #[error(
+        "a disk fails to read the latest copy of {0}; repeat the command, or run `qblock node remove` \
+         for the node whose log shows the error"
+    )]
+    CopyUnreadable(BlockKey),
     #[error(transparent)]
     ControllersUnavailable(#[from] ControllersUnavailable),
     #[error(transparent)]
@@ -80,6 +85,8 @@ pub(super) struct Join<'a> {
     /// The admitted slots that are not filled yet.
     pub reservation: RefCell<Reservation>,
     attempts: RefCell<JoinAttempts>,
+    /// The groups whose earlier copies were compared with the remaining members'.
+    verified_group_ids: RefCell<BTreeSet<GroupId>>,
 }
 
 impl<'a> Join<'a> {
@@ -89,6 +96,7 @@ impl<'a> Join<'a> {
             changes,
             offer,
             reservation: RefCell::new(reservation),
+            verified_group_ids: RefCell::default(),
             attempts: RefCell::new(JoinAttempts::new(
                 changes.replica.config.membership.change_timeout,
             )),
@@ -97,9 +105,6 @@ impl<'a> Join<'a> {
 
     /// Succeeds once the leaving member belongs to none of the offered groups.
     pub async fn run(self) -> Result<(), JoinError> {
-        for (group_id, _) in self.list_remaining_groups() {
-            verify_local_copies(self.replica, group_id).await;
-        }
         loop {
             let remaining_id = self.list_remaining_groups().first().map(|&(group_id, _)| group_id);
             let now = Instant::now();
@@ -188,6 +193,10 @@ impl<'a> Join<'a> {
                 absent_sources.insert(source);
                 return Err(JoinError::MemberUnavailable(source.node_id));
             }
+        }
+        if !self.verified_group_ids.borrow().contains(&group_id) {
+            verify_local_copies(replica, catch_up.header, &catch_up.sources).await?;
+            self.verified_group_ids.borrow_mut().insert(group_id);
         }
         Ok(catch_up)
     }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qblock_protocol::message::block::ReadCopy;
+use qblock_protocol::message::block::{CopyStatus, ReadCopy, VerifyCopy};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::FetchLatestState;
 use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCopies};
@@ -17,7 +17,7 @@ use qblock_protocol::{
     RecordKind, Version,
 };
 use qblock_quorum::CallError;
-use qblock_store::{Reservation, SpaceClass};
+use qblock_store::{ReadError, Reservation, SpaceClass};
 
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
@@ -56,7 +56,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .filter(|group| group.change.map(|change| change.joining) == replica.identity.get_member())
         .filter(|group| replica.cluster.state().is_majority_lost(group))
         .ok_or(JoinError::GroupChanged(group_id))?;
-    verify_local_copies(replica, group_id).await;
+    verify_local_copies(replica, header, &[]).await?;
 
     let has_survivor =
         group.members.iter().any(|&member| !replica.cluster.state().is_member_lost(member));
@@ -167,7 +167,8 @@ async fn merge_copies(
     Ok(())
 }
 
-/// Returns `None` only if every other source has replied that it has no intact copy.
+/// Returns `None` only if every source has replied that it has no intact copy. A read error is no
+/// such reply.
 async fn fetch_block(
     replica: &Replica,
     key: BlockKey,
@@ -179,6 +180,20 @@ async fn fetch_block(
         let block = replica.cluster.call_node(source.node_id, &request).await?;
         if let Some(block) = block.filter(|block| block.verify(key).is_ok()) {
             return Ok(Some(block));
+        }
+    }
+    match replica.store.read_block_uncached(key, version).await {
+        Ok(block) => return Ok(Some(block)),
+        Err(ReadError::Damaged { is_io_error: true, .. }) => {
+            return Err(JoinError::CopyUnreadable(key));
+        }
+        Err(ReadError::Damaged { .. } | ReadError::NotFound { .. }) => {}
+    }
+    for source in sources.iter().filter(|source| !replica.identity.is_own_node(source.node_id)) {
+        let status =
+            replica.cluster.call_node(source.node_id, &VerifyCopy { key, version }).await?;
+        if status != CopyStatus::Absent {
+            return Err(JoinError::CopyUnreadable(key));
         }
     }
     Ok(None)

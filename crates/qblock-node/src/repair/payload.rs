@@ -260,7 +260,11 @@ async fn repair_payload(replica: &Replica, repair: PayloadRepair) -> RepairOutco
     if replica.cluster.generate_random().is_multiple_of(2) {
         source_ids.reverse();
     }
-    let pages = fetch_block(replica, key, record.version, &source_ids).await;
+    let pages = match fetch_block(replica, key, record.version, &source_ids).await {
+        // The read error that flagged this node's copy may have ended.
+        None => replica.store.read_block_uncached(key, record.version).await.ok(),
+        pages => pages,
+    };
     let _written = replica.store.write_blocks_ahead(pages.as_ref().as_slice()).await;
 
     replica.log.wait_for_space(1, 0).await;

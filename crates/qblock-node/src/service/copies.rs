@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use qblock_protocol::message::block::{CacheCopy, ReadCopy, ReadThrough};
+use qblock_protocol::message::block::{CacheCopy, CopyStatus, ReadCopy, ReadThrough, VerifyCopy};
 use qblock_protocol::{BlockKey, PageMask, Pages, Role, Version};
-use qblock_store::SpaceClass;
+use qblock_store::{ReadError, SpaceClass};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
@@ -57,6 +57,14 @@ pub(super) async fn handle_read_copy(
     replica.pacer.record_foreground_latency(start_time.elapsed());
     record_copy_read(replica, key, &pages);
     Some(pages)
+}
+
+pub(super) async fn handle_verify_copy(replica: &Replica, request: VerifyCopy) -> CopyStatus {
+    match replica.entries.read_block_uncached(request.key, request.version).await {
+        Ok(block) => CopyStatus::Intact { content_hash: block.compute_content_hash() },
+        Err(ReadError::Damaged { is_io_error: true, .. }) => CopyStatus::Unreadable,
+        Err(ReadError::Damaged { .. } | ReadError::NotFound { .. }) => CopyStatus::Absent,
+    }
 }
 
 pub(super) async fn handle_read_through(

@@ -53,6 +53,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
                 .await
         })
         .route(bind_handler(replica, copies::handle_cache_copy))
+        .route(bind_handler(replica, copies::handle_verify_copy))
         .route(bind_handler(&CopyServer::new(replica.clone()), copies::handle_read_through))
         .route(bind_handler(replica, inspect::handle_list_copies))
         .route(bind_handler(replica, inspect::handle_locate_block))

@@ -27,6 +27,7 @@ define_methods! {
     18: ListStripes => Result<StripeList, VoteError>, [Admin, Node, Gateway];
     19: ReadCopy => Option<Pages>, [Admin, Node, Gateway], describe_read_copy;
     20: CacheCopy => bool, [Admin, Gateway];
+    21: VerifyCopy => CopyStatus, [Admin, Node];
     22: ReadThrough => Option<Pages>, [Admin, Gateway], describe_read_through;
     23: PollCreditRecall => bool, [Admin, Gateway];
 }
@@ -412,6 +413,24 @@ pub struct ReadCopy {
     pub key: BlockKey,
     pub version: Version,
     pub pages: PageMask,
+}
+
+/// Reads one version from the disk, also if it is flagged as damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerifyCopy {
+    pub key: BlockKey,
+    pub version: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CopyStatus {
+    Intact {
+        content_hash: u64,
+    },
+    /// The node has no copy, or one that fails its checksums.
+    Absent,
+    /// An I/O error, which is no evidence that the copy is lost.
+    Unreadable,
 }
 
 /// Like [`ReadCopy`], for a committed version. A node that lacks it fetches the block from a member

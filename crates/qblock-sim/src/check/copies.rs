@@ -357,7 +357,9 @@ impl CopyMonitor {
                     || group_epoch >= activation.change_epoch
                     || self.has_copy(name, key, record)
                     || self.has_voted_for_successor(name, key, record, activation)
-                    || cluster.is_member_damaged(name, activation.joining),
+                    || cluster.is_member_damaged(name, activation.joining)
+                    // No survivor could read the payload.
+                    || (cluster.had_read_outage() && cluster.count_damaged_nodes() >= QUORUM_SIZE),
                 "R8: {name} was activated without committed {record:?}; {}",
                 self.describe_key(key)
             );

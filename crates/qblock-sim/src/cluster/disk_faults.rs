@@ -19,6 +19,8 @@ pub(super) struct DiskDamage {
     pub(super) is_replaced: bool,
     /// A flipped bit can stay unnoticed until any later restart.
     pub(super) has_bit_flips: bool,
+    /// Whether all reads have failed for a time.
+    pub(super) had_read_outage: bool,
     /// The node's incarnation and durable log position when it last stopped.
     pub(super) last_position: Option<(Member, LogSequence)>,
     /// The durable end of a log that an injected rollback left shorter than `last_position`. Set until
@@ -97,6 +99,21 @@ impl Cluster {
     pub fn make_page_unreadable(&self, name: &str, file_name: &str, offset_bytes: u64) {
         self.flip_bit(name, file_name, offset_bytes, 0);
         self.get_disk(name).make_page_unreadable(file_name, offset_bytes);
+    }
+
+    /// Makes all reads of the disk fail, or ends that. The checks treat it like a bit flip.
+    pub fn set_reads_failing(&self, name: &str, is_failing: bool) {
+        let host = self.get_host(name);
+        host.disk.set_reads_failing(is_failing);
+        host.damage.update(|damage| DiskDamage {
+            has_bit_flips: true,
+            had_read_outage: true,
+            ..damage
+        });
+    }
+
+    pub(crate) fn had_read_outage(&self) -> bool {
+        self.hosts.borrow().iter().any(|host| host.damage.get().had_read_outage)
     }
 
     /// Damages the payload in the highest slot that was ever written.

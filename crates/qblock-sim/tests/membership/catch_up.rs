@@ -7,8 +7,9 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Admission, Prepare, ReadCopy, Stage};
 use qblock_protocol::message::change::{FetchCurrentBlock, VoteOnChanges};
 use qblock_protocol::message::control::{BeginChanges, Heartbeat, NodeCommand, VolumeCommand};
-use qblock_protocol::{BLOCK_BYTES, PAGES_PER_BLOCK};
+use qblock_protocol::{BLOCK_BYTES, BlockState, PAGE_BYTES, PAGES_PER_BLOCK, PageMask, Pages};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_store::SpaceClass;
 use tokio::time::{Instant, sleep};
 
 use crate::support::{
@@ -113,6 +114,29 @@ fn replaces_damaged_surplus_copy_before_activation() {
         let node = cluster.get_node(&roles.leaving).unwrap();
         let (key, state) = node.list_entries(GROUP_ID)[0];
         node.store().read_block_uncached(key, state.record.version).await.unwrap();
+    });
+}
+
+#[test]
+fn replaces_surplus_copy_with_valid_checksums_and_other_content_before_activation() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_member(&cluster, &roles.joining).await;
+        let node = cluster.get_node(&roles.leaving).unwrap();
+        let ((key, state), store) = (node.list_entries(GROUP_ID)[0], node.store());
+        let expected = store.read_block_uncached(key, state.record.version).await.unwrap();
+        let other = Pages::new(key, PageMask::from_index(0), vec![7; PAGE_BYTES].into());
+        let reservation = &mut store.reserve(SpaceClass::Overwrite, 1).await.unwrap();
+        store.replace_state(key, BlockState::UNWRITTEN, None, reservation).unwrap();
+        store.replace_state(key, state, Some(&other), reservation).unwrap();
+
+        cluster.administer_node(&roles.leaving, NodeCommand::CancelDrain).await.unwrap();
+        drain_node(&cluster, &roles.joining).await;
+        wait_until_member(&cluster, &roles.leaving).await;
+
+        assert_eq!(store.read_block_uncached(key, state.record.version).await.unwrap(), expected);
     });
 }
 

@@ -80,6 +80,42 @@ fn keeps_acknowledged_write_whose_frame_is_damaged_on_one_member_before_crash() 
     check_acknowledged_write_survives(damage_last_frame);
 }
 
+/// Two members acknowledge a write. One loses its disk while the other cannot read for a time.
+fn check_write_survives_read_errors(has_commit_mark: bool) {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, _) = write_previous_version(&cluster).await;
+        cluster.kill_process(&roles.leaving);
+        if !has_commit_mark {
+            cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+        }
+        let value = cluster.write(WRITER, VOLUME, PAGES).await.unwrap();
+        if has_commit_mark {
+            sleep(Duration::from_secs(1)).await;
+        }
+        cluster.kill_process(WRITER);
+        cluster.wipe_disk(&roles.second);
+        cluster.network().remove_faults();
+
+        cluster.set_reads_failing(&roles.first, true);
+        [&roles.second, &roles.leaving].iter().for_each(|name| cluster.start_process(name));
+        sleep(OBSERVATION_PERIOD).await;
+        cluster.set_reads_failing(&roles.first, false);
+
+        cluster.wait_until_healed().await;
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
+
+#[test]
+fn keeps_committed_write_whose_last_copy_is_temporarily_unreadable() {
+    check_write_survives_read_errors(true);
+}
+
+#[test]
+fn keeps_acknowledged_write_without_commit_mark_whose_last_copy_is_temporarily_unreadable() {
+    check_write_survives_read_errors(false);
+}
+
 /// With credits, a write is accepted in one round trip, whichever member replies last.
 fn create_options_with_lasting_credits() -> ClusterOptions {
     let mut options = ClusterOptions::default();

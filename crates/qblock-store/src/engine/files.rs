@@ -69,7 +69,7 @@ impl Files {
         }
     }
 
-    /// Reads the pages in `checksums.nonzero`. Returns `None` if one is unreadable or invalid.
+    /// Reads the pages in `checksums.nonzero`. Returns `None` if one is invalid.
     pub async fn read_slot(
         &self,
         key: BlockKey,
@@ -79,13 +79,7 @@ impl Files {
         let mask = checksums.nonzero;
         let Some(first_page) = mask.iter().next() else { return Ok(Some(Pages::default())) };
         let range = first_page..mask.to_bits().ilog2() as usize + 1;
-        let data = match self.read_page_span(slot_index, range.clone(), mask).await {
-            Err(error) if is_medium_error(&error) => {
-                tracing::warn!(%key, ?slot_index, %error, "a slot is unreadable");
-                return Ok(None);
-            }
-            result => result?.into_bytes(),
-        };
+        let data = self.read_page_span(slot_index, range.clone(), mask).await?.into_bytes();
         let values = checksums.values[range.clone()].into();
         let pages = Pages::from_parts(PageMask::from_range(range), values, data)
             .expect("the lengths derive from one range")
@@ -93,8 +87,8 @@ impl Files {
         Ok(pages.verify(key).is_ok().then_some(pages))
     }
 
-    /// Reads `range` of a slot, but needs only the pages in `mask`. Zero pages are never written, so
-    /// a bad sector under one would otherwise outlast every repair.
+    /// Reads `range` of a slot. After a medium error it reads again, and only the pages in `mask`. Zero
+    /// pages are never written, so a bad sector under one would otherwise outlast every repair.
     async fn read_page_span(
         &self,
         slot_index: SlotIndex,
@@ -103,7 +97,7 @@ impl Files {
     ) -> io::Result<AlignedBuffer> {
         let get_offset = |page_index| self.layout.get_page_offset(slot_index, page_index);
         match self.data.read(get_offset(range.start), range.len() * PAGE_BYTES).await {
-            Err(error) if is_medium_error(&error) && mask.iter().count() < range.len() => {}
+            Err(error) if is_medium_error(&error) => {}
             result => return result,
         }
         let mut buffer = AlignedBuffer::zeroed(range.len() * PAGE_BYTES);

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Engine;
 use super::files::count_extent_bytes;
-use super::snapshot_files::{allocate_snapshot_files, open_snapshot_file, write_snapshot_file};
+use super::snapshot_files::{open_snapshot_file, write_snapshot_file};
 use crate::StoreFailed;
 use crate::format::FrameHeader;
 use crate::state::{Attachments, SealedFrame};
@@ -73,8 +73,6 @@ impl Engine {
                 AlignedBuffer::zeroed(snapshot.len().max(1).next_multiple_of(PAGE_BYTES));
             area[..snapshot.len()].copy_from_slice(snapshot);
             if let Some(file) = open_snapshot_file(&*self.disk, *area_index)? {
-                let length_bytes = self.state().space.snapshot_file_bytes;
-                allocate_snapshot_files(&*self.disk, length_bytes).await?;
                 write_snapshot_file(&file, area.into_bytes()).await?;
             } else {
                 let offset_bytes = self.files.layout.get_snapshot_offset(*area_index);
@@ -87,6 +85,7 @@ impl Engine {
         }
         extents.extend(frame_extents);
         self.files.data.write_durably(extents, MAX_WRITES_PER_FRAME).await?;
+        self.disk.check_paths()?;
         Ok((header, attachments))
     }
 }

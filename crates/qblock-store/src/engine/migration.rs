@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use qblock_disk::is_medium_error;
 use qblock_protocol::PAGE_BYTES;
 
 use super::files::Files;
@@ -68,7 +69,10 @@ async fn migrate_log(files: &Files, superblock: &mut Superblock) -> io::Result<(
 async fn verify_blocks(files: &Files, frame: &Frame<'_>) -> io::Result<bool> {
     for (entry, _) in frame.decode_entries().into_iter().flatten() {
         if let LogEntry::WriteSlot { key, slot_index, checksums } = entry
-            && files.read_slot(key, slot_index, &checksums).await?.is_none()
+            && match files.read_slot(key, slot_index, &checksums).await {
+                Err(error) if is_medium_error(&error) => true,
+                result => result?.is_none(),
+            }
         {
             return Ok(false);
         }

@@ -2,6 +2,7 @@
 
 mod block_writer;
 mod compactor;
+mod file_lengths;
 mod files;
 mod log_writer;
 mod migration;
@@ -117,7 +118,10 @@ impl Engine {
         for (has_work, signal) in [
             (state.log.needs_proof(state.log.get_last_sequence()), &self.signals.log_writer),
             (state.is_compaction_due(), &self.signals.compactor),
-            (state.plan_growth().is_some(), &self.signals.grower),
+            (
+                state.plan_growth().is_some() || state.plan_snapshot_files().is_some(),
+                &self.signals.grower,
+            ),
             (state.is_above_quota(), &self.signals.shrinker),
             (state.plan_table_shrink().is_some(), &self.signals.table_shrinker),
         ] {

@@ -7,12 +7,13 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
-use qblock_disk::{Disk, File};
+use qblock_disk::Disk;
 use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, yield_now};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::file_lengths::restore_length;
 use super::files::Files;
 use super::migration::migrate_superblock;
 use super::replay::replay_log;
@@ -20,9 +21,9 @@ use super::snapshot_files::open_snapshot_file;
 use super::store_file::StoreFile;
 use super::{Engine, Signals, TABLE_LOCK_COUNT};
 use crate::format::{
-    DATA_FILE_NAME, DISK_FORMAT_VERSION, FrameBuilder, FrameHeader, Layout, LogBoundary, LogEntry,
-    LogExtents, ROWS_PER_PAGE, ROWS_PER_SEGMENT, SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock,
-    TABLE_FILE_NAME, compute_crc,
+    DATA_FILE_NAME, DISK_FORMAT_VERSION, FIRST_FILE_AREA_INDEX, FrameBuilder, FrameHeader, Layout,
+    LogBoundary, LogEntry, LogExtents, ROWS_PER_PAGE, ROWS_PER_SEGMENT, SNAPSHOT_FILE_NAMES,
+    SUPERBLOCK_OFFSETS, SnapshotLocation, Superblock, TABLE_FILE_NAME, compute_crc,
 };
 use crate::state::StateLoader;
 use crate::{LogSequence, OpenError, Recovery, RecoveryOutcome, StoreConfig, StoreFailed};
@@ -33,7 +34,7 @@ pub(crate) async fn open_engine(
     disk: Rc<dyn Disk>,
     config: StoreConfig,
 ) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
-    let (files, mut superblock, is_new) = open_files(&*disk, &config).await?;
+    let (files, mut superblock, found_data_bytes) = open_files(&*disk, &config).await?;
     let mut log = replay_log(&files, &superblock).await?;
     let end = log.get_end();
     let mut loader = StateLoader::new(&superblock, log.overlay, log.cleared_rows);
@@ -58,11 +59,19 @@ pub(crate) async fn open_engine(
     let mut loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
     let journal_snapshot = read_snapshot(&*disk, &files, snapshot_location).await?;
+    let mut snapshot_file_bytes = superblock.snapshot_file_bytes;
     if let Some(location) = snapshot_location
-        && let Some(file) = open_snapshot_file(&*disk, location.area_index)?
+        && location.area_index >= FIRST_FILE_AREA_INDEX
     {
-        loaded.state.set_snapshot_file_bytes(file.get_length()?);
+        let [first, second] = SNAPSHOT_FILE_NAMES.map(|name| disk.open_file(name)?.get_length());
+        let length_bytes = first?.min(second?).max(location.length_bytes.into());
+        snapshot_file_bytes =
+            snapshot_file_bytes.max(length_bytes.next_multiple_of(PAGE_BYTES as u64));
     }
+    for name in SNAPSHOT_FILE_NAMES.into_iter().filter(|_| snapshot_file_bytes > 0) {
+        restore_length(&StoreFile::open(&*disk, name)?, snapshot_file_bytes, false).await?;
+    }
+    loaded.state.set_snapshot_file_bytes(snapshot_file_bytes);
     let is_snapshot_lost = snapshot_location.is_some() && journal_snapshot.is_none();
     if loaded.is_damaged || is_snapshot_lost {
         tracing::warn!(is_log_incomplete, is_snapshot_lost, "the store's metadata is damaged");
@@ -81,7 +90,7 @@ pub(crate) async fn open_engine(
     files.data.write_durably(extents, 0).await?;
     files.data.write_durably(loaded.state.log.encode_frame(header, frame), 0).await?;
 
-    let outcome = match (superblock.is_damaged, is_new) {
+    let outcome = match (superblock.is_damaged, found_data_bytes.is_none()) {
         (true, _) => RecoveryOutcome::Damaged,
         (false, true) => RecoveryOutcome::Empty,
         (false, false) => RecoveryOutcome::Intact,
@@ -107,6 +116,9 @@ pub(crate) async fn open_engine(
         engine.wait_for_log_space(1, 0).await.map_err(io::Error::other)?;
         engine.update_state(|state| state.log.append(entry));
     }
+    if let Some(length_bytes) = found_data_bytes {
+        engine.flag_copies_beyond(length_bytes).await.map_err(io::Error::other)?;
+    }
     engine.flush().await.map_err(io::Error::other)?;
     while engine.state().slots.allocator.capacity() == 0
         && engine.grow_file().await.map_err(io::Error::other)?
@@ -115,11 +127,12 @@ pub(crate) async fn open_engine(
     Ok((engine, tasks, Recovery { outcome, sequence, journal_snapshot, journal_records }))
 }
 
-/// Opens the files, and formats them if they hold no valid superblock. Returns whether it did.
+/// Opens the files, and formats them if they hold no valid superblock. Otherwise also returns the
+/// length that the data file had.
 pub(super) async fn open_files(
     disk: &dyn Disk,
     config: &StoreConfig,
-) -> Result<(Files, Superblock, bool), OpenError> {
+) -> Result<(Files, Superblock, Option<u64>), OpenError> {
     let data = StoreFile::open(disk, DATA_FILE_NAME)?;
     let table = StoreFile::open(disk, TABLE_FILE_NAME)?;
     // A killed process leaves writes that are readable but not durable.
@@ -139,7 +152,7 @@ pub(super) async fn open_files(
         let mut superblock = create_superblock(config, is_damaged)?;
         let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };
         format_files(&files, &mut superblock).await?;
-        return Ok((files, superblock, true));
+        return Ok((files, superblock, None));
     };
     if (superblock.cluster_id, superblock.group_count) != (config.cluster_id, config.group_count) {
         return Err(OpenError::WrongCluster {
@@ -156,8 +169,10 @@ pub(super) async fn open_files(
             files.data.write_durably(vec![(offset_bytes, superblock.encode().into())], 0).await?;
         }
     }
-    restore_length(&*files.data, files.layout.compute_data_bytes(superblock.slot_count)).await?;
-    restore_length(&*files.table, Layout::compute_table_bytes(superblock.row_count)).await?;
+    let Superblock { slot_count, row_count, is_sparse, .. } = superblock;
+    let found_data_bytes = files.data.get_length()?;
+    restore_length(&files.data, files.layout.compute_data_bytes(slot_count), is_sparse).await?;
+    restore_length(&files.table, Layout::compute_table_bytes(row_count), is_sparse).await?;
     if superblock.format_version < DISK_FORMAT_VERSION {
         migrate_superblock(&files, &mut superblock).await?;
         files.write_superblock(&mut superblock).await?;
@@ -165,7 +180,7 @@ pub(super) async fn open_files(
     if files.complete_log_area(&mut superblock).await? {
         files.write_superblock(&mut superblock).await?;
     }
-    Ok((files, superblock, false))
+    Ok((files, superblock, Some(found_data_bytes)))
 }
 
 fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superblock, OpenError> {
@@ -190,6 +205,8 @@ fn create_superblock(config: &StoreConfig, is_damaged: bool) -> Result<Superbloc
         log_extents: LogExtents::default(),
         version_1_end: 0,
         checkpoint_position: 0,
+        snapshot_file_bytes: 0,
+        is_sparse: false,
     })
 }
 
@@ -201,18 +218,6 @@ async fn format_files(files: &Files, superblock: &mut Superblock) -> io::Result<
     files.append_free_rows(0..superblock.row_count).await?;
     try_join(files.data.sync(), files.table.sync()).await?;
     files.write_superblock(superblock).await
-}
-
-/// Undoes an interrupted growth, finishes an interrupted truncation, or reallocates a lost end.
-async fn restore_length(file: &dyn File, expected_bytes: u64) -> io::Result<()> {
-    let actual_bytes = file.get_length()?;
-    if actual_bytes > expected_bytes {
-        file.set_length(expected_bytes).await?;
-    } else if actual_bytes < expected_bytes {
-        let start_bytes = actual_bytes - actual_bytes % PAGE_BYTES as u64;
-        file.allocate(start_bytes, expected_bytes - start_bytes).await?;
-    }
-    Ok(())
 }
 
 /// Reads the row map, and then the parts of the table that have rows in use.

@@ -1,10 +1,12 @@
 //! Reads of payload and of record table pages.
 
+use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join;
-use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages, Version};
+use qblock_disk::{AlignedBuffer, is_medium_error};
+use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages, Version, ZERO_PAGE};
 use tokio::sync::MutexGuard;
 
 use super::Engine;
@@ -41,37 +43,43 @@ impl Engine {
         selection: PageMask,
         mode: ReadMode,
     ) -> Result<Pages, ReadError> {
-        let damaged = ReadError::Damaged { key, version };
         let mut early_read: Option<EarlyRead> = None;
         loop {
             let step = self.state.borrow_mut().plan_read(key, version, selection, mode)?;
-            let plan = match step {
+            let (plan, io_error) = match step {
                 ReadStep::Done(pages) => return Ok(pages),
-                ReadStep::ReadSlot(plan) => plan,
-                ReadStep::LoadTablePage { page_index, slot_index, pages } => {
+                ReadStep::LoadTablePage { page_index, plan, pages } => {
                     // Boxed to keep the future of the common case small.
-                    let load = Box::pin(self.load_row(page_index, slot_index, pages, mode));
-                    early_read = load.await.map_err(|_| damaged.clone())?;
-                    continue;
+                    match Box::pin(self.load_row(page_index, plan.slot_index, pages, mode)).await {
+                        Ok(read) => {
+                            early_read = read;
+                            continue;
+                        }
+                        Err(error) => (plan, Some(error)),
+                    }
+                }
+                ReadStep::ReadSlot(plan) => {
+                    if let Some(pages) =
+                        early_read.take().and_then(|read| read.verify_pages(key, &plan))
+                    {
+                        return Ok(self.state.borrow_mut().complete_read(plan, pages));
+                    }
+                    let _pin = self.pin_slot(plan.slot_index);
+                    match self.files.read_slot(key, plan.slot_index, &plan.checksums).await {
+                        Ok(Some(pages)) => {
+                            return Ok(self.state.borrow_mut().complete_read(plan, pages));
+                        }
+                        result => (plan, result.err()),
+                    }
                 }
             };
-            if let Some(pages) = early_read.take().and_then(|read| read.verify_pages(key, &plan)) {
-                return Ok(self.state.borrow_mut().complete_read(plan, pages));
-            }
-            let _pin = self.pin_slot(plan.slot_index);
-            match self.files.read_slot(key, plan.slot_index, &plan.checksums).await {
-                Ok(Some(pages)) => return Ok(self.state.borrow_mut().complete_read(plan, pages)),
-                Ok(None) => {}
-                // A timeout or a lack of memory is no evidence against the copy.
-                Err(error) => {
-                    tracing::warn!(%key, %error, "payload read failed");
-                    return Err(damaged);
-                }
-            }
-            if self.wait_for_log_space(1, 0).await.is_err()
+            io_error.iter().for_each(|error| tracing::warn!(%key, %error, "payload read failed"));
+            // A timeout or a lack of memory is no evidence against the copy.
+            if io_error.as_ref().is_some_and(|error| !is_medium_error(error))
+                || self.wait_for_log_space(1, 0).await.is_err()
                 || self.update_state(|state| state.record_damage(&plan))
             {
-                return Err(damaged);
+                return Err(ReadError::Damaged { key, version, is_io_error: io_error.is_some() });
             }
         }
     }
@@ -84,7 +92,7 @@ impl Engine {
         slot_index: SlotIndex,
         pages: PageMask,
         mode: ReadMode,
-    ) -> Result<Option<EarlyRead>, StoreFailed> {
+    ) -> io::Result<Option<EarlyRead>> {
         let read_slot = async {
             let first_page = pages.iter().next().filter(|_| mode == ReadMode::Foreground)?;
             let pages = first_page..pages.to_bits().ilog2() as usize + 1;
@@ -93,30 +101,59 @@ impl Engine {
             let data = self.files.data.read(offset_bytes, pages.len() * PAGE_BYTES).await.ok()?;
             Some(EarlyRead { slot_index, pages, data: data.into_bytes() })
         };
-        let load_page = async { self.lock_table_page(page_index).await.map(drop) };
+        // An unreadable page is not cached, so its rows are intact again if the error ends.
+        let read_page =
+            async |offset_bytes| match self.files.table.read(offset_bytes, PAGE_BYTES).await {
+                Err(error) if is_medium_error(&error) => {
+                    self.files.table.read(offset_bytes, PAGE_BYTES).await
+                }
+                result => result,
+            };
+        let load_page =
+            async { self.lock_and_read_table_page(page_index, read_page).await.map(drop) };
         let (result, early_read) = join(load_page, read_slot).await;
+        if result.as_ref().is_err_and(is_medium_error) {
+            self.queue_lost_rows(page_index, &ZERO_PAGE);
+        }
         result.map(|()| early_read)
     }
 
-    /// Locks a table page and returns its content, which is then also in the table cache.
+    /// Locks a table page and returns its content, which is then also in the table cache. A page that
+    /// stays unreadable counts as zeros.
     pub(super) async fn lock_table_page(
         &self,
         page_index: u32,
     ) -> Result<(MutexGuard<'_, ()>, Bytes), StoreFailed> {
+        let read_page =
+            async |offset_bytes| self.files.table.read_metadata(offset_bytes, PAGE_BYTES).await;
+        self.check_io(
+            "record table read",
+            self.lock_and_read_table_page(page_index, read_page).await,
+        )
+    }
+
+    async fn lock_and_read_table_page(
+        &self,
+        page_index: u32,
+        read_page: impl AsyncFn(u64) -> io::Result<AlignedBuffer>,
+    ) -> io::Result<(MutexGuard<'_, ()>, Bytes)> {
         let guard = self.table_locks[page_index as usize % self.table_locks.len()].lock().await;
         if let Some(page) = self.state.borrow_mut().table_cache.get(&page_index) {
             return Ok((guard, page.clone()));
         }
-        let read =
-            self.files.table.read_metadata(Layout::get_table_page_offset(page_index), PAGE_BYTES);
-        let page = self.check_io("record table read", read.await)?.into_bytes();
+        let page = read_page(Layout::get_table_page_offset(page_index)).await?.into_bytes();
+        self.queue_lost_rows(page_index, &page);
         let mut state = self.state.borrow_mut();
         state.counters.table_read_count += 1;
         state.table_cache.insert(page_index, page.clone());
-        if state.has_lost_rows(page_index, &page) {
+        Ok((guard, page))
+    }
+
+    fn queue_lost_rows(&self, page_index: u32, page: &[u8]) {
+        let mut state = self.state.borrow_mut();
+        if state.has_lost_rows(page_index, page) {
             state.damaged_table_pages.insert(page_index);
             self.signals.row_restorer.notify_one();
         }
-        Ok((guard, page))
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::PageMask;
+use qblock_protocol::{PageMask, Pages, Version};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -13,7 +13,7 @@ use super::Engine;
 use crate::format::{Layout, SlotIndex};
 use crate::index::{CopyKey, Entry};
 use crate::state::{Growth, ReadMode, State};
-use crate::{SpaceClass, StoreFailed};
+use crate::{CopyClass, DropEvidence, ReadError, SpaceClass, StoreFailed};
 
 /// Interval between probes of a full filesystem, and between attempts to shrink further.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -57,8 +57,11 @@ impl Engine {
     }
 
     /// Returns the filesystem's free space, and applies it to the capacity unless a file is changing
-    /// its length.
+    /// its length. Takes the store out of service if its files were deleted.
     pub fn probe_filesystem(&self) -> Option<u64> {
+        if let error @ Err(_) = self.disk.check_paths() {
+            self.check_io("check of the file paths", error).ok()?;
+        }
         let available_bytes = self.disk.get_available_bytes().ok()?;
         if self.resize_lock.try_lock().is_ok() {
             self.update_state(|state| state.set_filesystem_available_bytes(available_bytes));
@@ -90,6 +93,10 @@ impl Engine {
     pub(super) async fn grow_file(&self) -> Result<bool, StoreFailed> {
         self.probe_filesystem();
         let _guard = self.resize_lock.lock().await;
+        let snapshot_file_bytes = self.state().plan_snapshot_files();
+        if let Some(length_bytes) = snapshot_file_bytes {
+            return self.grow_snapshot_files(length_bytes).await.map(|()| true);
+        }
         let Some(growth) = self.state().plan_growth() else { return Ok(false) };
         let (file, old_bytes, result) = match growth {
             Growth::Table { row_count } | Growth::TablePreallocation { row_count } => {
@@ -163,8 +170,7 @@ impl Engine {
     async fn move_block(&self, copy_key: CopyKey, slot_index: SlotIndex) -> Option<()> {
         self.state().is_above_quota().then_some(())?;
         let version = self.state().index.get_copy(copy_key)?.find_slot_version(slot_index)?;
-        let read = self.read_pages(copy_key.key, version, PageMask::ALL, ReadMode::Background);
-        let block = read.await.ok()?;
+        let block = self.read_block_to_move(copy_key, version).await?;
         let mut reservation = self.reserve(SpaceClass::Overwrite, 1).await.ok()?;
         self.wait_for_log_space(1, 0).await.ok()?;
         let sequence = self.update_state(|state| {
@@ -172,6 +178,23 @@ impl Engine {
             Some(state.log.get_last_sequence())
         })?;
         self.wait_until_durable(sequence).await.ok()
+    }
+
+    /// Returns `None` if the block cannot be read. Nothing repairs a surplus copy, so it is dropped.
+    pub(super) async fn read_block_to_move(
+        &self,
+        copy_key: CopyKey,
+        version: Version,
+    ) -> Option<Pages> {
+        let key = copy_key.key;
+        let result = self.read_pages(key, version, PageMask::ALL, ReadMode::Background).await;
+        if let Err(ReadError::Damaged { .. }) = result {
+            self.wait_for_log_space(1, 0).await.ok()?;
+            let candidate = self.state().index.select_entry(key)?;
+            (candidate.class == CopyClass::Surplus).then_some(())?;
+            self.update_state(|state| state.drop_copy(candidate, DropEvidence::Demotion)).ok()?;
+        }
+        result.ok()
     }
 
     /// Performs one step of truncation. Returns `false` if none is needed or possible.
@@ -201,7 +224,7 @@ impl Engine {
     }
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(
         error.kind(),
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge

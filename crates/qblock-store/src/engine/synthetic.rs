@@ -102,6 +102,7 @@ pub async fn write_synthetic_copies(
     files.table.sync().await?;
     files.data.sync().await?;
     (superblock.slot_count, superblock.row_count) = (slot_count, row_count);
+    superblock.is_sparse = true;
     Ok(files.write_superblock(&mut superblock).await?)
 }
 

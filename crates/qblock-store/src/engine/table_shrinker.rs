@@ -3,14 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::PageMask;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use super::Engine;
 use crate::format::{Layout, ROWS_PER_PAGE, RowIndex};
 use crate::index::{CopyKey, Entry};
-use crate::state::ReadMode;
 use crate::{Reservation, SpaceClass, StoreFailed};
 
 /// Time for which the rows must be unneeded, and the interval between attempts.
@@ -50,8 +48,7 @@ impl Engine {
         let (mut block, mut reservation) = (None, Reservation::default());
         if entry.slot_index.is_some() {
             let version = entry.base.record.version;
-            let read = self.read_pages(copy_key.key, version, PageMask::ALL, ReadMode::Background);
-            block = Some(read.await.ok()?);
+            block = Some(self.read_block_to_move(copy_key, version).await?);
             reservation = self.reserve(SpaceClass::Overwrite, 1).await.ok()?;
         }
         self.wait_for_log_space(2, 0).await.ok()?;

@@ -73,6 +73,8 @@ fn create_superblock() -> Superblock {
         log_extents: [204_800..458_752, 196_608..204_800].into_iter().collect(),
         version_1_end: 4096,
         checkpoint_position: 8192,
+        snapshot_file_bytes: 1 << 20,
+        is_sparse: false,
     }
 }
 

@@ -47,6 +47,10 @@ pub(crate) struct Superblock {
     pub version_1_end: u64,
     /// The log's tail after the last compaction that wrote to the table. Earlier formats have 0.
     pub checkpoint_position: u64,
+    /// Length of each of the two snapshot files. Earlier formats have 0, also if they exist.
+    pub snapshot_file_bytes: u64,
+    /// Set by a benchmark whose files are larger than its disk. Their holes are not allocated.
+    pub is_sparse: bool,
 }
 
 impl Superblock {

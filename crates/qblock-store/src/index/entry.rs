@@ -94,6 +94,11 @@ impl Entry {
         self.find_payload(version, PayloadStatus::Present)
     }
 
+    /// Returns the flagged payload of `version`, which may become readable again, or else none.
+    pub fn find_damaged_payload(&self, version: Version) -> PendingPayload {
+        self.find_payload(version, PayloadStatus::Damaged).unwrap_or(PendingPayload::None)
+    }
+
     /// Returns the version whose content `slot_index` holds, with committed patches applied.
     pub fn find_slot_version(&self, slot_index: SlotIndex) -> Option<Version> {
         if self.slot_index == Some(slot_index) {

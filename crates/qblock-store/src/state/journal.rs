@@ -6,7 +6,9 @@ use qblock_protocol::PAGE_BYTES;
 
 use super::State;
 use super::overlay::ResidentKey;
-use crate::format::{FIRST_FILE_AREA_INDEX, LogEntry, SnapshotLocation, compute_crc};
+use crate::format::{
+    DIRECTORY_BYTES, FIRST_FILE_AREA_INDEX, LogEntry, SnapshotLocation, compute_crc,
+};
 use crate::{JournalError, LogSequence};
 
 const QUOTA_PER_SNAPSHOT_BYTE: u64 = 16;
@@ -31,6 +33,13 @@ impl State {
         if snapshot_bytes > limit_bytes {
             return Err(JournalError::SnapshotTooLarge { snapshot_bytes, limit_bytes });
         }
+        if snapshot_bytes > self.get_max_state_bytes() {
+            let length_bytes =
+                (snapshot_bytes + snapshot_bytes / 4).next_multiple_of(PAGE_BYTES as u64);
+            self.space.required_snapshot_bytes = length_bytes;
+            self.raise_snapshot_share(length_bytes);
+            return Err(JournalError::SnapshotSpaceRequired { snapshot_bytes });
+        }
         self.log.check_space(0)?;
         let mut area_index = match self.log.open_attachments.snapshot {
             Some((unwritten_area_index, _)) => unwritten_area_index,
@@ -38,10 +47,6 @@ impl State {
         };
         if snapshot_bytes > self.layout.snapshot_area_bytes {
             area_index |= FIRST_FILE_AREA_INDEX;
-        }
-        if area_index >= FIRST_FILE_AREA_INDEX && snapshot_bytes > self.space.snapshot_file_bytes {
-            let length_bytes = snapshot_bytes + snapshot_bytes / 4;
-            self.set_snapshot_file_bytes(length_bytes.next_multiple_of(PAGE_BYTES as u64));
         }
         let (length_bytes, crc) = (snapshot.len() as u32, compute_crc(&snapshot));
         self.log.open_attachments.snapshot = Some((area_index, snapshot));
@@ -55,14 +60,36 @@ impl State {
         self.layout.snapshot_area_bytes
     }
 
-    /// Returns the size up to which the cluster state may grow. The slots give up the space.
+    /// Returns the size up to which the cluster state may grow. That space is allocated.
     pub fn get_max_state_bytes(&self) -> u64 {
+        self.layout.snapshot_area_bytes.max(self.space.snapshot_file_bytes)
+    }
+
+    /// Has the slots give up the space for twice `state_bytes`, once that is near the limit.
+    pub fn reserve_state_space(&mut self, state_bytes: u64) {
         let limit_bytes = self.compute_snapshot_limit(QUOTA_PER_SNAPSHOT_BYTE);
-        let file_bytes = self.space.filesystem_limit_bytes.unwrap_or(u64::MAX);
-        // Both files grow by a quarter more than the snapshot.
-        let growth_bytes = file_bytes.saturating_sub(self.count_file_bytes()) / 3;
-        (limit_bytes.min(self.space.snapshot_file_bytes.saturating_add(growth_bytes)))
-            .max(self.layout.snapshot_area_bytes)
+        let length_bytes = limit_bytes.min(2 * state_bytes) / PAGE_BYTES as u64 * PAGE_BYTES as u64;
+        if length_bytes.min(state_bytes + state_bytes / 3) > self.get_max_state_bytes() {
+            self.raise_snapshot_share(length_bytes);
+        }
+    }
+
+    /// Returns the length to which both snapshot files can grow now.
+    pub fn plan_snapshot_files(&self) -> Option<u64> {
+        let space = &self.space;
+        let is_possible = |length_bytes: u64, limit_bytes| {
+            length_bytes > space.snapshot_file_bytes
+                && self.count_file_bytes() + 2 * (length_bytes - space.snapshot_file_bytes)
+                    <= limit_bytes
+        };
+        let plans = [
+            (
+                space.snapshot_share_bytes,
+                self.get_effective_quota_bytes().saturating_sub(DIRECTORY_BYTES),
+            ),
+            (space.required_snapshot_bytes, space.filesystem_limit_bytes.unwrap_or(u64::MAX)),
+        ];
+        plans.into_iter().find(|&(length, limit)| is_possible(length, limit)).map(|plan| plan.0)
     }
 
     fn compute_snapshot_limit(&self, quota_divisor: u64) -> u64 {

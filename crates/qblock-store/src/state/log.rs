@@ -380,6 +380,8 @@ mod tests {
             log_extents: [slot, area.clone()].into_iter().collect(),
             version_1_end: 0,
             checkpoint_position: 0,
+            snapshot_file_bytes: 0,
+            is_sparse: false,
         };
         let mut log = Log::new(&superblock, [superblock.log_tail].into(), Overlay::default());
         log.append(LogEntry::ClearRow { row_index: RowIndex(0) });

@@ -73,7 +73,7 @@ impl State {
             _ if record.kind != RecordKind::Payload => PendingPayload::None,
             (Some(payload), _) => payload,
             (None, None) if is_repeated => return Ok(()),
-            (None, None) => PendingPayload::None,
+            (None, None) => edit.new.find_damaged_payload(record.version),
             (None, Some(Content::Omitted)) => return Err(block_required),
             (None, Some(Content::Block(block))) => self.store_block(key, block, reservation)?,
             // A patch marks its base committed, which only a vote above that base keeps unreported.
@@ -255,8 +255,7 @@ impl State {
             _ if record.kind != RecordKind::Payload => Ok(PendingPayload::None),
             (Some(payload), _) => Ok(payload),
             (None, Some(block)) => self.store_block(key, block, reservation),
-            (None, None) => Ok((entry.find_payload(record.version, PayloadStatus::Damaged))
-                .unwrap_or(PendingPayload::None)),
+            (None, None) => Ok(entry.find_damaged_payload(record.version)),
         }
     }
 

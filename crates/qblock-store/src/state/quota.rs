@@ -52,6 +52,11 @@ impl State {
 
     pub fn set_snapshot_file_bytes(&mut self, length_bytes: u64) {
         self.space.snapshot_file_bytes = length_bytes;
+        self.raise_snapshot_share(length_bytes);
+    }
+
+    pub(super) fn raise_snapshot_share(&mut self, length_bytes: u64) {
+        self.space.snapshot_share_bytes = self.space.snapshot_share_bytes.max(length_bytes);
         self.divide_quota();
     }
 
@@ -59,7 +64,7 @@ impl State {
     pub(super) fn divide_quota(&mut self) {
         let row_count = self.space.table_share_rows.max(self.rows.capacity());
         let quota_bytes =
-            self.get_effective_quota_bytes().saturating_sub(2 * self.space.snapshot_file_bytes);
+            self.get_effective_quota_bytes().saturating_sub(2 * self.space.snapshot_share_bytes);
         let [slot_count, base_slots] =
             [row_count, 0].map(|row_count| self.layout.compute_slot_count(quota_bytes, row_count));
         let min_slots = 2 * self.config.reserve_share_slots;

@@ -20,7 +20,7 @@ pub(crate) enum ReadStep {
     /// The checksums of the slot's `pages` are in this table page. Plan again after caching it.
     LoadTablePage {
         page_index: u32,
-        slot_index: SlotIndex,
+        plan: Box<ReadPlan>,
         pages: PageMask,
     },
     ReadSlot(Box<ReadPlan>),
@@ -80,7 +80,7 @@ impl State {
         mode: ReadMode,
     ) -> Result<ReadStep, ReadError> {
         let (copy_key, entry, payload) = self.find_readable_copy(key, version)?;
-        let slot_index = payload.get_slot_index().or(entry.slot_index).expect("payload is intact");
+        let slot_index = payload.get_slot_index().or(entry.slot_index).expect("payload is stored");
         let mut plan = ReadPlan {
             copy_key,
             mode,
@@ -119,7 +119,7 @@ impl State {
                     let page_index = entry.row_index.to_page_index();
                     return Ok(ReadStep::LoadTablePage {
                         page_index,
-                        slot_index,
+                        plan: Box::new(plan),
                         pages: remaining,
                     });
                 }
@@ -157,16 +157,30 @@ impl State {
         if !self.is_plan_current(plan) {
             return false;
         }
-        let CopyKey { key, is_cached } = plan.copy_key;
-        tracing::warn!(%key, version = %plan.slot_version, is_cached, "damaged payload");
-        let is_recorded = if is_cached {
-            let candidate = self.index.select_cached_copy(key).expect("the plan is current");
-            self.drop_copy(candidate, DropEvidence::Demotion).is_ok()
-        } else {
-            self.flag_damage(key, plan.slot_index).is_ok()
-        };
-        self.counters.damaged_copy_count += u64::from(is_recorded);
+        if self.record_slot_damage(plan.copy_key, plan.slot_index) {
+            let CopyKey { key, is_cached } = plan.copy_key;
+            tracing::warn!(%key, version = %plan.slot_version, is_cached, "damaged payload");
+        }
         true
+    }
+
+    /// Flags the version in `slot_index` as damaged, or drops it if it is cached. Returns `false` if
+    /// the copy has no intact version in that slot.
+    pub fn record_slot_damage(&mut self, copy_key: CopyKey, slot_index: SlotIndex) -> bool {
+        let is_intact = self.index.get_copy(copy_key).is_some_and(|entry| {
+            let version = entry.find_slot_version(slot_index);
+            version.is_some_and(|version| entry.find_intact_payload(version).is_some())
+        });
+        let is_recorded = is_intact
+            && if copy_key.is_cached {
+                let candidate =
+                    self.index.select_cached_copy(copy_key.key).expect("the copy exists");
+                self.drop_copy(candidate, DropEvidence::Demotion).is_ok()
+            } else {
+                self.flag_damage(copy_key.key, slot_index).is_ok()
+            };
+        self.counters.damaged_copy_count += u64::from(is_recorded);
+        is_recorded
     }
 
     /// Returns whether `page`, as read from the table, lacks a row that the log does not hold.
@@ -190,17 +204,18 @@ impl State {
         key: BlockKey,
         version: Version,
     ) -> Result<(CopyKey, Entry, PendingPayload), ReadError> {
-        let mut error = ReadError::NotFound { key, version };
+        let mut result = Err(ReadError::NotFound { key, version });
         for copy_key in [CopyKey::for_entry(key), CopyKey::for_cached_copy(key)] {
             let Some(entry) = self.index.get_copy(copy_key) else { continue };
             if let Some(payload) = entry.find_intact_payload(version) {
                 return Ok((copy_key, entry, payload));
             }
-            if entry.find_payload(version, PayloadStatus::Damaged).is_some() {
-                error = ReadError::Damaged { key, version };
+            // The flag can stem from a transient error, so the checksums decide again.
+            if let Some(payload) = entry.find_payload(version, PayloadStatus::Damaged) {
+                result = Ok((copy_key, entry, payload));
             }
         }
-        Err(error)
+        result
     }
 
     /// Returns checksums that cover `selection`, or `None` if they need an uncached table page.

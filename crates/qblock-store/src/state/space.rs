@@ -35,6 +35,10 @@ pub(crate) struct Space {
     pub missing_copy_slots: u32,
     /// Length of each of the two snapshot files.
     pub snapshot_file_bytes: u64,
+    /// The part of the quota that each of them has, and to which it grows once the slots have left it.
+    pub(super) snapshot_share_bytes: u64,
+    /// The length that a refused snapshot needs, even if the files then exceed the quota.
+    pub(super) required_snapshot_bytes: u64,
     pub(super) quota_bytes: u64,
     /// The division of the effective quota. The table's share is at least its present length.
     pub(super) quota_slots: u32,

@@ -183,7 +183,8 @@ impl Store {
     }
 
     /// Returns the verified, nonzero pages in `selection` of `version`, from a pending, required,
-    /// surplus or cached copy, and renews that copy. It does not wait for durability.
+    /// surplus or cached copy, and renews that copy. It does not wait for durability. A copy that
+    /// is flagged as damaged is read too, and keeps its flag.
     pub async fn read_pages(
         &self,
         key: BlockKey,

@@ -115,12 +115,23 @@ impl Store {
         self.engine.state().get_max_snapshot_bytes()
     }
 
-    /// Returns the size up to which snapshots fit, in files of their own if necessary.
+    /// Returns the size up to which snapshots have allocated space, in files of their own if necessary.
     pub fn get_max_state_bytes(&self) -> u64 {
         self.engine.state().get_max_state_bytes()
     }
 
-    /// Atomically replaces the journal's snapshot and all its records. It needs no free space.
+    /// Starts to raise [`Self::get_max_state_bytes`] if snapshots of `state_bytes` are near it.
+    pub fn reserve_state_space(&self, state_bytes: u64) {
+        self.engine.update_state(|state| state.reserve_state_space(state_bytes));
+    }
+
+    /// Waits until the space that was requested for snapshots is allocated, or is not available now.
+    pub async fn wait_for_state_space(&self) -> Result<(), StoreFailed> {
+        self.engine.wait_for_snapshot_files().await
+    }
+
+    /// Atomically replaces the journal's snapshot and all its records. It needs no free space up to
+    /// [`Self::get_max_state_bytes`].
     pub fn replace_journal(&self, snapshot: Bytes) -> Result<LogSequence, JournalError> {
         self.engine.update_state(|state| state.replace_journal(snapshot))
     }

@@ -98,6 +98,14 @@ impl Store {
             .collect()
     }
 
+    /// Returns the versions whose payload the key's entry holds, intact or not, oldest first.
+    pub fn list_stored_versions(&self, key: BlockKey) -> Vec<Version> {
+        let entry = self.engine.state().index.get_entry(key);
+        let base = entry.filter(|entry| entry.slot_index.is_some()).map(|entry| entry.base);
+        let base_version = base.map(|base| base.record.version);
+        base_version.into_iter().chain(self.list_pending_payloads(key)).collect()
+    }
+
     /// Returns whether the key's entry occupies a slot, which makes a whole block an overwrite.
     pub fn has_slot(&self, key: BlockKey) -> bool {
         self.engine.state().index.get_entry(key).is_some_and(|entry| entry.count_slots() > 0)

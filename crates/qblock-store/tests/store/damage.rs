@@ -5,8 +5,8 @@ use std::rc::Rc;
 use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
 use qblock_protocol::{Content, PAGE_BYTES, PageMask, PayloadStatus, RecordKind};
 use qblock_store::{
-    DATA_FILE_NAME, ReadError, RecoveryOutcome, Scope, SpaceClass, Store, StoreConfig,
-    TABLE_FILE_NAME,
+    DATA_FILE_NAME, DropEvidence, ReadError, RecoveryOutcome, Scope, SpaceClass, Store,
+    StoreConfig, TABLE_FILE_NAME,
 };
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -91,6 +91,30 @@ fn flags_damaged_payload_and_refills_it_by_install() {
         assert_eq!(read_block(&store, key, 1).await, Some(block));
         assert_eq!(store.get_required_counts().incomplete_count, 0);
         assert_eq!(store.get_counters().drops.rewritten, 1);
+    });
+}
+
+#[test]
+fn shrinks_to_lowered_quota_despite_damaged_surplus_copy() {
+    run_test(async {
+        let (store, disk) = create_store(100).await;
+        for block_index in 0..80 {
+            write_block(&store, create_key(block_index), 1).await.unwrap();
+        }
+        store.flush().await.unwrap();
+        flip_last_payload_bit(&disk);
+        for key in (0..70).map(create_key) {
+            store.wait_for_log_space(1, 0).await.unwrap();
+            let evidence = DropEvidence::DeletedVolume(key.volume_id);
+            store.drop_copy(store.select_entry(key).unwrap(), evidence).unwrap();
+        }
+        store.list_group_ids().into_iter().for_each(|id| store.set_group_surplus(id, true));
+        let quota_bytes = create_config(40).quota_bytes;
+
+        store.set_quota(quota_bytes);
+
+        wait_until(|| store.get_usage().file_bytes <= quota_bytes).await;
+        assert_eq!(store.get_usage().surplus_slots, 9);
     });
 }
 

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use qblock_store::JournalError;
 
-use crate::support::{create_store, fill_store, restart_store, run_test};
+use crate::support::{
+    create_key, create_store, fill_store, restart_store, run_test, wait_until, write_content,
+};
 
 #[test]
 fn recovers_snapshot_and_later_records_written_on_full_disk() {
@@ -28,10 +30,14 @@ fn recovers_snapshot_and_later_records_written_on_full_disk() {
 fn takes_space_of_slots_for_snapshots_that_exceed_their_areas() {
     run_test(async {
         let (mut store, disk) = create_store(100).await;
-        assert!(store.get_max_state_bytes() > 400 << 10);
 
         for length_bytes in [1000, 200 << 10, 400 << 10, 1000, 300 << 10] {
             let snapshot = Bytes::from(vec![(length_bytes >> 10) as u8; length_bytes]);
+            if let Err(JournalError::SnapshotSpaceRequired { .. }) =
+                store.replace_journal(snapshot.clone())
+            {
+                store.wait_for_state_space().await.unwrap();
+            }
             let sequence = store.replace_journal(snapshot.clone()).unwrap();
             store.wait_until_durable(sequence).await.unwrap();
             // The power loss interrupts this one, which must leave the previous one intact.
@@ -43,6 +49,41 @@ fn takes_space_of_slots_for_snapshots_that_exceed_their_areas() {
 
         assert_eq!(fill_store(&store).await, 100 - 16 - 12);
         assert!(disk.get_allocated_bytes() <= store.get_usage().quota_bytes);
+    });
+}
+
+#[test]
+fn stores_snapshot_of_promised_size_after_filesystem_has_filled() {
+    run_test(async {
+        let (store, disk) = create_store(100).await;
+        let max_bytes = store.get_max_state_bytes();
+        disk.set_capacity(disk.get_allocated_bytes());
+
+        let sequence = store.replace_journal(vec![7; max_bytes as usize].into()).unwrap();
+
+        store.wait_until_durable(sequence).await.unwrap();
+    });
+}
+
+#[test]
+fn promises_larger_state_after_slots_have_released_space_on_full_filesystem() {
+    run_test(async {
+        let (store, disk) = create_store(100).await;
+        for block_index in 0..fill_store(&store).await {
+            write_content(&store, create_key(block_index), 2, None).await.unwrap();
+        }
+        disk.set_capacity(disk.get_allocated_bytes());
+        store.probe_filesystem();
+
+        store.reserve_state_space(60 << 10);
+
+        assert_eq!(store.get_max_state_bytes(), 64 << 10);
+        wait_until(|| store.get_max_state_bytes() == 120 << 10).await;
+        let (store, _) = restart_store(store, &disk).await;
+        assert_eq!(store.get_max_state_bytes(), 120 << 10);
+        let result = store.replace_journal(vec![7; 1 << 20].into());
+        assert!(matches!(result, Err(JournalError::SnapshotSpaceRequired { .. })), "{result:?}");
+        assert!(store.get_failure().is_none());
     });
 }
 

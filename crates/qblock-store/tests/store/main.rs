@@ -3,6 +3,7 @@
 mod blocks;
 mod crash;
 mod damage;
+mod deleted_files;
 mod drops;
 mod journal;
 mod large_table;
@@ -12,6 +13,7 @@ mod loan;
 mod migration;
 mod model;
 mod open;
+mod read_errors;
 mod restore;
 mod row_map;
 mod slow_write;

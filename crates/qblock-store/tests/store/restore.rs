@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use qblock_disk::{Disk, DiskSnapshot, Durability, MemoryDisk};
-use qblock_protocol::{PAGE_BYTES, PageMask};
+use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, PageMask};
 use qblock_store::{DATA_FILE_NAME, RecoveryOutcome, Store, TABLE_FILE_NAME};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -50,8 +50,11 @@ async fn copy_changing_file(
 
 /// Overwrites one block until compaction has written all earlier entries to the table and the slots.
 pub async fn wrap_log(store: &Store) {
-    for sequence in 1..200 {
-        write_block(store, create_key(1000), sequence).await.unwrap();
+    let key = create_key(1000);
+    let last_sequence =
+        store.get_state(key).map_or(0, |state| state.record.version.sequence as u32);
+    for sequence in last_sequence + 1..last_sequence + 200 {
+        write_block(store, key, sequence).await.unwrap();
     }
     store.flush().await.unwrap();
 }
@@ -110,6 +113,50 @@ fn reports_damage_and_returns_no_zeros_if_table_is_older_than_log() {
 
         assert_eq!(read_block(&store, key, 2).await, None);
         assert_eq!(recovery.outcome, RecoveryOutcome::Damaged);
+    });
+}
+
+#[test]
+fn flags_copies_beyond_end_of_truncated_data_file() {
+    run_test(async {
+        let (store, disk) = create_store(64).await;
+        for block_index in 0..20 {
+            write_block(&store, create_key(block_index), 1).await.unwrap();
+        }
+        store.flush().await.unwrap();
+        let last_page_offset = *disk.list_nonzero_pages()[DATA_FILE_NAME].last().unwrap();
+        let file = disk.open_file(DATA_FILE_NAME).unwrap();
+        file.set_length(last_page_offset - 4 * BLOCK_BYTES as u64).await.unwrap();
+        file.sync().await.unwrap();
+
+        let (store, _) = restart_store(store, &disk).await;
+        let (store, recovery) = restart_store(store, &disk).await;
+
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!(store.get_required_counts().incomplete_count, 5);
+    });
+}
+
+#[test]
+fn overwrites_on_full_filesystem_after_sparse_copy() {
+    run_test(async {
+        let ((store, source), key) = (create_store(64).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        store.flush().await.unwrap();
+        let disk = MemoryDisk::new(2);
+        for (name, offsets) in source.list_nonzero_pages() {
+            let [input, output] = [&source, &disk].map(|disk| disk.open_file(&name).unwrap());
+            output.set_length(input.get_length().unwrap()).await.unwrap();
+            for offset_bytes in offsets {
+                let page = input.read(offset_bytes, PAGE_BYTES).await.unwrap().into_bytes();
+                output.write(offset_bytes, page, Durability::Volatile).await.unwrap();
+            }
+        }
+        let (store, _) = open_store(&disk, create_config(64)).await;
+
+        disk.set_capacity(disk.get_allocated_bytes());
+
+        write_block(&store, key, 2).await.unwrap();
     });
 }
 
