@@ -37,7 +37,7 @@ def test_restart():
 
         volume_count = 0
         with ThreadPoolExecutor(8) as executor:
-            while volume_count < MAX_VOLUME_COUNT and not (cluster.directory / "node-1/data/store.journal-0").exists():
+            while volume_count < MAX_VOLUME_COUNT:
                 if not any(list(executor.map(create_volume, range(volume_count, volume_count + BATCH_SIZE)))):
                     break
                 volume_count += BATCH_SIZE
