@@ -4,12 +4,21 @@ Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-A node whose files were deleted keeps voting, so an acknowledged write has one durable copy.
+A node whose data directory was deleted kept voting, so an acknowledged write had one durable copy.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+Writes and syncs succeed on an open file that has no name.
+
+## Fix
+
+Before a log frame counts as durable, and with each space report, the node compares the device and inode number at each file's path
+with those of its descriptor. If they differ it exits, and its next start rejoins with an empty directory.
 
 ## Test
 
-`tests/bugs/reports/deleted_files_count_as_durable.py`.
+`deleted_files::` in `crates/qblock-store/tests/store/`; `tests/bugs/reports/deleted_files_count_as_durable.py`.
+
+## Cost
+
+One `stat` per file and log frame. A node also exits if its directory is renamed while it runs.

@@ -4,12 +4,22 @@ Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-A sparsely copied node exits on a full filesystem, and cannot start.
+A node whose files were copied sparsely exited when its filesystem filled up.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+The store counted its files' lengths as allocated, but a start allocated only a missing end.
+
+## Fix
+
+Each start allocates the whole of each file. If the filesystem refuses that, the node logs a warning and starts, because a full XFS or
+ZFS can also refuse a range that is allocated. A sparse copy on a filesystem that is smaller than the files' lengths can therefore
+still exit at a write.
 
 ## Test
 
-`tests/bugs/disks/sparse_copy_stops_full_node.py`.
+`restore::overwrites_on_full_filesystem_after_sparse_copy` in `crates/qblock-store/tests/store/`; `tests/bugs/disks/sparse_copy_stops_full_node.py`.
+
+## Cost
+
+One `fallocate` per 64 MiB at each start.

@@ -4,12 +4,36 @@ Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-With the other copy order, old pages that end in their own CRC-32C, as ext4's do, pass as current.
+One node was restored from files copied while it ran, `store.data` first. Old pages that end in their own CRC-32C, as ext4's do, were
+returned as current, and `fsck` was clean.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+The page checksum was a CRC-32C, which is the same for every page that ends in its own CRC-32C. A valid checksum therefore did not
+show which version a slot held.
+
+## Fix
+
+New pages get 32 bits of XXH3. Verification also accepts the CRC-32C, so stored pages stay readable without being rewritten.
+
+A join also compares a hash of each copy that it already holds with a remaining member's, and replaces the copy if they differ. That
+covers the pages of earlier releases.
+
+The first plan was to refetch all payloads at a rejoin. That alone leaves the old pages readable until the rejoin ends, and for good
+in surplus and cached copies.
 
 ## Test
 
-`tests/bugs/disks/stale_page_passes_checksum.py`.
+`restore::detects_older_page_that_ends_in_its_own_crc` in `crates/qblock-store/tests/store/`, where all test pages now end in their
+CRC-32C; `replaces_surplus_copy_with_valid_checksums_and_other_content_before_activation` in the simulator; `tests/bugs/disks/stale_page_passes_checksum.py`.
+
+## Cost
+
+A damaged page passes with a probability of 2^-31, whatever the damage; the CRC detected every error of a few bits. A page of an
+earlier release takes both hashes to verify. The effect on throughput was not measured. A rejoin makes the remaining members read the blocks
+that the node already holds.
+
+## Remaining
+
+Two versions of a page that an earlier release wrote still have one checksum. If a backup taken under that release mixes them, the
+restored node's votes are right, but until it has rejoined, a fallback read or a repair can fetch its old page.
