@@ -1,18 +1,27 @@
 //! Assigns the space that missing third copies need to the nodes that will store them (R18).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use qblock_protocol::message::control::{NodeReport, SpaceReport};
 use qblock_protocol::{
     ClusterState, FailureDomains, Liveness, Member, NodeEntry, NodeId, NodeMode, REPLICA_COUNT,
 };
 
+/// The other nodes start to keep space for a node that is down only if they have this fraction more.
+const HEADROOM_DIVISOR: u128 = 4;
+
 /// Returns the bytes that each node must keep free from new blocks and relocations.
 ///
 /// The copies of an absent member go to its own node as far as they fit, unless that node is gone.
 /// The rest is divided among the nodes that can replace it, in proportion to their free space.
+///
+/// A node that is down without a hold may never return. Its failure domain is added to
+/// `covered_domains` if its copies fit elsewhere with headroom, and they keep that space from then
+/// on. Without the headroom, that would refuse the new blocks of a cluster at every restart.
 pub(crate) fn assign_missing_copies<'a>(
     state: &ClusterState,
+    covered_domains: &mut BTreeSet<String>,
     get_report: impl Fn(NodeId) -> Option<&'a NodeReport>,
 ) -> BTreeMap<NodeId, u64> {
     let mut missing_bytes = BTreeMap::<Member, u64>::new();
@@ -24,6 +33,7 @@ pub(crate) fn assign_missing_copies<'a>(
         }
     }
     let mut assigned_bytes = BTreeMap::new();
+    let previous_domains = mem::take(covered_domains);
     if missing_bytes.is_empty() {
         return assigned_bytes;
     }
@@ -39,6 +49,8 @@ pub(crate) fn assign_missing_copies<'a>(
 
     // By failure domain, so that the loss of a rack takes one pass over the receivers.
     let mut remaining_bytes = BTreeMap::<String, u64>::new();
+    // The copies that fit on their own nodes, which are down without a hold.
+    let mut down_bytes = BTreeMap::<String, u64>::new();
     for (member, size_bytes) in missing_bytes {
         let Some(node) = state.get_node(member.node_id) else { continue };
         let own_bytes = if state.is_member_lost(member) {
@@ -52,12 +64,21 @@ pub(crate) fn assign_missing_copies<'a>(
         } else {
             get_report(node.node_id).map_or(size_bytes, |report| report.space.write_limit_bytes)
         };
+        if node.liveness == Liveness::Down && !state.is_member_lost(member) {
+            let total_bytes = down_bytes.entry(get_domain(node)).or_default();
+            *total_bytes = total_bytes.saturating_add(size_bytes.min(own_bytes));
+        }
         *remaining_bytes.entry(get_domain(node)).or_default() +=
             size_bytes.saturating_sub(own_bytes);
     }
 
     let domains: BTreeSet<_> = receivers.values().map(|(node, _)| get_domain(node)).collect();
-    for (domain, size_bytes) in remaining_bytes.into_iter().filter(|&(_, size)| size > 0) {
+    for (domain, mut size_bytes) in remaining_bytes {
+        let covered_bytes =
+            size_bytes.saturating_add(down_bytes.get(&domain).copied().unwrap_or(0));
+        if covered_bytes == 0 {
+            continue;
+        }
         let has_spare_domain =
             domains.iter().filter(|&other| *other != domain).count() >= REPLICA_COUNT;
         let free_bytes: Vec<(NodeId, u64)> = (receivers.iter())
@@ -68,6 +89,13 @@ pub(crate) fn assign_missing_copies<'a>(
             })
             .collect();
         let total_bytes: u128 = free_bytes.iter().map(|&(_, free)| u128::from(free)).sum();
+        let needed_bytes = u128::from(covered_bytes) + u128::from(covered_bytes) / HEADROOM_DIVISOR;
+        if covered_bytes > size_bytes
+            && (previous_domains.contains(&domain) || needed_bytes <= total_bytes)
+        {
+            size_bytes = covered_bytes;
+            covered_domains.insert(domain);
+        }
         for (node_id, free) in free_bytes.into_iter().filter(|&(_, free)| free > 0) {
             let share_bytes = (u128::from(size_bytes) * u128::from(free)).div_ceil(total_bytes);
             let assigned: &mut u64 = assigned_bytes.entry(node_id).or_default();

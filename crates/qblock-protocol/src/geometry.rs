@@ -13,6 +13,9 @@ pub const PAGES_PER_BLOCK: usize = 16;
 pub const BLOCK_BYTES: usize = PAGE_BYTES * PAGES_PER_BLOCK;
 pub const BLOCKS_PER_STRIPE: usize = 16;
 pub const STRIPE_BYTES: usize = BLOCK_BYTES * BLOCKS_PER_STRIPE;
+/// Stripes of the largest write that is admitted as a whole (R2): a discard of 4 GiB, the limit of
+/// NBD, at any offset.
+pub const MAX_WRITE_STRIPES: usize = 4097;
 /// 128 TiB, which keeps block counts within `u32`.
 pub const MAX_VOLUME_BYTES: u64 = 1 << 47;
 

@@ -18,8 +18,8 @@ pub mod timeouts;
 
 pub use acceptor::{BallotRejected, BlockState, PayloadStatus};
 pub use geometry::{
-    BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockKey, MAX_VOLUME_BYTES, PAGE_BYTES, PAGES_PER_BLOCK,
-    PageMask, STRIPE_BYTES, compute_group_id,
+    BLOCK_BYTES, BLOCKS_PER_STRIPE, BlockKey, MAX_VOLUME_BYTES, MAX_WRITE_STRIPES, PAGE_BYTES,
+    PAGES_PER_BLOCK, PageMask, STRIPE_BYTES, compute_group_id,
 };
 pub use identifier::{
     AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,

@@ -198,9 +198,9 @@ impl VolumeState {
                 self.acquire_attachment(stamps, self.context.compute_deadline()).await?;
             let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
             if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
-                self.check_pool_quota(edits).await?;
+                self.check_pool_quota(&stripes).await?;
             }
-            parts.borrow_mut().limit_attempt(&mut stripes, needs_all_bases);
+            self.limit_discard(parts, &mut stripes, needs_all_bases).await;
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::{BLOCK_BYTES, STRIPE_BYTES};
+use qblock_protocol::{BLOCK_BYTES, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES};
 use qblock_quorum::ReadTarget;
 
 use crate::admission::RequestCost;
@@ -60,18 +60,52 @@ impl VolumeState {
 }
 
 impl LargeDiscard {
-    /// The partial blocks can each need a slot, so they are one write that precedes all others (R2).
+    /// The blocks that can need space are one write, which precedes all others (R2). A partial block
+    /// can need a slot, and the tombstone of a block in a lower layer or a parent needs rows.
     async fn discard_range(self: &Rc<Self>, range: Range<u64>) -> Result<(), VolumeError> {
         let block_bytes = BLOCK_BYTES as u64;
-        let whole_range =
+        let mut whole_range =
             range.start.next_multiple_of(block_bytes)..range.end - range.end % block_bytes;
-        let mut edges = vec![range.start..whole_range.start, whole_range.end..range.end];
-        edges.retain(|edge| !edge.is_empty());
-        if !edges.is_empty() {
-            self.run_part(async |volume, stamp| volume.discard_block_set(stamp, edges).await)
+        let mut ranges = vec![range.start..whole_range.start, whole_range.end..range.end];
+        ranges.retain(|edge| !edge.is_empty());
+        let entry = self.volume.context.get_volume(self.volume.volume_id)?;
+        if entry.head_layer_id > LayerId::ZERO || entry.parent.is_some() {
+            ranges.extend(self.take_first_blocks(&mut whole_range).await?);
+        }
+        if !ranges.is_empty() {
+            self.run_part(async |volume, stamp| volume.discard_block_set(stamp, ranges).await)
                 .await?;
         }
+        if whole_range.is_empty() {
+            return Ok(());
+        }
         self.discard_listed_stripes(&whole_range).await
+    }
+
+    /// Removes a prefix from the block-aligned `range`, and returns the blocks in it that may hold
+    /// data. They lie in at most [`MAX_WRITE_STRIPES`] stripes.
+    async fn take_first_blocks(
+        &self,
+        range: &mut Range<u64>,
+    ) -> Result<Vec<Range<u64>>, VolumeError> {
+        let reader = Reader::new(&self.volume.context, self.volume.volume_id, ReadTarget::Head);
+        let (mut blocks, mut stripe_count) = (Vec::new(), 0);
+        while !range.is_empty() {
+            let candidates =
+                reader.list_candidates(get_touched_indexes(range, STRIPE_BYTES)).await?;
+            for block_indexes in candidates.iter_stripes() {
+                if stripe_count == MAX_WRITE_STRIPES {
+                    range.start = get_block_offset(block_indexes[0]);
+                    return Ok(blocks);
+                }
+                stripe_count += 1;
+                let offsets = block_indexes.into_iter().map(get_block_offset);
+                let offsets = offsets.filter(|offset| range.contains(offset));
+                blocks.extend(offsets.map(|offset| offset..offset + BLOCK_BYTES as u64));
+            }
+            range.start = u64::from(candidates.end_index) * STRIPE_BYTES as u64;
+        }
+        Ok(blocks)
     }
 
     /// Runs a write that returns whether it may have changed a block. It continues if this future

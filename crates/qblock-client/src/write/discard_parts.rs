@@ -2,14 +2,20 @@
 //!
 //! Such a tombstone needs a row until its commit has removed the older key, so all of them together
 //! can exceed the free rows. The first part has every block that adds to the stored data, so that
-//! `ENOSPC` still precedes any change (R2).
+//! `ENOSPC` still precedes any change (R2). A part returns its rows only if all three members store
+//! it (R16), so a discard is not divided while one of them is absent.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::mem;
 
-use qblock_protocol::{BlockIndex, RecordKind};
-use smallvec::SmallVec;
+use futures::future::try_join_all;
+use qblock_protocol::message::block::{BlockQuery, Read};
+use qblock_protocol::{BlockIndex, BlockKey, PageMask, REPLICA_COUNT, RecordKind};
+use smallvec::{SmallVec, smallvec};
 
 use super::plan::{BlockWrite, StripeWrite};
+use crate::volume_state::VolumeState;
 
 #[derive(Default)]
 pub(super) struct DiscardParts {
@@ -18,15 +24,59 @@ pub(super) struct DiscardParts {
     /// Those of the latest attempt, and the blocks that it left out.
     planned_count: usize,
     deferred_indexes: Vec<BlockIndex>,
+    has_committed_part: bool,
 }
 
 fn is_replacing_tombstone(block: &BlockWrite) -> bool {
     block.is_overwrite && block.needs_space() && block.proposal.record.kind == RecordKind::Tombstone
 }
 
+impl VolumeState {
+    /// Removes the blocks from `stripes` that `parts` defers.
+    pub(super) async fn limit_discard(
+        &self,
+        parts: &RefCell<DiscardParts>,
+        stripes: &mut SmallVec<[StripeWrite; 1]>,
+        mut is_refused: bool,
+    ) {
+        let is_first_part = !parts.borrow().has_committed_part;
+        // Boxed to keep the future of the common case small.
+        if is_refused && is_first_part && !Box::pin(self.are_all_members_voting(stripes)).await {
+            (parts.borrow_mut().max_count, is_refused) = (None, false);
+        }
+        parts.borrow_mut().limit_attempt(stripes, is_refused);
+    }
+
+    /// Asks each member of the groups in which `stripes` has a replacing tombstone for one vote.
+    async fn are_all_members_voting(&self, stripes: &[StripeWrite]) -> bool {
+        let (cluster, mut requests) = (&self.context.cluster, BTreeMap::new());
+        let find_block = |blocks: &StripeWrite| {
+            Some(blocks.iter().find(|block| is_replacing_tombstone(block))?.proposal.key)
+        };
+        for BlockKey { volume_id, block_index, layer_id } in stripes.iter().filter_map(find_block) {
+            let context = cluster.create_vote_context(volume_id, block_index.to_stripe_index());
+            let Ok(context) = context else { return false };
+            if context.group.iter_voters().count() < REPLICA_COUNT {
+                return false;
+            }
+            let query = BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
+            let request = Read {
+                header: context.to_header(),
+                top_layer_id: layer_id,
+                blocks: smallvec![query],
+            };
+            requests.extend(context.group.iter_voters().map(|member| (member, request.clone())));
+        }
+        let votes = requests.iter().map(async |(&member, request)| {
+            cluster.request_vote(&cluster.connect_node(member.node_id)?, member, request).await
+        });
+        try_join_all(votes).await.is_ok()
+    }
+}
+
 impl DiscardParts {
     /// Removes the later parts from an attempt. Each attempt after a refusal halves the part.
-    pub fn limit_attempt(&mut self, stripes: &mut SmallVec<[StripeWrite; 1]>, is_refused: bool) {
+    fn limit_attempt(&mut self, stripes: &mut SmallVec<[StripeWrite; 1]>, is_refused: bool) {
         if is_refused && self.planned_count > 0 {
             self.max_count = Some(self.planned_count.div_ceil(2));
         }
@@ -48,6 +98,7 @@ impl DiscardParts {
 
     /// Returns the blocks that remain after the latest attempt, in ascending order.
     pub fn take_deferred_indexes(&mut self) -> Vec<BlockIndex> {
+        self.has_committed_part = true;
         mem::take(&mut self.deferred_indexes)
     }
 }

@@ -5,21 +5,23 @@ use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{PageMask, Pool, RecordKind};
 use qblock_quorum::ReadTarget;
 
-use super::edit::BlockEdit;
+use super::plan::StripeWrite;
 use crate::VolumeError;
 use crate::volume_state::VolumeState;
 
 impl VolumeState {
-    /// Fails if the pool is full and one of `edits` would add to its usage. A discard
-    /// always passes. This sends no message unless the pool is full.
-    pub(super) async fn check_pool_quota(&self, edits: &[BlockEdit]) -> Result<(), VolumeError> {
+    /// Fails if the pool is full and a block of `stripes` would add to its usage, as zeros in a part
+    /// of a shared block do. This sends no message unless the pool is full.
+    pub(super) async fn check_pool_quota(
+        &self,
+        stripes: &[StripeWrite],
+    ) -> Result<(), VolumeError> {
         let Err(error) = self.check_pool_space() else { return Ok(()) };
         let create_query =
             |block_index| BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
-        let queries: Vec<_> = edits
-            .iter()
-            .filter(|edit| !edit.is_zero)
-            .map(|edit| create_query(edit.block_index))
+        let queries: Vec<_> = (stripes.iter().flat_map(|blocks| blocks.iter()))
+            .filter(|block| block.adds_payload())
+            .map(|block| create_query(block.proposal.key.block_index))
             .collect();
         let reads = queries
             .chunk_by(|left, right| {

@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use qblock_protocol::NodeId;
 use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
+use qblock_protocol::{Member, NodeId};
 use qblock_quorum::{Backoff, QuorumError};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
 use tokio::time::{Instant, sleep, timeout};
@@ -140,9 +141,12 @@ impl<'a> Write<'a> {
             return Ok(());
         }
         let wait_start_time = self.get_wait_start_time();
+        let mut node_demands = FxHashMap::default();
         for index in 0..self.rounds.len() {
-            let members = self.rounds[index].group.members;
-            let demands = members.map(|member| count_slot_demand(&self.rounds, member.node_id));
+            let demands = self.rounds[index].group.members.map(|Member { node_id, .. }| {
+                let count_demand = || count_slot_demand(&self.rounds, node_id);
+                *node_demands.entry(node_id).or_insert_with(count_demand)
+            });
             self.rounds[index].start_phase(Some(StageRequest { demands, wait_start_time }));
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! What the leader concludes from heartbeats: liveness, failed racks and the cluster's fill.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{Candidate, NodeReport, SpaceSummary};
@@ -22,6 +23,8 @@ pub(super) struct NodeMonitor {
     space_summary: Option<SpaceSummary>,
     /// Computed together with `space_summary`.
     missing_copy_bytes: BTreeMap<NodeId, u64>,
+    /// The failure domains for whose nodes, which are down, the others keep space (R18).
+    covered_domains: BTreeSet<String>,
     pub rates: RateEstimator,
     pub replacement_budget: ReplacementBudget,
 }
@@ -146,11 +149,15 @@ impl Leader {
     }
 
     fn compute_space_summary(&self) -> SpaceSummary {
+        let mut covered_domains = mem::take(&mut self.nodes.borrow_mut().covered_domains);
         let missing_copy_bytes = {
             let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
-            assign_missing_copies(machine.cluster(), |node_id| monitor.get_report(node_id))
+            assign_missing_copies(machine.cluster(), &mut covered_domains, |node_id| {
+                monitor.get_report(node_id)
+            })
         };
         self.nodes.borrow_mut().missing_copy_bytes = missing_copy_bytes;
+        self.nodes.borrow_mut().covered_domains = covered_domains;
         let (candidates, is_report_missing) = self.list_candidates();
         let spaces = || candidates.iter().map(|candidate| candidate.space);
         let capacity_bytes: f64 = spaces().map(|space| space.capacity_bytes as f64).sum();

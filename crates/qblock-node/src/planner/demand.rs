@@ -114,6 +114,17 @@ pub(super) fn list_pressure_goals(
     goals.into_iter().flatten().collect()
 }
 
+/// A node that lacks space with no copy left to relocate gives its empty groups to larger nodes.
+/// Otherwise it would refuse every new block of those groups, and they would stay empty.
+pub(super) fn find_empty_node_goal(
+    space: LocalSpace,
+    lacks_space: bool,
+    settings: &Settings,
+) -> Option<Goal> {
+    (lacks_space && space.required_slots == 0)
+        .then(|| Goal::for_all_groups(ChangeReason::Full, settings.high_water))
+}
+
 pub(super) fn find_rebalance_goal(
     space: LocalSpace,
     cluster: SpaceSummary,

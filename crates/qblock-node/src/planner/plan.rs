@@ -15,7 +15,8 @@ use tokio::time::Instant;
 use super::backlog::Backlog;
 use super::candidates::{CandidateCache, MapSurvey, get_fetch_interval};
 use super::demand::{
-    Demand, Goal, LocalSpace, NodeCondition, Pressure, find_rebalance_goal, list_pressure_goals,
+    Demand, Goal, LocalSpace, NodeCondition, Pressure, find_empty_node_goal, find_rebalance_goal,
+    list_pressure_goals,
 };
 use super::estimate::ReclamationEstimate;
 use super::growth::FillHistory;
@@ -183,6 +184,8 @@ impl Planner {
         self.imbalance_time = rebalance_goal.map(|_| self.imbalance_time.unwrap_or(view.now));
         let is_imbalance_new = view.is_recent(self.imbalance_time, self.config.rebalance_delay);
         let mut relocation_goals = list_pressure_goals(space, self.pressure, settings);
+        let is_full = self.pressure == Pressure::Full || view.space.is_exhausted;
+        relocation_goals.extend(find_empty_node_goal(space, is_full, settings));
         relocation_goals.extend(rebalance_goal.filter(|_| !is_imbalance_new));
         // One batch at a time, until the remaining load no longer makes the node slow.
         let slow_goal = Goal::for_all_groups(ChangeReason::Slow, settings.low_water);
@@ -192,7 +195,7 @@ impl Planner {
             state: view.state,
             domains: FailureDomains::new(view.state),
             member,
-            is_full: self.pressure == Pressure::Full || view.space.is_exhausted,
+            is_full,
             depleted_grantor_ids: &view.depleted_grantor_ids,
             relocation_goals,
         };

@@ -124,6 +124,17 @@ impl OfferRequest<'_> {
         fill < low_water.min(self.get_max_fill(receiver, slot_count))
     }
 
+    /// An empty node's groups need a receiver with more free space than that node can ever have, so
+    /// that they never move back.
+    fn is_too_small(&self, receiver: &Receiver) -> bool {
+        let Goal { reason, excess_slots, .. } = self.demand.goal;
+        let SpaceReport { write_limit_bytes, required_bytes, .. } = receiver.space;
+        let limit_slots = (self.source.write_limit * f64::from(self.source.capacity_slots)).round();
+        (reason, excess_slots) == (ChangeReason::Full, None)
+            && write_limit_bytes.saturating_sub(required_bytes)
+                <= convert_slots_to_bytes(limit_slots as u32)
+    }
+
     /// A new incarnation of the leaving node may hold most of the copies already.
     fn is_rejoin(&self, receiver: &Receiver) -> bool {
         receiver.member.node_id == self.demand.leaving.node_id
@@ -232,6 +243,7 @@ impl Receivers {
         if eligible.is_empty() {
             return Err(BlockedReason::NoFailureDomain);
         }
+        eligible.retain(|receiver| !request.is_too_small(receiver));
         let (mut eligible, refusing): (Vec<_>, Vec<_>) =
             eligible.into_iter().partition(|receiver| request.is_admitted(receiver, min_slots));
         if eligible.is_empty() {

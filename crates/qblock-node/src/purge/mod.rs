@@ -6,6 +6,7 @@
 
 mod candidate;
 mod coordinator;
+mod kept_records;
 mod member;
 mod parent_blocks;
 mod schedule;
@@ -18,8 +19,9 @@ use tokio::time::{Instant, sleep};
 
 use self::candidate::count_records_without_payload;
 use self::coordinator::Coordinator;
+use self::kept_records::KeptRecords;
 use self::member::{confirm_records, purge_records};
-use self::schedule::{PurgeResult, PurgeSchedule, TableCounts};
+use self::schedule::{PurgeResult, PurgeSchedule, PurgeScope, TableCounts};
 use crate::replica::Replica;
 use crate::route::bind_handler;
 use crate::rows::Rows;
@@ -78,12 +80,17 @@ impl Purger {
         let replica = &*self.replica;
         let mut coordinator = Coordinator::new(replica, &self.rows);
         let count_purged_records = || replica.store.get_counters().drops.purged;
+        let mut kept_records = KeptRecords::default();
         loop {
             replica.events.purge_needed.notified().await;
+            self.schedule.borrow_mut().release_records(kept_records.take_released_count(replica));
             let (counts, start_time) = (self.get_table_counts(), Instant::now());
             let Some(scope) = self.schedule.borrow_mut().poll_purge(counts, start_time) else {
                 continue;
             };
+            if scope == PurgeScope::Urgent {
+                kept_records = KeptRecords::from_store(replica);
+            }
             let previous_count = count_purged_records();
             let result = PurgeResult {
                 scope,

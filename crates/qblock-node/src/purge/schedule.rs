@@ -63,6 +63,11 @@ impl PurgeSchedule {
         (now >= self.periodic_time).then_some(PurgeScope::Periodic)
     }
 
+    /// Records that up to `record_count` of the kept records may hide nothing any more.
+    pub fn release_records(&mut self, record_count: u32) {
+        self.unpurgeable_count = self.unpurgeable_count.saturating_sub(record_count);
+    }
+
     /// Returns the time for which no further purge may start.
     pub fn handle_result(&mut self, result: PurgeResult, periodic_time: Instant) -> Duration {
         let PurgeResult { scope, is_complete, record_count, purged_count, duration } = result;

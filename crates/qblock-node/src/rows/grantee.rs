@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use qblock_protocol::message::rows::RowGrant;
-use qblock_protocol::{Member, NodeId};
+use qblock_protocol::{BLOCKS_PER_STRIPE, MAX_WRITE_STRIPES, Member, NodeId};
 
 use super::balance::{Balance, RowClaim, SpentLayer};
 use super::ledger::{HeldGrant, RowLedger};
@@ -16,8 +16,8 @@ const RENEWAL_DIVISOR: u32 = 8;
 const DEPLETION_DIVISOR: u32 = 4;
 /// The journal counts this fraction of the remaining rows as spent, so that it changes rarely.
 const JOURNAL_MARGIN_DIVISOR: u32 = 16;
-/// The blocks of the largest request, 32 MiB at any offset.
-const MAX_DEMAND: u32 = 513;
+/// The blocks of the largest write.
+const MAX_DEMAND: u32 = (MAX_WRITE_STRIPES * BLOCKS_PER_STRIPE) as u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum GranteeAction {
@@ -108,8 +108,7 @@ impl Grantee {
 
         let Some(balance) = balance else { return false };
         if row_count == 0 {
-            let demand = self.demands.entry(grantor.node_id).or_default();
-            *demand = (balance.borrow().claimed_count.max(*demand) + 1).min(MAX_DEMAND);
+            self.record_demand(grantor.node_id);
             return false;
         }
         claim.add_row(&balance);
@@ -119,6 +118,14 @@ impl Grantee {
             self.actions.push_back(GranteeAction::StoreBalance(held));
         }
         true
+    }
+
+    /// Asks `grantor_id` for one more row than are unspent, or than the earlier refusals need.
+    pub fn record_demand(&mut self, grantor_id: NodeId) {
+        let unspent_count = self.get_grant(grantor_id).map_or(0, |grant| grant.count_unspent());
+        let demand = self.demands.entry(grantor_id).or_default();
+        *demand = unspent_count.max(*demand).saturating_add(1).min(MAX_DEMAND);
+        self.request_renewal(grantor_id);
     }
 
     pub fn request_renewal(&mut self, grantor_id: NodeId) {

@@ -119,6 +119,11 @@ impl Rows {
         self.grantee.borrow().count_unclaimed_rows(grantor, member).unwrap_or(0)
     }
 
+    /// Call it for a key that is refused although `grantor_id` has unclaimed rows.
+    pub fn record_demand(&self, grantor_id: NodeId) {
+        self.update_grantee(|grantee| grantee.record_demand(grantor_id));
+    }
+
     pub fn count_claims(&self) -> u32 {
         self.grantee.borrow().count_claims()
     }

@@ -100,6 +100,7 @@ pub(super) fn claim_rows(
         }
         if is_needed {
             acceptor.admission.reclaim_space(Instant::now());
+            acceptor.rows.record_demand(node_id);
             return Err(RowRefusal {
                 is_grant_expected: true,
                 node_id,

@@ -134,3 +134,21 @@ fn serves_requests_that_exceed_planned_grants_of_small_nodes_with_free_space() {
         assert_zeros(&volume, 0, 24 * STRIPE).await;
     });
 }
+
+#[test]
+fn grows_table_for_clone_discards_that_exceed_rows_of_free_slots() {
+    const IMAGE_BYTES: u64 = 20 * STRIPE;
+    run_scenario(
+        create_options(&[400; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            write_data(&volume, 0, IMAGE_BYTES, 1).await;
+            for name in (0..20).map(|index| format!("clone-{index}")) {
+                create_clone(cluster, "disk", &name).await;
+                let clone = client.open_volume(&name).await.unwrap();
+
+                clone.discard(0, IMAGE_BYTES).await.unwrap();
+            }
+        },
+    );
+}

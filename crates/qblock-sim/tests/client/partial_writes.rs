@@ -7,13 +7,14 @@ use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
 use qblock_protocol::message::block::{Accept, Stage};
 use qblock_protocol::message::control::NodeCommand;
+use qblock_sim::Cluster;
 use tokio::time::sleep;
 
-use crate::space::fill_volume;
+use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
-    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, create_config, create_options,
-    create_snapshot, generate_data, get_error_kind, record_requests, run_on_three_nodes,
-    run_scenario, write_data,
+    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, create_clone, create_config, create_options,
+    create_snapshot, create_volume, generate_data, get_error_kind, record_requests,
+    run_on_three_nodes, run_scenario, write_data,
 };
 
 const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
@@ -105,6 +106,61 @@ fn refuses_large_discard_if_only_one_of_its_two_partial_blocks_fits() {
         assert_content(&volume, 0, &generate_data(0, BLOCK)).await;
         assert_content(&volume, LARGE_BYTES, &last_data).await;
     });
+}
+
+#[test]
+fn refuses_large_discard_whose_tombstones_do_not_all_fit() {
+    const STRIPE_COUNT: u64 = 40;
+    run_scenario(
+        create_options(&[64; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            create_volume(cluster, "golden", false).await;
+            let golden = client.open_volume("golden").await.unwrap();
+            for index in 0..STRIPE_COUNT {
+                write_data(&golden, index * STRIPE, PAGE, index).await;
+            }
+            fill_volume(cluster, &volume).await;
+            for name in (0..).map(|index| format!("clone-{index}")) {
+                create_clone(cluster, "golden", &name).await;
+                let clone = client.open_volume(&name).await.unwrap();
+
+                let Some(kind) = get_error_kind(clone.discard(0, LARGE_BYTES).await) else {
+                    continue;
+                };
+
+                assert_eq!(kind, ErrorKind::OutOfSpace);
+                for index in 0..STRIPE_COUNT {
+                    assert_content(&clone, index * STRIPE, &generate_data(index, PAGE)).await;
+                }
+                break;
+            }
+        },
+    );
+}
+
+#[test]
+fn applies_all_or_none_of_discard_after_snapshot_deletion_while_member_is_absent() {
+    for inject_fault in [Cluster::kill_process, Cluster::pause_process] {
+        for length in [MAX_REQUEST_BYTES as u64, LARGE_BYTES] {
+            let options = create_options(&[200; 3]);
+            run_scenario(options, create_config("first"), async |cluster, _, volume| {
+                let end = fill_volume(cluster, &volume).await;
+                let old_data = volume.read_bytes(0, end as usize).await.unwrap();
+                create_snapshot(cluster, "disk", "old").await;
+                delete_snapshot(cluster, "old").await;
+                inject_fault(cluster, "node-2");
+
+                match get_error_kind(volume.discard(0, length).await) {
+                    None => assert_zeros(&volume, 0, end).await,
+                    Some(kind) => {
+                        assert_eq!(kind, ErrorKind::OutOfSpace);
+                        assert_content(&volume, 0, &old_data).await;
+                    }
+                }
+            });
+        }
+    }
 }
 
 #[test]

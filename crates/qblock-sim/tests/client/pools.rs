@@ -41,13 +41,33 @@ fn refuses_only_writes_that_add_blocks_to_full_pool() {
             assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace), "offset={offset}");
         }
         write_data(&volume, 0, BLOCK, 4).await;
-        volume.discard(2 * BLOCK, BLOCK + PAGE).await.unwrap();
+        volume.discard(2 * BLOCK, BLOCK).await.unwrap();
+        volume.discard(0, PAGE).await.unwrap();
         let deletion = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
         cluster.administer_volume("disk", deletion).await.unwrap();
         sleep(ENFORCEMENT_DELAY).await;
 
         write_data(&volume, BLOCK, PAGE, 5).await;
+        volume.discard(3 * BLOCK, PAGE).await.unwrap();
         volume.write(STRIPE, generate_data(6, PAGE)).await.unwrap_err();
+    });
+}
+
+#[test]
+fn refuses_zeros_in_part_of_shared_block_of_full_pool() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let data = write_data(&volume, 0, STRIPE, 1).await;
+        create_snapshot(cluster, "disk", "base").await;
+        move_to_new_pool(cluster, "disk", STRIPE).await;
+
+        let results = [
+            volume.discard(0, BLOCK + PAGE).await,
+            volume.write(0, vec![0; PAGE as usize].into()).await,
+            volume.discard(PAGE, 64 * STRIPE).await,
+        ];
+
+        assert_eq!(results.map(get_error_kind), [Some(ErrorKind::OutOfSpace); 3]);
+        assert_content(&volume, 0, &data).await;
     });
 }
 

@@ -7,6 +7,7 @@ mod clones;
 mod damaged_write;
 mod full_member;
 mod full_table;
+mod limited_space;
 mod planner;
 mod priority;
 mod purge;

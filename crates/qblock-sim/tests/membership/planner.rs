@@ -337,3 +337,25 @@ fn keeps_space_from_new_blocks_for_copies_of_removed_node() {
         sleep(Duration::from_secs(3)).await;
     });
 }
+
+#[test]
+fn keeps_space_from_new_blocks_for_copies_of_node_within_grace_period() {
+    check_replacement_after_cluster_has_filled(async |cluster| {
+        cluster.kill_process("node-3");
+        sleep(Duration::from_secs(10)).await;
+    });
+}
+
+#[test]
+fn accepts_new_blocks_during_restart_of_node_whose_copies_fit_nowhere_else() {
+    Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
+        fill_cluster(&cluster, 0.88).await.unwrap();
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-3");
+        sleep(Duration::from_secs(10)).await;
+
+        for block_index in (1 << 20..).step_by(BLOCK_STRIDE as usize).take(32) {
+            cluster.write(WRITER, VOLUME, get_first_page(block_index)).await.unwrap();
+        }
+    });
+}
