@@ -71,7 +71,7 @@ pub fn create_pages(key: BlockKey) -> Pages {
     Pages::new(key, PageMask::from_index(0), vec![1; PAGE_BYTES].into())
 }
 
-fn create_config(name: &str, slot_count: u32) -> NodeConfig {
+pub fn create_config(name: &str, slot_count: u32) -> NodeConfig {
     let store = StoreConfig::with_slot_count(ClusterId::new(1), 1, slot_count, 1);
     let [address, host, rack] = [name; 3].map(String::from);
     let description = NodeDescription { address, host, rack, quota_bytes: store.quota_bytes };

@@ -10,5 +10,6 @@ mod pending_limits;
 mod pushed_state;
 mod reclamation;
 mod staging;
+mod start;
 mod two_phase;
 mod voting;
