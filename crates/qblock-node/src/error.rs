@@ -38,6 +38,11 @@ pub enum NodeError {
          {name:?}; use this node's own files or an empty data directory"
     )]
     WrongStore { stored_name: String, name: String },
+    #[error(
+        "this node's cluster.toml has group_count={group_count}, but the cluster has {expected} \
+         groups; correct the file and keep the data directory"
+    )]
+    WrongGroupCount { group_count: u32, expected: u32 },
     #[error("cannot read the witness file {path:?}")]
     WitnessFile { path: std::path::PathBuf, source: std::io::Error },
 }

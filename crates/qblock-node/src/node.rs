@@ -46,6 +46,7 @@ impl Node {
         store.set_limits(cluster.state().settings());
         let replica = Rc::new(Replica::new(config, store, cluster, journal));
         membership::check_store_owner(&replica)?;
+        membership::check_group_count(&replica)?;
         let subsystems = Rc::new(Subsystems::new(replica.clone(), network.clone(), disk.clone()));
         let start = async {
             membership::record_boot(&replica, &recovery).await?;
@@ -72,6 +73,7 @@ impl Node {
         tokio::select! {
             biased;
             error = wait_for_failure(&self.replica) => error,
+            Err(error) = membership::check_first_map(&self.replica) => error,
             Err(error) = heartbeat::run_incarnations(&self.subsystems.heartbeats) => error,
         }
     }

@@ -18,16 +18,10 @@ pub struct StoreFailed {
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error(
-        "the data directory belongs to another cluster: it has cluster_id={stored_cluster_id} and \
-         group_count={stored_group_count}, but this node has cluster_id={cluster_id} and \
-         group_count={group_count}; use an empty directory"
+        "the data directory belongs to another cluster: it has cluster_id={stored_cluster_id}, but \
+         this node has cluster_id={cluster_id}; use an empty directory"
     )]
-    WrongCluster {
-        stored_cluster_id: ClusterId,
-        stored_group_count: u32,
-        cluster_id: ClusterId,
-        group_count: u32,
-    },
+    WrongCluster { stored_cluster_id: ClusterId, cluster_id: ClusterId },
     #[error(
         "the data directory has disk format version {stored_version}, but this build supports \
          versions up to {supported_version}; run the qblock release that wrote it"

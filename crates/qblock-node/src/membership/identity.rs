@@ -25,6 +25,25 @@ pub(crate) fn check_store_owner(replica: &Replica) -> Result<(), NodeError> {
     }
 }
 
+/// Fails if the store assigns blocks to other groups than the map does.
+pub(crate) fn check_group_count(replica: &Replica) -> Result<(), NodeError> {
+    let (group_count, expected) =
+        (replica.config.store.group_count, replica.cluster.state().group_count());
+    if expected > 0 && group_count != expected {
+        return Err(NodeError::WrongGroupCount { group_count, expected });
+    }
+    Ok(())
+}
+
+/// Like [`check_group_count`], once the node has a map. The controller that places the groups can
+/// have another `cluster.toml` than the one that registered the node.
+pub(crate) async fn check_first_map(replica: &Replica) -> Result<(), NodeError> {
+    while replica.cluster.state().group_count() == 0 {
+        replica.cluster.wait_for_state_change().await;
+    }
+    check_group_count(replica)
+}
+
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {
     let identity = &replica.identity;

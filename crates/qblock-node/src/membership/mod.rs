@@ -16,8 +16,8 @@ use tokio::time::timeout;
 
 pub use self::config::MembershipConfig;
 pub(crate) use self::identity::{
-    check_incarnation, check_store_owner, check_witness, check_witness_file, record_boot,
-    request_incarnation,
+    check_first_map, check_group_count, check_incarnation, check_store_owner, check_witness,
+    check_witness_file, record_boot, request_incarnation,
 };
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;

@@ -35,6 +35,8 @@ pub(crate) async fn open_engine(
     config: StoreConfig,
 ) -> Result<(Rc<Engine>, JoinSet<Result<(), StoreFailed>>, Recovery), OpenError> {
     let (files, mut superblock, found_data_bytes) = open_files(&*disk, &config).await?;
+    // Only the index in memory depends on it, so a wrong value at the formatting can be corrected.
+    superblock.group_count = config.group_count;
     let mut log = replay_log(&files, &superblock).await?;
     let end = log.get_end();
     let mut loader = StateLoader::new(&superblock, log.overlay, log.cleared_rows);
@@ -154,12 +156,10 @@ pub(super) async fn open_files(
         format_files(&files, &mut superblock).await?;
         return Ok((files, superblock, None));
     };
-    if (superblock.cluster_id, superblock.group_count) != (config.cluster_id, config.group_count) {
+    if superblock.cluster_id != config.cluster_id {
         return Err(OpenError::WrongCluster {
             stored_cluster_id: superblock.cluster_id,
-            stored_group_count: superblock.group_count,
             cluster_id: config.cluster_id,
-            group_count: config.group_count,
         });
     }
     let files = Files { data, table, layout: superblock.layout, salt: superblock.salt };

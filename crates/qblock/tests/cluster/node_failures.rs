@@ -200,3 +200,22 @@ fn refuses_copy_of_running_node_and_keeps_original() {
     assert_eq!((&node["address"], &node["host"]), (&original["address"], &original["host"]));
     assert_eq!(node["counters"]["detected_rollbacks"], 0);
 }
+
+#[test]
+fn refuses_other_group_count_and_keeps_data_until_it_is_corrected() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --groups 64");
+    let (volume, data) = (cluster.create_volume("disk", "8MiB"), generate_data(1, 8 * MIB));
+    volume.write_all(0, &data);
+    cluster.wait_until_replicated();
+    let path = cluster.path().join("node-0/cluster.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    cluster.kill_process("node-0");
+    std::fs::write(&path, text.replace("group_count = 64", "group_count = 256")).unwrap();
+
+    cluster.assert_fails("cluster start-process node-0", "correct the file");
+
+    std::fs::write(&path, text).unwrap();
+    cluster.start_process("node-0");
+    cluster.kill_process("node-1");
+    volume.assert_content(0, &data);
+}
