@@ -6,10 +6,19 @@ Found by an independent model-run test of 965defd.
 
 A Rust client that only reads takes the attachment.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+An open took the attachment from any holder of the client's own name, as from a crashed predecessor. Rust clients share the
+default name.
+
+## Fix
+
+An open never attaches. It only fences a holder that is silent, or releases one that has closed the volume.
 
 ## Test
 
 `tests/bugs/clients/rust_reader_takes_attachment.py`.
+
+## Cost
+
+After a gateway's crash, each guest's first write needs the controllers.

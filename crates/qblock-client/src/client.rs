@@ -4,16 +4,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
+use qblock_protocol::message::control::{ControlError, FenceSilentHolder, OpenTarget};
 use qblock_protocol::{Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
-use tokio::task::{AbortHandle, spawn_local};
-use tokio::time::Instant;
+use tokio::task::spawn_local;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
-use crate::request_stamp::HandleState;
-use crate::session::Session;
+use crate::session::{Session, add_open_target};
 use crate::volume_state::VolumeState;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
 
@@ -21,14 +19,14 @@ use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
 #[derive(Clone)]
 pub struct Client {
     session: Rc<Session>,
-    _poll_task: Rc<AbortOnDrop>,
+    _session_guard: Rc<SessionGuard>,
 }
 
-struct AbortOnDrop(AbortHandle);
+struct SessionGuard(Rc<Session>);
 
-impl Drop for AbortOnDrop {
+impl Drop for SessionGuard {
     fn drop(&mut self) {
-        self.0.abort();
+        self.0.ended.notify_one();
     }
 }
 
@@ -38,8 +36,8 @@ impl Client {
     /// Credits are counted per connection, so no other client may ever use `cluster`.
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Self {
         let session = Session::new(ClientContext::new(cluster, config));
-        let poll_task = spawn_local(Rc::clone(&session).run());
-        Self { session, _poll_task: Rc::new(AbortOnDrop(poll_task.abort_handle())) }
+        spawn_local(Rc::clone(&session).run());
+        Self { _session_guard: Rc::new(SessionGuard(Rc::clone(&session))), session }
     }
 
     pub fn cluster(&self) -> &Rc<Cluster> {
@@ -47,40 +45,33 @@ impl Client {
     }
 
     /// Opens the volume `NAME` or the read-only snapshot `NAME@SNAPSHOT`. It works without the
-    /// controllers, and takes no attachment except from an earlier instance of this client.
+    /// controllers, and takes no attachment.
     ///
     /// If another client holds the volume and does not answer, this waits a few seconds and fences it.
     pub async fn open_volume(&self, export_name: &str) -> Result<Volume, VolumeError> {
-        let has_leader = self.session.fetch_leader_state().await;
-        let (entry, snapshot) = self.fetch_export(export_name, has_leader).await?;
-        if entry.is_incomplete {
-            return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
-        }
-        let state = self.session.get_volume_state(&entry);
-        let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot);
-        if !volume.is_read_only() {
+        let mut has_leader = self.session.fetch_leader_state().await;
+        loop {
+            let (entry, snapshot) = self.fetch_export(export_name, has_leader).await?;
+            if entry.is_incomplete {
+                return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
+            }
+            let state = self.session.get_volume_state(&entry);
+            let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot.clone());
             if has_leader {
                 self.report_open_volumes().await;
+                // Until the report was committed, nothing prevented a rename, revert or deletion.
+                has_leader = self.session.fetch_leader_state().await;
+                let (latest, latest_snapshot) = self.find_export(export_name)?;
+                if (latest.volume_id, latest.revert_epoch, latest_snapshot)
+                    != (entry.volume_id, entry.revert_epoch, snapshot)
+                {
+                    continue;
+                }
             }
-            self.take_back_attachment(&entry).await;
-            self.fence_silent_holder(&state).await;
-        }
-        Ok(volume)
-    }
-
-    /// Fences this client's crashed predecessor before the first read. Otherwise one of its
-    /// unfinished writes could appear after the guest has read the block (R5).
-    async fn take_back_attachment(&self, entry: &VolumeEntry) {
-        let own = &self.session.context.holder;
-        if entry.holder.as_ref().is_some_and(|holder| holder.name == own.name && holder != own)
-            && !self.session.is_leader_silent()
-        {
-            let volume = self.session.get_volume_state(entry);
-            let deadline = Instant::now() + self.cluster().config().call_timeout;
-            let stamp = volume.create_stamp(&HandleState::new(entry.attach_epoch));
-            if let Err(error) = volume.acquire_attachment(&[&stamp], deadline).await {
-                tracing::warn!(volume = entry.name, %error, "cannot take the attachment back");
+            if !volume.is_read_only() {
+                self.fence_silent_holder(&state).await;
             }
+            return Ok(volume);
         }
     }
 
@@ -109,11 +100,14 @@ impl Client {
     }
 
     /// Makes the controllers regard the volume as open beyond the end of this client, until a client
-    /// of the same name opens and closes it. A gateway calls this when it disconnects a guest.
+    /// of the same name writes to it. A gateway calls this when it disconnects a guest.
     pub fn retain_open_volume(&self, volume: &Volume) {
-        if !volume.is_read_only() {
-            self.session.retained_volume_ids.borrow_mut().insert(volume.volume_id());
-        }
+        let target = if volume.is_read_only() { OpenTarget::Snapshot } else { OpenTarget::Head };
+        add_open_target(
+            &mut self.session.retained_targets.borrow_mut(),
+            volume.volume_id(),
+            target,
+        );
     }
 
     pub(crate) fn context(&self) -> &Rc<ClientContext> {
@@ -175,7 +169,7 @@ impl Client {
             }
         }
         let volumes = (self.session.volumes.borrow().values())
-            .map(|volume| (volume.name.clone(), *volume.counters.borrow()))
+            .map(|volume| (volume.get_current_name(), *volume.counters.borrow()))
             .collect();
         ClientCounters { volumes, ..self.session.context.counters.borrow().clone() }
     }

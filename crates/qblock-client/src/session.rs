@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::control::{
-    DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
-    PollSession, ReportOpenVolumes,
+    DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
+    OpenTargets, PollReply, PollSession, ReportOpenVolumes,
 };
 use qblock_protocol::{VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -37,14 +37,19 @@ pub(crate) struct Session {
     lookup: SharedCall<bool>,
     open_volume_report: Mutex<OpenVolumeReport>,
     /// Volumes that stay recorded as open, because their users will reconnect after a restart.
-    pub retained_volume_ids: RefCell<BTreeSet<VolumeId>>,
+    pub retained_targets: RefCell<OpenTargets>,
+    /// The leader's latest check of the records, and the latest since which they were complete.
+    received_check_id: Cell<u64>,
+    confirmed_check_id: Cell<u64>,
+    /// Notified when the last handle of the client is dropped.
+    pub ended: Notify,
 }
 
 /// The latest `ReportOpenVolumes`. A running call holds its lock.
 struct OpenVolumeReport {
     sequence: u64,
     /// What the controllers have recorded, if that is known.
-    recorded_ids: Option<BTreeSet<VolumeId>>,
+    recorded_targets: Option<OpenTargets>,
 }
 
 impl Session {
@@ -57,9 +62,12 @@ impl Session {
             lookup: SharedCall::default(),
             open_volume_report: Mutex::new(OpenVolumeReport {
                 sequence: 0,
-                recorded_ids: Some(BTreeSet::new()),
+                recorded_targets: Some(OpenTargets::new()),
             }),
-            retained_volume_ids: RefCell::default(),
+            retained_targets: RefCell::default(),
+            received_check_id: Cell::new(0),
+            confirmed_check_id: Cell::new(0),
+            ended: Notify::new(),
         })
     }
 
@@ -92,7 +100,8 @@ impl Session {
         }
     }
 
-    /// Runs until the task is aborted.
+    /// Runs until `ended`, and then reports the closes. The connection can outlast the session, so
+    /// the controllers have no other evidence of them.
     pub async fn run(self: Rc<Self>) {
         let report_changes = async {
             loop {
@@ -100,7 +109,12 @@ impl Session {
                 self.report_open_volumes().await;
             }
         };
-        join(self.poll_controllers(), report_changes).await;
+        tokio::select! {
+            biased;
+            () = self.ended.notified() => {}
+            _ = join(self.poll_controllers(), report_changes) => {}
+        }
+        self.report_open_volumes().await;
     }
 
     /// Has the controllers record the volumes that are open now. After a failure, or while the
@@ -115,36 +129,51 @@ impl Session {
 
     async fn send_open_volumes(&self) {
         let mut report = self.open_volume_report.lock().await;
-        let volume_ids = self.list_open_volumes();
-        if report.recorded_ids.as_ref() == Some(&volume_ids) {
+        let (check_id, targets) = (self.received_check_id.get(), self.list_open_volumes());
+        if report.recorded_targets.as_ref() == Some(&targets) {
             return;
         }
-        *report = OpenVolumeReport { sequence: report.sequence + 1, recorded_ids: None };
+        *report = OpenVolumeReport { sequence: report.sequence + 1, recorded_targets: None };
         let holder = self.context.holder.clone();
-        let request = ReportOpenVolumes { holder, sequence: report.sequence, volume_ids };
+        let request = ReportOpenVolumes { holder, sequence: report.sequence, targets };
         match self.context.cluster.call_controller(&request).await {
-            Ok(Ok(())) => report.recorded_ids = Some(request.volume_ids),
+            Ok(Ok(())) => {
+                report.recorded_targets = Some(request.targets);
+                self.confirmed_check_id.set(check_id);
+            }
             result => tracing::debug!(?result, "cannot report the open volumes"),
         }
     }
 
-    /// Requests a report if `recorded_ids` is wrong, as after a rebuild of the controllers.
-    fn check_recorded_volumes(&self, recorded_ids: &BTreeSet<VolumeId>) {
-        if *recorded_ids != self.list_open_volumes() {
-            if let Ok(mut report) = self.open_volume_report.try_lock() {
-                report.recorded_ids = None;
-            }
-            self.context.open_volumes_changed.notify_one();
+    /// Confirms `check_id` if `recorded_targets` is right, and otherwise requests a report, as after
+    /// a rebuild of the controllers.
+    fn check_recorded_volumes(&self, recorded_targets: Option<OpenTargets>, check_id: u64) {
+        self.received_check_id.set(check_id);
+        let (mut targets, state) = (self.list_open_volumes(), self.context.cluster.state());
+        // The controllers keep some records of deleted volumes, but add none.
+        targets.retain(|volume_id, _| {
+            !state.is_volume_deleted(*volume_id)
+                || recorded_targets
+                    .as_ref()
+                    .is_some_and(|recorded| recorded.contains_key(volume_id))
+        });
+        if recorded_targets == Some(targets) {
+            return self.confirmed_check_id.set(check_id);
         }
+        if let Ok(mut report) = self.open_volume_report.try_lock() {
+            report.recorded_targets = None;
+        }
+        self.context.open_volumes_changed.notify_one();
     }
 
-    fn list_open_volumes(&self) -> BTreeSet<VolumeId> {
-        let (volumes, state) = (self.volumes.borrow(), self.context.cluster.state());
-        let open_ids = volumes.values().filter(|volume| volume.is_open());
-        (open_ids.map(|volume| volume.volume_id))
-            .chain(self.retained_volume_ids.borrow().iter().copied())
-            .filter(|&volume_id| !state.is_volume_deleted(volume_id))
-            .collect()
+    fn list_open_volumes(&self) -> OpenTargets {
+        let mut targets = self.retained_targets.borrow().clone();
+        for (&volume_id, volume) in self.volumes.borrow().iter() {
+            if let Some(target) = volume.get_open_target() {
+                add_open_target(&mut targets, volume_id, target);
+            }
+        }
+        targets
     }
 
     async fn poll_controllers(self: &Rc<Self>) {
@@ -154,7 +183,7 @@ impl Session {
                 Ok(reply) => {
                     self.last_reply_time.set(Instant::now());
                     self.context.cluster.merge_signed_state(reply.update);
-                    self.check_recorded_volumes(&reply.open_volume_ids);
+                    self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
                     self.expire_closed_volumes();
@@ -173,6 +202,7 @@ impl Session {
             holder: holder.clone(),
             known_revision: cluster.get_poll_revision(),
             known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
+            confirmed_check_id: self.confirmed_check_id.get(),
         };
         Ok(cluster.poll_controller(&request, MAX_CONTROL_WAIT).await??)
     }
@@ -194,18 +224,28 @@ impl Session {
     async fn handle_request(&self, request: HolderRequest) -> Result<(), VolumeError> {
         let HolderRequest { request_id, volume_id, attach_epoch, action } = request;
         let volume = self.get_volume_state(&*self.context.get_volume(volume_id)?);
-        let is_retained = self.retained_volume_ids.borrow().contains(&volume_id);
+        let retained_target = self.retained_targets.borrow().get(&volume_id).copied();
+        let target = volume.get_open_target().max(retained_target);
         let mode = match action {
-            HolderAction::ReleaseIfClosed if volume.is_open() || is_retained => {
-                let decline = DeclineRelease { holder: self.context.holder.clone(), request_id };
-                return Ok(self.context.cluster.call_controller(&decline).await??);
+            HolderAction::ReleaseIfClosed if target == Some(OpenTarget::Head) => {
+                return self.decline_release(request_id).await;
             }
-            HolderAction::ReleaseIfClosed | HolderAction::Release => DetachMode::Release,
+            HolderAction::ReleaseIfUnused if target.is_some() => {
+                return self.decline_release(request_id).await;
+            }
+            HolderAction::ReleaseIfClosed
+            | HolderAction::ReleaseIfUnused
+            | HolderAction::Release => DetachMode::Release,
             HolderAction::Seal => DetachMode::RenewIfOpen,
         };
         volume.end_attachment(attach_epoch, mode).await?;
         self.report_open_volumes().await;
         Ok(())
+    }
+
+    async fn decline_release(&self, request_id: u64) -> Result<(), VolumeError> {
+        let decline = DeclineRelease { holder: self.context.holder.clone(), request_id };
+        Ok(self.context.cluster.call_controller(&decline).await??)
     }
 
     /// Detaches the volumes that have been closed for `detach_delay`, and later forgets them. This
@@ -237,4 +277,9 @@ pub(crate) async fn fetch_latest_state(cluster: &Cluster) -> bool {
     // Controllers that have lost their disks reply with an empty state.
     let is_known_state = cluster.merge_signed_state(update) >= request.known_revision;
     is_known_state && cluster.state().group_count() > 0
+}
+
+pub(crate) fn add_open_target(targets: &mut OpenTargets, volume_id: VolumeId, target: OpenTarget) {
+    let entry = targets.entry(volume_id).or_insert(target);
+    *entry = target.max(*entry);
 }

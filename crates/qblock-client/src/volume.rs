@@ -52,7 +52,10 @@ impl Volume {
         snapshot: Option<Snapshot>,
     ) -> Self {
         let (target, initial_size_bytes) = match snapshot {
-            Some(snapshot) => (ReadTarget::Snapshot(snapshot.layer_id), snapshot.size_bytes),
+            Some(snapshot) => {
+                state.snapshot_open_count.update(|count| count + 1);
+                (ReadTarget::Snapshot(snapshot.layer_id), snapshot.size_bytes)
+            }
             None => {
                 state.open_count.update(|count| count + 1);
                 (ReadTarget::Head, entry.size_bytes)
@@ -314,7 +317,9 @@ fn check_length(length_bytes: usize) -> Result<(), VolumeError> {
 
 impl Drop for Volume {
     fn drop(&mut self) {
-        if !self.is_read_only() {
+        if self.is_read_only() {
+            self.state.remove_snapshot_handle();
+        } else {
             self.state.remove_head_handle();
         }
         self.state.last_close_time.set(Instant::now());

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use qblock_protocol::message::control::OpenTarget;
 use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
@@ -20,8 +21,9 @@ pub(crate) struct VolumeState {
     pub context: Rc<ClientContext>,
     pub volume_id: VolumeId,
     pub name: String,
-    /// Number of handles of the head. Handles of snapshots do not keep the volume open.
+    /// Number of handles of the head.
     pub open_count: Cell<usize>,
+    pub snapshot_open_count: Cell<usize>,
     pub last_close_time: Cell<Instant>,
     /// Shared by the reads that check another client's attachment.
     pub holder_check: SharedCall<()>,
@@ -45,6 +47,7 @@ impl VolumeState {
             volume_id: entry.volume_id,
             name: entry.name.clone(),
             open_count: Cell::new(0),
+            snapshot_open_count: Cell::new(0),
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),
             attachment: AttachmentState::default(),
@@ -63,6 +66,24 @@ impl VolumeState {
         if self.open_count.get() == 0 {
             self.context.open_volumes_changed.notify_one();
         }
+    }
+
+    pub fn remove_snapshot_handle(&self) {
+        self.snapshot_open_count.update(|count| count - 1);
+        if self.snapshot_open_count.get() == 0 {
+            self.context.open_volumes_changed.notify_one();
+        }
+    }
+
+    pub fn get_open_target(&self) -> Option<OpenTarget> {
+        let snapshot = (self.snapshot_open_count.get() > 0).then_some(OpenTarget::Snapshot);
+        self.is_open().then_some(OpenTarget::Head).or(snapshot)
+    }
+
+    /// Returns the name in the cached catalog. `name` is the one from before any rename.
+    pub fn get_current_name(&self) -> String {
+        let entry = self.context.get_volume(self.volume_id);
+        entry.map_or_else(|_| self.name.clone(), |entry| entry.name.clone())
     }
 
     /// Returns whether the head has a handle or an unfinished request.

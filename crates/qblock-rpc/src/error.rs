@@ -15,6 +15,9 @@ pub enum RpcError {
     /// The request may or may not have been handled.
     #[error("connection closed: {reason}")]
     Closed { reason: String },
+    /// Like `Closed`, after the peer became unreachable. Its process may still run.
+    #[error("connection lost: {reason}")]
+    Lost { reason: String },
     /// The request was not sent.
     #[error("the connection's send queue is full")]
     QueueFull,

@@ -34,6 +34,7 @@ struct ServerState {
     link: Rc<dyn Link>,
     grantor: Rc<RefCell<WindowGrantor>>,
     is_closed: Cell<bool>,
+    is_closed_by_peer: Cell<bool>,
     closed: Notify,
     unfinished_bytes: Cell<usize>,
     receive_waker: RefCell<Waker>,
@@ -49,6 +50,7 @@ impl ServerConnection {
             link,
             grantor,
             is_closed: Cell::new(false),
+            is_closed_by_peer: Cell::new(false),
             closed: Notify::new(),
             unfinished_bytes: Cell::new(0),
             receive_waker: RefCell::new(Waker::noop().clone()),
@@ -74,6 +76,11 @@ impl ServerConnection {
         self.0.is_closed.get()
     }
 
+    /// Returns whether the peer ended the connection, as opposed to a timeout or this process.
+    pub fn is_closed_by_peer(&self) -> bool {
+        self.0.is_closed_by_peer.get()
+    }
+
     pub async fn wait_until_closed(&self) {
         if !self.is_closed() {
             self.0.closed.notified().await;
@@ -91,7 +98,9 @@ impl ServerConnection {
             return Poll::Pending;
         }
         ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
-        let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
+        let frame = ready!(self.0.link.poll_receive_segments(context));
+        self.0.is_closed_by_peer.set(matches!(frame, Err(crate::RpcError::Closed { .. })));
+        let frame = frame.ok();
         Poll::Ready(
             frame
                 .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),

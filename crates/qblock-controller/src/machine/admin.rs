@@ -110,6 +110,9 @@ impl StateMachine {
         );
         if role == Role::Gateway {
             self.gateway_names.remove(name);
+            if self.is_version_3 {
+                self.end_sessions(|session| session.name == name);
+            }
         }
         self.state.publish_revocation(role, name);
         Ok(Output::Done)

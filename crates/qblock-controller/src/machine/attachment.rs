@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{Attach, ControlError, Detach};
 use qblock_protocol::{Revision, VolumeEntry, VolumeId};
 
+use super::open_volumes::Usage;
 use super::{CommandResult, StateMachine};
 
 impl StateMachine {
@@ -27,17 +28,27 @@ impl StateMachine {
     }
 
     pub(super) fn attach_volume(&mut self, request: Attach) -> Result<(), ControlError> {
-        let mut volume = self.get_volume(request.volume_id)?.clone();
-        if volume.attach_epoch == request.expected_epoch {
-            check_unlocked(&volume, &request.holder.name)?;
-            if self.is_transfer_permitted(volume.volume_id, &request.holder.name) {
-                self.transfers.remove(&volume.volume_id);
-            }
-            self.raise_attach_epoch(&mut volume);
-            (volume.holder, volume.ended_attachment) = (Some(request.holder), None);
-            self.state.publish_volumes([volume]);
-        }
+        let volume = self.start_attachment(request)?;
+        self.state.publish_volumes(volume);
         Ok(())
+    }
+
+    /// Returns the entry that the caller must publish next, or `None` if the request is outdated.
+    pub(super) fn start_attachment(
+        &mut self,
+        request: Attach,
+    ) -> Result<Option<VolumeEntry>, ControlError> {
+        let mut volume = self.get_volume(request.volume_id)?.clone();
+        if volume.attach_epoch != request.expected_epoch {
+            return Ok(None);
+        }
+        check_unlocked(&volume, &request.holder.name)?;
+        if self.is_transfer_permitted(volume.volume_id, &request.holder.name) {
+            self.transfers.remove(&volume.volume_id);
+        }
+        self.raise_attach_epoch(&mut volume);
+        (volume.holder, volume.ended_attachment) = (Some(request.holder), None);
+        Ok(Some(volume))
     }
 
     pub(super) fn detach_volume(&mut self, request: &Detach) {
@@ -69,43 +80,25 @@ impl StateMachine {
         self.attach_volume(Attach { volume_id, holder, expected_epoch })
     }
 
-    /// Locks the holder's gateway. Without a holder or an earlier lock, the command can only be meant
-    /// for the gateways that have the volume open: the silent ones, if there are any.
+    /// Locks the holder's gateway, else the recorded writers, else every gateway that has the volume
+    /// open. Only format version 2 reads `silent_names`.
     pub(super) fn force_detach(
         &mut self,
         volume: &mut VolumeEntry,
         silent_names: BTreeSet<String>,
     ) {
+        let writers = self.list_sessions(volume.volume_id, |record| record.usage == Usage::Writer);
         let names = match &volume.holder {
             Some(holder) => BTreeSet::from([holder.name.clone()]),
+            None if !writers.is_empty() => writers.into_iter().map(|writer| writer.name).collect(),
+            None if self.is_version_3 => self.list_gateways_in_use(volume),
             None if !silent_names.is_empty() || !volume.locked_gateways.is_empty() => silent_names,
             None => self.list_gateways_in_use(volume),
         };
         volume.locked_gateways.extend(names);
+        self.cancel_transfer(volume);
         self.raise_attach_epoch(volume);
         volume.forced_detach_epoch = volume.attach_epoch;
-    }
-
-    /// Lists the holder and the gateways that have the volume open. A holder counts as such a gateway
-    /// because it can open the volume again without the controllers.
-    pub(super) fn list_gateways_in_use(&self, volume: &VolumeEntry) -> BTreeSet<String> {
-        let sessions = self.open_volumes.iter_sessions(volume.volume_id);
-        let gateways = sessions.filter_map(|(session, is_gateway)| is_gateway.then_some(session));
-        gateways.chain(&volume.holder).map(|session| session.name.clone()).collect()
-    }
-
-    pub(super) fn check_closed(&self, volume: &VolumeEntry) -> Result<(), ControlError> {
-        let sessions =
-            self.open_volumes.iter_sessions(volume.volume_id).map(|(session, _)| session);
-        let names: BTreeSet<_> =
-            sessions.chain(&volume.holder).map(|session| session.name.clone()).collect();
-        if names.is_empty() {
-            return Ok(());
-        }
-        Err(ControlError::VolumeOpen {
-            name: volume.name.clone(),
-            client_names: Vec::from_iter(names),
-        })
     }
 
     /// Starts the next attach epoch, without a holder. The caller must publish `volume` next.

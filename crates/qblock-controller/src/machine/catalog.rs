@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::iter::successors;
 
-use qblock_protocol::message::control::{ControlError, VolumeCommand};
+use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
     AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
 };
 
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine};
-use crate::validation::{ensure_argument, validate_label, validate_name, validate_volume_size};
+use crate::validation::{ensure_argument, validate_name, validate_volume_size};
 
 /// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
 const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
@@ -73,8 +73,9 @@ impl StateMachine {
             VolumeCommand::Delete { is_forced } => {
                 self.check_no_clones(&volume, None)?;
                 if !is_forced {
-                    self.check_closed(&volume)?;
+                    self.check_closed(&volume, OpenTarget::Snapshot)?;
                 }
+                self.record_former_name(&volume);
                 return Ok(self.delete_volume(volume.volume_id));
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
@@ -108,11 +109,15 @@ impl StateMachine {
                 volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
             }
             VolumeCommand::ForceDetach => self.force_detach(&mut volume, context.silent_names),
-            VolumeCommand::Unlock => volume.locked_gateways.clear(),
+            VolumeCommand::Unlock => {
+                volume.locked_gateways.clear();
+                volume.displaced_sessions.clear();
+            }
             VolumeCommand::Rename { new_name } => {
                 self.check_new_name(&new_name)?;
                 check_complete(&volume)?;
-                self.check_closed(&volume)?;
+                self.check_closed(&volume, OpenTarget::Head)?;
+                self.record_former_name(&volume);
                 volume.name = new_name;
             }
         }
@@ -133,7 +138,8 @@ impl StateMachine {
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Output {
         self.transfers.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
-        self.open_volumes.close_volume(volume_id, |_| true);
+        self.client_attached_ids.remove(&volume_id);
+        self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
         self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
         self.state.publish_deletion(volume_id);
         Output::Volume(volume_id)
@@ -167,16 +173,6 @@ impl StateMachine {
             parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
             ..clone
         })
-    }
-
-    fn permit_transfer(&mut self, volume: &VolumeEntry, gateway_name: String) -> CommandResult {
-        validate_label("gateway name", &gateway_name)?;
-        if volume.holder.as_ref().is_some_and(|holder| holder.name == gateway_name) {
-            self.transfers.remove(&volume.volume_id);
-        } else {
-            self.transfers.insert(volume.volume_id, gateway_name);
-        }
-        Ok(Output::Volume(volume.volume_id))
     }
 
     pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {

@@ -14,6 +14,7 @@ use qblock_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::version_1::AdminRequestV1;
+use super::version_2::ReportOpenVolumesV2;
 
 /// `sender` is the node that sent a request, or `None` for an administrator.
 ///
@@ -78,8 +79,8 @@ pub(crate) enum Command {
         name: String,
         is_present: bool,
     },
-    SetOpenVolumes {
-        report: ReportOpenVolumes,
+    SetOpenVolumesV2 {
+        report: ReportOpenVolumesV2,
         is_gateway: bool,
     },
     /// Records that these silent sessions no longer have the volume open.
@@ -91,13 +92,26 @@ pub(crate) enum Command {
     Version3(Box<Command>),
     /// Replaces a lost or empty state with one that was rebuilt from the nodes' copies.
     Restore(Box<ClusterState>),
+    SetOpenVolumes {
+        report: ReportOpenVolumes,
+        is_gateway: bool,
+    },
+    /// Like `Attach`. It also displaces `silent_sessions`, which have the volume open.
+    AttachWriter {
+        request: Attach,
+        is_gateway: bool,
+        silent_sessions: BTreeSet<Holder>,
+    },
+    /// Ends the records of these sessions, whose processes have exited and are no gateways.
+    EndSessions(BTreeSet<Holder>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct AdminRequest {
     pub request: Administer,
     pub unix_seconds: u64,
-    /// The clients that have the volume open and did not answer the leader.
+    /// The clients that have the volume open and did not answer the leader. Empty since
+    /// format version 3.
     pub silent_names: BTreeSet<String>,
 }
 

@@ -16,8 +16,10 @@ mod settings;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod version_1;
 mod version_2;
+mod volume_users;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -32,6 +34,7 @@ pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
 use self::open_volumes::OpenVolumeTable;
+pub(crate) use self::open_volumes::Usage;
 pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
@@ -65,6 +68,8 @@ pub(crate) struct StateMachine {
     open_volumes: OpenVolumeTable,
     /// The session that owns each temporary snapshot.
     temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
+    /// The volumes whose latest attachment was not a gateway's.
+    client_attached_ids: BTreeSet<VolumeId>,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -126,10 +131,17 @@ impl StateMachine {
                 self.gateway_names.remove(&name);
             }
             Command::SetOpenVolumes { report, is_gateway } => {
-                self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
+                self.set_open_volumes(&report, is_gateway)
             }
-            Command::CloseVolume(volume_id, sessions) => {
-                self.open_volumes.close_volume(volume_id, |session| sessions.contains(session));
+            Command::SetOpenVolumesV2 { report, is_gateway } => {
+                self.set_open_volumes_v2(report, is_gateway)
+            }
+            Command::AttachWriter { request, is_gateway, silent_sessions } => {
+                self.attach_writer(request, is_gateway, silent_sessions)?
+            }
+            Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
+            Command::EndSessions(sessions) => {
+                self.end_sessions(|session| sessions.contains(session))
             }
             Command::DeleteTemporarySnapshots(owners) => self.delete_temporary_snapshots(&owners),
             Command::RenewAttachmentV1 { detach, snapshots } => {

@@ -1,8 +1,11 @@
 //! The volumes that each client session has open.
+//!
+//! A record ends only on evidence: its session reports the close or exits, its gateway writes to the
+//! volume in a later session, or an operator ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::message::control::{OpenVolumes, ReportOpenVolumes};
+use qblock_protocol::message::control::{OpenTarget, OpenTargets, OpenVolumes, ReportOpenVolumes};
 use qblock_protocol::{ClusterState, Holder, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -12,71 +15,177 @@ pub(crate) struct OpenVolumeTable {
     sessions: BTreeMap<Holder, SessionRecord>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct SessionRecord {
     sequence: u64,
+    volumes: BTreeMap<VolumeId, OpenRecord>,
+}
+
+/// One session's use of one volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OpenRecord {
     /// A gateway's guests outlive its session. Any other client ends with its session.
-    is_gateway: bool,
-    volume_ids: BTreeSet<VolumeId>,
+    pub is_gateway: bool,
+    pub usage: Usage,
+    /// The name that the volume lost while it was open. The guest reconnects to that name.
+    pub former_name: Option<String>,
+    /// Whether the session ran the guest when the latest transfer was permitted.
+    pub is_transfer_source: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Usage {
+    /// Only snapshots are open. That prevents nothing but a deletion.
+    Snapshot,
+    Reader,
+    /// The session has attached the volume. This outlasts the attachment, until a hand-over.
+    Writer,
+    /// A writer that was silent during a takeover. It prevents nothing, but its guest may return.
+    Displaced,
+}
+
+impl OpenRecord {
+    pub fn new(is_gateway: bool, usage: Usage) -> Self {
+        Self { is_gateway, usage, former_name: None, is_transfer_source: false }
+    }
+
+    /// Returns whether the record prevents a command that requires `target` to be closed.
+    pub fn is_blocking(&self, target: OpenTarget) -> bool {
+        self.usage != Usage::Displaced && self.get_target() >= target
+    }
+
+    pub fn get_target(&self) -> OpenTarget {
+        if self.usage == Usage::Snapshot { OpenTarget::Snapshot } else { OpenTarget::Head }
+    }
 }
 
 impl OpenVolumeTable {
-    pub fn list_volume_ids(&self, session: &Holder) -> BTreeSet<VolumeId> {
-        self.sessions.get(session).map(|record| record.volume_ids.clone()).unwrap_or_default()
+    /// Returns `None` if a record is `Displaced`, so that the session reports again.
+    pub fn list_targets(&self, session: &Holder) -> Option<OpenTargets> {
+        let records = self.sessions.get(session).into_iter().flat_map(|record| &record.volumes);
+        let get_target = |(&volume_id, record): (_, &OpenRecord)| {
+            (record.usage != Usage::Displaced).then(|| (volume_id, record.get_target()))
+        };
+        records.map(get_target).collect()
     }
 
-    /// Iterates over the sessions that have the volume open, and whether each is a gateway's.
-    pub fn iter_sessions(&self, volume_id: VolumeId) -> impl Iterator<Item = (&Holder, bool)> {
+    pub fn get_record(&self, session: &Holder, volume_id: VolumeId) -> Option<&OpenRecord> {
+        self.sessions.get(session)?.volumes.get(&volume_id)
+    }
+
+    pub fn has_records(&self, session: &Holder) -> bool {
+        self.sessions.contains_key(session)
+    }
+
+    pub fn iter_records(
+        &self,
+        volume_id: VolumeId,
+    ) -> impl Iterator<Item = (&Holder, &OpenRecord)> {
         (self.sessions.iter())
-            .filter(move |(_, record)| record.volume_ids.contains(&volume_id))
-            .map(|(session, record)| (session, record.is_gateway))
+            .filter_map(move |(session, record)| Some((session, record.volumes.get(&volume_id)?)))
+    }
+
+    pub fn iter_all_records(&self) -> impl Iterator<Item = (&Holder, VolumeId, &OpenRecord)> {
+        self.sessions.iter().flat_map(|(session, record)| {
+            record.volumes.iter().map(move |(&volume_id, record)| (session, volume_id, record))
+        })
     }
 
     pub fn list_names_by_volume(&self) -> OpenVolumes {
         let mut volumes = OpenVolumes::new();
-        for (session, record) in &self.sessions {
-            for &volume_id in &record.volume_ids {
+        for (session, volume_id, record) in self.iter_all_records() {
+            if record.is_blocking(OpenTarget::Snapshot) {
                 volumes.entry(volume_id).or_default().insert(session.name.clone());
             }
         }
         volumes
     }
 
-    /// A volume that a gateway reports is no longer open in that gateway's other sessions.
+    /// Replaces the session's records. Returns the volumes whose head it has closed, or `None` if
+    /// the report is outdated.
     pub(super) fn apply_report(
         &mut self,
-        ReportOpenVolumes { holder, sequence, mut volume_ids }: ReportOpenVolumes,
+        ReportOpenVolumes { holder, sequence, targets }: &ReportOpenVolumes,
         is_gateway: bool,
         state: &ClusterState,
-    ) {
-        if self.sessions.get(&holder).is_some_and(|record| record.sequence >= sequence) {
-            return;
+    ) -> Option<BTreeSet<VolumeId>> {
+        if self.sessions.get(holder).is_some_and(|record| record.sequence >= *sequence) {
+            return None;
         }
-        volume_ids.retain(|&volume_id| state.get_volume(volume_id).is_some());
-        self.sessions.retain(|session, record| {
-            if *session == holder {
-                return false;
+        let mut previous = self.sessions.remove(holder).unwrap_or_default().volumes;
+        previous.retain(|_, record| record.get_target() == OpenTarget::Head);
+        let mut volumes = BTreeMap::new();
+        for (&volume_id, &target) in targets {
+            let is_head = target == OpenTarget::Head;
+            let mut record = match is_head.then(|| previous.remove(&volume_id)).flatten() {
+                Some(record) => OpenRecord { is_gateway, ..record },
+                None if state.get_volume(volume_id).is_none() => continue,
+                None if is_head => OpenRecord::new(is_gateway, Usage::Reader),
+                None => OpenRecord::new(is_gateway, Usage::Snapshot),
+            };
+            if record.usage == Usage::Displaced {
+                record.usage = Usage::Reader;
             }
-            if is_gateway && session.name == holder.name {
-                record.volume_ids.retain(|volume_id| !volume_ids.contains(volume_id));
-            }
-            !record.volume_ids.is_empty()
-        });
-        if !volume_ids.is_empty() {
-            self.sessions.insert(holder, SessionRecord { sequence, is_gateway, volume_ids });
+            volumes.insert(volume_id, record);
+        }
+        if !volumes.is_empty() {
+            self.sessions.insert(holder.clone(), SessionRecord { sequence: *sequence, volumes });
+        }
+        Some(previous.into_keys().collect())
+    }
+
+    /// Adds `record` unless the session has one for the volume.
+    pub(super) fn insert_record(
+        &mut self,
+        session: Holder,
+        volume_id: VolumeId,
+        record: OpenRecord,
+    ) {
+        self.sessions.entry(session).or_default().volumes.entry(volume_id).or_insert(record);
+    }
+
+    /// Makes the session's record a `Writer`, if it has the head open.
+    pub(super) fn mark_writer(&mut self, session: &Holder, volume_id: VolumeId) {
+        let record =
+            self.sessions.get_mut(session).and_then(|record| record.volumes.get_mut(&volume_id));
+        if let Some(record) = record.filter(|record| record.get_target() == OpenTarget::Head) {
+            record.usage = Usage::Writer;
         }
     }
 
-    pub(super) fn close_volume(
+    /// Passes each record of the volume to `update`, and removes those for which it returns `false`.
+    pub(super) fn retain_records(
         &mut self,
         volume_id: VolumeId,
-        is_selected: impl Fn(&Holder) -> bool,
+        mut update: impl FnMut(&Holder, &mut OpenRecord) -> bool,
     ) {
-        self.sessions.retain(|session, record| {
-            if is_selected(session) {
-                record.volume_ids.remove(&volume_id);
+        self.sessions.retain(|session, SessionRecord { volumes, .. }| {
+            if volumes.get_mut(&volume_id).is_some_and(|record| !update(session, record)) {
+                volumes.remove(&volume_id);
             }
-            !record.volume_ids.is_empty()
+            !volumes.is_empty()
         });
+    }
+
+    pub(super) fn remove_sessions(&mut self, is_selected: impl Fn(&Holder) -> bool) {
+        self.sessions.retain(|session, _| !is_selected(session));
+    }
+}
+
+/// The table of format version 2.
+#[derive(Deserialize)]
+pub(super) struct OpenVolumeTableV2 {
+    /// The sequence, whether the session is a gateway's, and its volumes.
+    sessions: BTreeMap<Holder, (u64, bool, BTreeSet<VolumeId>)>,
+}
+
+impl From<OpenVolumeTableV2> for OpenVolumeTable {
+    fn from(table: OpenVolumeTableV2) -> Self {
+        let sessions = table.sessions.into_iter().map(|(session, (sequence, is_gateway, ids))| {
+            let record = OpenRecord::new(is_gateway, Usage::Reader);
+            let volumes = ids.into_iter().map(|volume_id| (volume_id, record.clone())).collect();
+            (session, SessionRecord { sequence, volumes })
+        });
+        Self { sessions: sessions.collect() }
     }
 }

@@ -75,6 +75,7 @@ impl StateMachine {
             "the rebuilt state has an identifier, epoch or revision in the upper half of its range"
         );
         *self = restored;
+        self.restore_open_records();
         Ok(())
     }
 

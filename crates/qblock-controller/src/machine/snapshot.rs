@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::message::control::{ControlError, HolderAction};
+use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{Holder, LayerId, Snapshot, VolumeEntry};
 
 use super::catalog::{CommandContext, check_complete};
@@ -118,11 +118,12 @@ impl StateMachine {
             (volume.volume_id, get_snapshot(&volume, snapshot_name)?.layer_id);
         self.check_catalog_limit()?;
         if !is_forced {
-            self.check_closed(&volume)?;
+            self.check_closed(&volume, OpenTarget::Head)?;
         }
         if volume.holder.is_none() && !context.has_fence(&volume) {
             return Ok(Output::FenceRequired(volume_id));
         }
+        self.cancel_transfer(&volume);
         volume.locked_gateways.extend(self.list_gateways_in_use(&volume));
         if volume.holder.is_some() {
             self.raise_attach_epoch(&mut volume);

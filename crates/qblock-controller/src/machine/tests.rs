@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, Attach, Detach, HoldScope, NodeDescription, PoolCommand,
+    AdminCommand, Administer, Attach, Detach, HoldScope, NodeDescription, OpenTarget, PoolCommand,
     RegisterNode, ReportOpenVolumes, Setting, VolumeCommand,
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
@@ -86,8 +86,11 @@ fn create_commands() -> Vec<Command> {
             expected_epoch: AttachEpoch::new(epoch),
         })
     }));
-    let report =
-        ReportOpenVolumes { holder: session, sequence: 1, volume_ids: [VolumeId::new(2)].into() };
+    let report = ReportOpenVolumes {
+        holder: session,
+        sequence: 1,
+        targets: [(VolumeId::new(2), OpenTarget::Head)].into(),
+    };
     commands.extend([
         Command::SetOpenVolumes { report, is_gateway: true },
         Command::SetPoolUsage(vec![("p".into(), 2 << 20)]),

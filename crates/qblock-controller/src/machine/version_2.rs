@@ -1,18 +1,18 @@
-//! The snapshots of format version 2.
+//! The snapshots and commands of format version 2.
 //!
 //! A type that is imported here has the same encoding in both versions. Copy it into this module
 //! before changing it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use qblock_protocol::message::control::HoldScope;
+use qblock_protocol::message::control::{HoldScope, OpenTarget, ReportOpenVolumes};
 use qblock_protocol::{
     Holder, Incarnation, LayerId, NodeId, Revision, StateUpdate, StateUpdateV2, VolumeId,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::node::Registration;
-use super::open_volumes::OpenVolumeTable;
+use super::open_volumes::OpenVolumeTableV2;
 use super::{CommandResult, StateMachine};
 use crate::witness::WitnessTable;
 
@@ -31,7 +31,7 @@ pub(crate) struct StateMachineV2 {
     result_order: VecDeque<u64>,
     loss_evidence: Option<String>,
     gateway_names: BTreeSet<String>,
-    open_volumes: OpenVolumeTable,
+    open_volumes: OpenVolumeTableV2,
     temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
 }
 
@@ -51,9 +51,33 @@ impl From<StateMachineV2> for StateMachine {
             result_order: machine.result_order,
             loss_evidence: machine.loss_evidence,
             gateway_names: machine.gateway_names,
-            open_volumes: machine.open_volumes,
+            open_volumes: machine.open_volumes.into(),
             temporary_snapshots: machine.temporary_snapshots,
             ..Self::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReportOpenVolumesV2 {
+    holder: Holder,
+    sequence: u64,
+    volume_ids: BTreeSet<VolumeId>,
+}
+
+impl StateMachine {
+    /// In version 2, a gateway's report also closed its volumes in that gateway's other sessions.
+    pub(super) fn set_open_volumes_v2(&mut self, report: ReportOpenVolumesV2, is_gateway: bool) {
+        let ReportOpenVolumesV2 { holder, sequence, volume_ids } = report;
+        let targets = volume_ids.iter().map(|&volume_id| (volume_id, OpenTarget::Head)).collect();
+        let report = ReportOpenVolumes { holder: holder.clone(), sequence, targets };
+        let table = &mut self.open_volumes;
+        if table.apply_report(&report, is_gateway, self.state.cluster()).is_some() && is_gateway {
+            for volume_id in volume_ids {
+                table.retain_records(volume_id, |other, _| {
+                    other.name != holder.name || *other == holder
+                });
+            }
         }
     }
 }

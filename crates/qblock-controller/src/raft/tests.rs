@@ -53,14 +53,14 @@ fn encodes_metadata_and_entry_as_in_format_versions_1_and_2() {
 #[test]
 fn refuses_database_of_later_format_version_without_treating_it_as_damaged() {
     let directory = TempDir::new().unwrap();
-    let version = 3u32.to_le_bytes();
+    let version = 4u32.to_le_bytes();
     let metadata = [crc_fast::crc32_iscsi(&version).to_le_bytes(), version].concat();
     Database::open(directory.path()).unwrap().write_batch(&metadata, Vec::new()).unwrap();
 
     let error = Storage::open(directory.path()).err();
 
     let Some(DatabaseError::Io(error)) = error else { panic!("error={error:?}") };
-    assert!(error.to_string().contains("format_version=3"), "error={error}");
+    assert!(error.to_string().contains("format_version=4"), "error={error}");
 }
 
 #[test]

@@ -166,6 +166,8 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
 /// any layer that they started, so writes that were acknowledged in such a layer stay visible.
 fn fence_volume(volume: &mut VolumeEntry) {
     let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
+    // The holder can have renewed its attachment up to this epoch, which keeps its volume open.
+    volume.attach_epoch = unclean_epoch;
     volume.remove_holder();
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();

@@ -71,7 +71,7 @@ impl Leader {
         Ok(self.create_admin_reply(output, is_revocation))
     }
 
-    /// Permits a gateway to transfer a volume that it holds, or has open while nobody holds it. A
+    /// Permits a gateway to transfer a volume that it holds, or has open while no holder has. A
     /// repetition can arrive after the hand-over.
     fn authorize_gateway(
         &self,
@@ -82,11 +82,8 @@ impl Leader {
         let subject = match command {
             AdminCommand::Volume { name, command: VolumeCommand::Transfer { .. } } => {
                 let volume = self.borrow_machine().state().find_volume(name).cloned();
-                let is_holder = volume.is_some_and(|volume| match &volume.holder {
-                    Some(holder) => holder.name == gateway_name,
-                    None => (self.list_open_sessions(volume.volume_id).iter())
-                        .any(|session| session.name == gateway_name),
-                });
+                let is_holder =
+                    volume.is_some_and(|volume| self.may_run_guest(&volume, gateway_name));
                 if is_holder || is_repetition {
                     return Ok(());
                 }
@@ -136,9 +133,9 @@ impl Leader {
             return Ok(result?);
         }
         self.check_precondition(&request.command).await?;
-        let silent_names = self.release_named_volume(&request.command, deadline).await?;
+        self.release_named_volume(&request, deadline).await?;
         let unix_seconds = self.replica.get_unix_seconds();
-        let request = AdminRequest { request, unix_seconds, silent_names };
+        let request = AdminRequest { request, unix_seconds, silent_names: BTreeSet::new() };
         loop {
             let output = match find_result() {
                 Some(result) => result?,
@@ -152,40 +149,6 @@ impl Leader {
                 HolderWait { volume_id, attach_epoch, action, seal, is_restart: false, deadline };
             self.end_attachment(wait).await?;
         }
-    }
-
-    /// Prepares a command whose effect depends on the sessions that use its volume. Returns the
-    /// silent gateways among them.
-    async fn release_named_volume(
-        &self,
-        command: &AdminCommand,
-        deadline: Instant,
-    ) -> HandlerResult<BTreeSet<String>> {
-        let (volume, command) = match command {
-            AdminCommand::AbortImport { volume_id } => (
-                self.borrow_machine().cluster().get_volume(*volume_id).cloned(),
-                &VolumeCommand::Delete { is_forced: false },
-            ),
-            AdminCommand::Volume { name, command } => {
-                (self.borrow_machine().state().find_volume(name).cloned(), command)
-            }
-            _ => return Ok(BTreeSet::new()),
-        };
-        let Some(volume) = volume else { return Ok(BTreeSet::new()) };
-        let is_forced = match *command {
-            VolumeCommand::ForceDetach => true,
-            VolumeCommand::Revert { is_forced, .. } => is_forced,
-            VolumeCommand::Delete { is_forced: false } | VolumeCommand::Rename { .. } => false,
-            VolumeCommand::Unlock => {
-                self.close_silent_sessions(volume.volume_id).await?;
-                return Ok(BTreeSet::new());
-            }
-            _ => return Ok(BTreeSet::new()),
-        };
-        if *command != VolumeCommand::ForceDetach {
-            self.wait_for_session_reports(deadline).await?;
-        }
-        self.release_if_closed(&volume, is_forced, deadline).await
     }
 
     /// Makes the checks that need the leader's configuration or soft state.

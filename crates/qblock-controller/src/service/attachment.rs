@@ -1,8 +1,10 @@
 //! Handlers that start and end attachments.
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::{
     Attach, AttachReply, ControlError, Detach, FenceSilentHolder, HolderAction, MAX_CONTROL_WAIT,
-    RenewAttachment,
+    OpenTarget, RenewAttachment,
 };
 use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -11,7 +13,7 @@ use tokio::time::Instant;
 use super::HandlerResult;
 use super::leader::Leader;
 use super::session::HolderWait;
-use crate::machine::{Command, check_unlocked};
+use crate::machine::{Command, Usage, check_unlocked};
 use crate::validation::ensure_argument;
 
 impl Leader {
@@ -33,11 +35,21 @@ impl Leader {
         }
         if is_epoch_current() {
             let is_gateway = connection.peer().role == Role::Gateway;
-            self.wait_for_holder(self.plan_hand_over(&request, is_gateway, deadline)?).await?;
+            let wait = self.plan_hand_over(&request, is_gateway, deadline)?;
+            let is_permitted = wait.action == HolderAction::Release;
+            self.wait_for_holder(wait).await?;
+            if !is_permitted {
+                self.check_writer_closed(&request, is_gateway, deadline).await?;
+            }
+            let mut silent_sessions = self.borrow_machine().list_sessions(volume_id, |_| true);
+            silent_sessions.retain(|session| self.is_session_absent(session));
             // A new holder raises the epoch, so the compare-and-swap replaces only a silent one.
-            self.commit(Command::Attach(request.clone())).await?;
-            // A guest of a silent gateway has been started again on this one.
-            self.close_silent_sessions(volume_id).await?;
+            self.commit(Command::AttachWriter {
+                request: request.clone(),
+                is_gateway,
+                silent_sessions,
+            })
+            .await?;
         }
         self.create_attach_reply(volume_id, holder, expected_epoch)
     }
@@ -68,15 +80,17 @@ impl Leader {
 
     pub async fn handle_fence_silent_holder(
         &self,
-        _: &ServerConnection,
+        connection: &ServerConnection,
         FenceSilentHolder { volume_id, attach_epoch }: FenceSilentHolder,
     ) -> HandlerResult<SignedUpdate> {
+        let (peer, holder) = (connection.peer(), self.find_holder(volume_id, attach_epoch));
         let wait = HolderWait {
             volume_id,
             attach_epoch,
             action: HolderAction::ReleaseIfClosed,
             seal: None,
-            is_restart: false,
+            is_restart: peer.role == Role::Gateway
+                && holder.is_some_and(|holder| holder.name == peer.name),
             deadline: Instant::now() + MAX_CONTROL_WAIT,
         };
         self.borrow_machine().check_not_lost()?;
@@ -99,6 +113,58 @@ impl Leader {
         self.replica.sign_update(&self.borrow_machine().cluster().select_entries([], [volume_id]))
     }
 
+    /// Fails if the latest writer still has the volume open although its attachment has ended, as
+    /// after a restart of its gateway or a fence during a pause.
+    async fn check_writer_closed(
+        &self,
+        request: &Attach,
+        is_gateway: bool,
+        deadline: Instant,
+    ) -> HandlerResult<()> {
+        let Attach { volume_id, ref holder, expected_epoch } = *request;
+        for session in self.list_writer_sessions(request)? {
+            let wait = HolderWait {
+                volume_id,
+                attach_epoch: expected_epoch,
+                action: HolderAction::ReleaseIfClosed,
+                seal: None,
+                is_restart: is_gateway && session.name == holder.name,
+                deadline,
+            };
+            let is_open = || {
+                let machine = self.borrow_machine();
+                let record = machine.open_volumes().get_record(&session, volume_id);
+                record.is_some_and(|record| record.is_blocking(OpenTarget::Head))
+            };
+            let outcome = self.wait_for_session(&session, wait, is_open).await;
+            self.check_outcome(outcome, volume_id, session)?;
+        }
+        Ok(())
+    }
+
+    /// Lists the recorded writer and the later sessions of its gateway, to which its guest can have
+    /// reconnected. A revert or forced detach has overridden them.
+    fn list_writer_sessions(&self, request: &Attach) -> Result<BTreeSet<Holder>, ControlError> {
+        let machine = self.borrow_machine();
+        let volume = machine.get_volume(request.volume_id)?;
+        let override_epoch = volume.revert_epoch.max(volume.forced_detach_epoch);
+        if volume.get_last_attachment().is_none_or(|(_, epoch)| epoch < override_epoch) {
+            return Ok(BTreeSet::new());
+        }
+        let mut sessions =
+            machine.list_sessions(volume.volume_id, |record| record.usage == Usage::Writer);
+        let mut successors = machine.list_sessions(volume.volume_id, |record| {
+            record.is_gateway && record.usage == Usage::Reader
+        });
+        successors.retain(|session| {
+            session.name != request.holder.name
+                && sessions.iter().any(|writer| writer.name == session.name)
+        });
+        sessions.append(&mut successors);
+        sessions.remove(&request.holder);
+        Ok(sessions)
+    }
+
     fn plan_hand_over(
         &self,
         request: &Attach,
@@ -112,6 +178,15 @@ impl Leader {
             return Err(ControlError::VolumeIncomplete { name: volume.name.clone() });
         }
         check_unlocked(volume, name)?;
+        // The session that has a former volume open keeps its guest on that volume. A later session
+        // cannot tell that guest from a new one.
+        if machine
+            .iter_former_users(volume)
+            .any(|(user, _)| user.name == *name && *user != request.holder)
+        {
+            let (name, gateway_name) = (volume.name.clone(), name.clone());
+            return Err(ControlError::VolumeLocked { name, gateway_name });
+        }
         let is_permitted = volume.is_multi_attach || machine.is_transfer_permitted(volume_id, name);
         Ok(HolderWait {
             volume_id,

@@ -12,6 +12,7 @@ mod pool;
 mod process;
 mod rates;
 mod replica;
+mod report_check;
 mod resolution;
 mod session;
 mod status;

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{
-    Detach, HolderAction, ListOpenVolumes, OpenVolumes, ReportOpenVolumes,
+    AdminCommand, Administer, Detach, HolderAction, ListOpenVolumes, OpenTarget, OpenVolumes,
+    ReportOpenVolumes, VolumeCommand,
 };
 use qblock_protocol::{Holder, Role, VolumeEntry, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -13,7 +14,7 @@ use tokio::time::Instant;
 use super::HandlerResult;
 use super::leader::Leader;
 use super::session::{HolderWait, SessionOutcome};
-use crate::machine::Command;
+use crate::machine::{Command, Usage};
 
 impl Leader {
     pub async fn handle_report_open_volumes(
@@ -35,78 +36,141 @@ impl Leader {
         Ok(self.borrow_machine().open_volumes().list_names_by_volume())
     }
 
-    /// Asks each session that holds `volume` or has it open to release it if it is closed, so that
-    /// only those remain that may still use it. Returns the names of the silent gateways among them.
-    ///
-    /// With `is_forced`, a session that has reported the volume as open is not awaited beyond
-    /// `deadline`.
-    pub async fn release_if_closed(
+    /// Prepares a command whose effect depends on the sessions that use its volume.
+    pub async fn release_named_volume(
         &self,
-        volume: &VolumeEntry,
-        is_forced: bool,
+        request: &Administer,
         deadline: Instant,
-    ) -> HandlerResult<BTreeSet<String>> {
-        let mut sessions = self.list_open_sessions(volume.volume_id);
-        sessions.extend(volume.holder.clone());
-        let releases = sessions.iter().map(async |session| {
-            let is_silent = self.release_session(volume, session, is_forced, deadline).await?;
-            HandlerResult::Ok(is_silent.then(|| session.name.clone()))
-        });
-        Ok(try_join_all(releases).await?.into_iter().flatten().collect())
+    ) -> HandlerResult<()> {
+        let (volume, command) = match &request.command {
+            AdminCommand::AbortImport { volume_id } => (
+                self.borrow_machine().cluster().get_volume(*volume_id).cloned(),
+                &VolumeCommand::Delete { is_forced: false },
+            ),
+            AdminCommand::Volume { name, command } => {
+                (self.borrow_machine().state().find_volume(name).cloned(), command)
+            }
+            _ => return Ok(()),
+        };
+        let Some(volume) = volume else { return Ok(()) };
+        let (target, is_forced) = match command {
+            VolumeCommand::ForceDetach => (OpenTarget::Head, true),
+            VolumeCommand::Revert { is_forced, .. } => (OpenTarget::Head, *is_forced),
+            VolumeCommand::Delete { is_forced: false } => (OpenTarget::Snapshot, false),
+            VolumeCommand::Rename { .. } => (OpenTarget::Head, false),
+            VolumeCommand::Unlock => return self.close_silent_sessions(&volume).await,
+            // A holder that has closed the volume is a destination, not the source.
+            VolumeCommand::Transfer { gateway_name } => {
+                let holder = volume.holder.as_ref().filter(|holder| holder.name == *gateway_name);
+                let Some(holder) = holder else { return Ok(()) };
+                return self
+                    .release_session(&volume, holder, OpenTarget::Head, false, deadline)
+                    .await;
+            }
+            _ => return Ok(()),
+        };
+        if *command != VolumeCommand::ForceDetach {
+            self.wait_for_session_reports(deadline).await?;
+        }
+        let sessions = self.borrow_machine().list_blocking_sessions(&volume, target);
+        let release = |session| self.release_session(&volume, session, target, is_forced, deadline);
+        try_join_all(sessions.iter().map(release)).await?;
+        // A rename destroys nothing and cannot be forced, and no gateway opens an unfinished import.
+        if is_forced || volume.is_incomplete || matches!(command, VolumeCommand::Rename { .. }) {
+            return Ok(());
+        }
+        self.confirm_volume_closed(volume.volume_id, target, request.request_id).await
     }
 
-    /// Returns whether `session` is a silent gateway that may still use the volume.
+    /// Asks `session` to release the volume if it is closed, so that the session's record and
+    /// attachment remain only if it may still use `target` or the head.
+    ///
+    /// With `is_forced`, a gateway that has reported the volume as open is not awaited beyond
+    /// `deadline`.
     async fn release_session(
         &self,
         volume: &VolumeEntry,
         session: &Holder,
+        target: OpenTarget,
         is_forced: bool,
         deadline: Instant,
-    ) -> HandlerResult<bool> {
+    ) -> HandlerResult<()> {
         let VolumeEntry { volume_id, attach_epoch, .. } = *volume;
+        // Returns whether the record is a gateway's.
         let find_record = || {
             let machine = self.borrow_machine();
-            let mut sessions = machine.open_volumes().iter_sessions(volume_id);
-            sessions.find_map(|(other, is_gateway)| (other == session).then_some(is_gateway))
+            let record = machine.open_volumes().get_record(session, volume_id)?;
+            record.is_blocking(target).then_some(record.is_gateway)
         };
         let is_holder = || self.find_holder(volume_id, attach_epoch).as_ref() == Some(session);
         let is_gateway_running = || self.list_gateway_names().contains(&session.name);
+        let recorded_target = (self.borrow_machine().open_volumes().get_record(session, volume_id))
+            .map(|record| record.get_target());
         let wait = HolderWait {
             volume_id,
             attach_epoch,
-            action: HolderAction::ReleaseIfClosed,
+            action: match recorded_target.unwrap_or(OpenTarget::Head).max(target) {
+                OpenTarget::Head => HolderAction::ReleaseIfClosed,
+                OpenTarget::Snapshot => HolderAction::ReleaseIfUnused,
+            },
             seal: None,
             is_restart: find_record().is_none() && is_gateway_running(),
             deadline,
         };
         let is_pending = || find_record().is_some() || is_holder();
         match self.wait_for_session(session, wait, is_pending).await {
-            SessionOutcome::Done | SessionOutcome::Declined => return Ok(false),
-            SessionOutcome::Late if is_forced && find_record() == Some(true) => return Ok(true),
+            SessionOutcome::Done | SessionOutcome::Declined => return Ok(()),
+            SessionOutcome::Late if is_forced && find_record() == Some(true) => return Ok(()),
             SessionOutcome::Late => return Err(self.create_retry_error()),
             SessionOutcome::Silent => {}
         }
-        // A holder that reported the volume as closed can have opened it again while it was silent.
         let is_removed =
             self.borrow_machine().cluster().revocations().contains(Role::Gateway, &session.name);
-        let may_have_guest = !is_removed
-            && find_record().unwrap_or_else(|| !volume.is_incomplete && !is_gateway_running());
-        if !may_have_guest {
+        let may_use_volume = match find_record() {
+            Some(true) => true,
+            // An import that is aborted by mistake fails, and loses no acknowledged data.
+            Some(false) if volume.is_incomplete => !self.has_session_ended(session),
+            Some(false) => !self.has_session_exited(session),
+            // A gateway that reported the volume as closed can have opened it again while silent.
+            None => {
+                !volume.is_incomplete
+                    && self.borrow_machine().is_holder_gateway(volume_id)
+                    && !is_gateway_running()
+            }
+        };
+        if is_removed || !may_use_volume {
             let holder = session.clone();
             self.commit(Command::CloseVolume(volume_id, vec![holder.clone()])).await?;
             let detach = Detach { volume_id, holder, attach_epoch, is_clean: false };
             self.commit(Command::Detach(detach)).await?;
         }
-        Ok(may_have_guest)
+        Ok(())
     }
 
-    /// Records that the silent sessions no longer have the volume open. One that returns reports it
-    /// again.
-    pub async fn close_silent_sessions(&self, volume_id: VolumeId) -> HandlerResult<()> {
-        let sessions = self.list_open_sessions(volume_id).into_iter();
-        let sessions: Vec<_> = sessions.filter(|session| self.is_session_silent(session)).collect();
-        if !sessions.is_empty() {
-            self.commit(Command::CloseVolume(volume_id, sessions)).await?;
+    /// Ends the records of absent sessions, whose guests an operator has stopped. An unlock that
+    /// lifts a restriction of some gateways says nothing about the others. A session that returns
+    /// reports the volume again.
+    async fn close_silent_sessions(&self, volume: &VolumeEntry) -> HandlerResult<()> {
+        let mut records: Vec<(Holder, VolumeId)> =
+            (self.borrow_machine().iter_former_users(volume))
+                .map(|(session, volume_id)| (session.clone(), volume_id))
+                .collect();
+        let displaced = self
+            .borrow_machine()
+            .list_sessions(volume.volume_id, |record| record.usage == Usage::Displaced);
+        let restricted_names: BTreeSet<String> = (records.iter().map(|(session, _)| session))
+            .chain(displaced.iter().chain(volume.displaced_sessions.keys()))
+            .map(|session| session.name.clone())
+            .chain(volume.locked_gateways.iter().cloned())
+            .collect();
+        let sessions = self.borrow_machine().list_sessions(volume.volume_id, |_| true);
+        let sessions = (sessions.into_iter()).filter(|session| {
+            restricted_names.is_empty() || restricted_names.contains(&session.name)
+        });
+        records.extend(sessions.map(|session| (session, volume.volume_id)));
+        records.retain(|(session, _)| self.is_session_absent(session));
+        for (session, volume_id) in records {
+            self.commit(Command::CloseVolume(volume_id, vec![session])).await?;
         }
         Ok(())
     }
@@ -118,12 +182,19 @@ impl Leader {
         (!owners.is_empty()).then_some(Command::DeleteTemporarySnapshots(owners))
     }
 
-    pub fn list_open_sessions(&self, volume_id: VolumeId) -> BTreeSet<Holder> {
+    pub fn plan_record_expiry(&self) -> Option<Command> {
+        let sessions = self.list_exited_sessions();
+        (!sessions.is_empty()).then_some(Command::EndSessions(sessions))
+    }
+
+    /// Returns whether the gateway may run the volume's guest: it is the holder, or has the volume
+    /// open while no holder has.
+    pub fn may_run_guest(&self, volume: &VolumeEntry, gateway_name: &str) -> bool {
         let machine = self.borrow_machine();
-        machine
-            .open_volumes()
-            .iter_sessions(volume_id)
-            .map(|(session, _)| session.clone())
-            .collect()
+        let sessions =
+            machine.list_sessions(volume.volume_id, |record| record.is_blocking(OpenTarget::Head));
+        let is_holder_open = volume.holder.as_ref().is_some_and(|holder| sessions.contains(holder));
+        (sessions.iter().filter(|_| !is_holder_open).chain(&volume.holder))
+            .any(|session| session.name == gateway_name)
     }
 }

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::HandlerResult;
 use super::leader::Leader;
+use super::report_check::ReportChecks;
 use crate::machine::AdminRequest;
 use crate::validation::validate_label;
 
@@ -27,6 +29,9 @@ const UPDATE_DELAY_PER_SESSION: Duration = Duration::from_micros(250);
 pub(super) struct Sessions {
     sessions: BTreeMap<Holder, Session>,
     last_request_id: u64,
+    pub checks: ReportChecks,
+    /// Notified when a session confirms a later check.
+    pub check_confirmed: Rc<Notify>,
 }
 
 #[derive(Default)]
@@ -35,6 +40,9 @@ struct Session {
     contact: Option<(Instant, ServerConnection)>,
     requests: BTreeMap<u64, OpenRequest>,
     request_added: Rc<Notify>,
+    /// The latest check that the session was sent, and the latest that it has confirmed.
+    sent_check_id: u64,
+    confirmed_check_id: u64,
 }
 
 struct OpenRequest {
@@ -51,7 +59,7 @@ pub(super) struct HolderWait {
     /// The command to run when the holder renews its attachment.
     pub seal: Option<AdminRequest>,
     /// Whether another session of a gateway has the holder's name, so that the holder counts as silent
-    /// as soon as it has no connection.
+    /// as soon as this leader has seen its connection close.
     pub is_restart: bool,
     pub deadline: Instant,
 }
@@ -68,12 +76,22 @@ impl Session {
     fn is_connected(&self) -> bool {
         self.contact.as_ref().is_some_and(|(_, connection)| !connection.is_closed())
     }
+
+    /// Unlike `!is_connected`, this is false for a session that has yet to find this leader.
+    fn is_disconnected(&self) -> bool {
+        self.contact.as_ref().is_some_and(|(_, connection)| connection.is_closed())
+    }
 }
 
 impl Sessions {
     pub fn new(term: u64) -> Self {
         // A client can still list request identifiers of the previous leader as known.
-        Self { sessions: BTreeMap::new(), last_request_id: term << 32 }
+        Self {
+            sessions: BTreeMap::new(),
+            last_request_id: term << 32,
+            checks: ReportChecks::new(term),
+            check_confirmed: Rc::default(),
+        }
     }
 
     /// Returns the commands that wait for `holder` to seal the volume.
@@ -82,6 +100,19 @@ impl Sessions {
             .filter(|open| open.request.volume_id == volume_id)
             .filter_map(|open| open.seal.clone())
             .collect()
+    }
+
+    fn record_confirmation(&mut self, holder: &Holder, check_id: u64) {
+        let session = self.get_session(holder);
+        if (session.confirmed_check_id + 1..=session.sent_check_id).contains(&check_id) {
+            session.confirmed_check_id = check_id;
+            self.check_confirmed.notify_waiters();
+        }
+    }
+
+    fn has_unsent_check(&self, holder: &Holder) -> bool {
+        self.checks
+            .is_awaiting(self.sessions.get(holder).map_or(0, |session| session.sent_check_id))
     }
 
     fn get_session(&mut self, holder: &Holder) -> &mut Session {
@@ -120,9 +151,10 @@ impl Leader {
     pub async fn handle_poll_session(
         &self,
         connection: &ServerConnection,
-        PollSession { holder, known_revision, known_request_ids }: PollSession,
+        PollSession { holder, known_revision, known_request_ids, confirmed_check_id }: PollSession,
     ) -> HandlerResult<PollReply> {
         self.authenticate_holder(connection, &holder)?;
+        self.sessions.borrow_mut().record_confirmation(&holder, confirmed_check_id);
         let known_request_ids = BTreeSet::from_iter(known_request_ids);
         let request_added = self.sessions.borrow_mut().get_session(&holder).request_added.clone();
         let wait_for_request = async {
@@ -135,7 +167,9 @@ impl Leader {
         let session_count = self.sessions.borrow().sessions.len() as u32;
         let wait_for_update = async {
             sleep(UPDATE_DELAY_PER_SESSION * session_count).await;
-            while self.borrow_machine().cluster().revision() <= known_revision {
+            while self.borrow_machine().cluster().revision() <= known_revision
+                && !self.sessions.borrow().has_unsent_check(&holder)
+            {
                 self.changed.notified().await;
             }
         };
@@ -145,8 +179,10 @@ impl Leader {
             _ = timeout(MAX_CONTROL_WAIT, wait_for_update) => {}
         }
         let update = self.replica.create_signed_update(known_revision).await;
-        let open_volume_ids = self.borrow_machine().open_volumes().list_volume_ids(&holder);
-        Ok(PollReply { update, requests: self.list_requests(&holder), open_volume_ids })
+        let open_targets = self.borrow_machine().open_volumes().list_targets(&holder);
+        let check_id = self.sessions.borrow().checks.latest_check_id;
+        self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
+        Ok(PollReply { update, requests: self.list_requests(&holder), open_targets, check_id })
     }
 
     pub async fn handle_decline_release(
@@ -157,7 +193,10 @@ impl Leader {
         self.authenticate_holder(connection, &holder)?;
         let mut sessions = self.sessions.borrow_mut();
         if let Some(open) = sessions.get_session(&holder).requests.get_mut(&request_id)
-            && open.request.action == HolderAction::ReleaseIfClosed
+            && matches!(
+                open.request.action,
+                HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused
+            )
         {
             open.is_declined = true;
             self.changed.notify_waiters();
@@ -193,7 +232,18 @@ impl Leader {
         let HolderWait { volume_id, attach_epoch, .. } = wait;
         let find_holder = || self.find_holder(volume_id, attach_epoch);
         let Some(holder) = find_holder() else { return Ok(None) };
-        match self.wait_for_session(&holder, wait, || find_holder().is_some()).await {
+        let outcome = self.wait_for_session(&holder, wait, || find_holder().is_some()).await;
+        self.check_outcome(outcome, volume_id, holder)
+    }
+
+    /// Converts the outcome of a wait for `holder` as described for [`Self::wait_for_holder`].
+    pub fn check_outcome(
+        &self,
+        outcome: SessionOutcome,
+        volume_id: VolumeId,
+        holder: Holder,
+    ) -> HandlerResult<Option<Holder>> {
+        match outcome {
             SessionOutcome::Done => Ok(None),
             SessionOutcome::Silent => Ok(Some(holder)),
             SessionOutcome::Late => Err(self.create_retry_error()),
@@ -229,21 +279,24 @@ impl Leader {
                 return SessionOutcome::Declined;
             }
             let silence_deadline = self.compute_silence_deadline(contact_time);
-            if Instant::now() >= silence_deadline {
+            let is_replaced =
+                is_restart && connection.as_ref().is_some_and(ServerConnection::is_closed);
+            if is_replaced || Instant::now() >= silence_deadline {
                 return SessionOutcome::Silent;
             }
             if Instant::now() >= deadline {
                 return SessionOutcome::Late;
             }
             let wait_until_disconnected = async {
-                if let Some(connection) = connection {
-                    connection.wait_until_closed().await;
+                match connection {
+                    Some(connection) => connection.wait_until_closed().await,
+                    None => pending().await,
                 }
             };
             select! {
                 biased;
                 () = self.changed.notified() => {}
-                () = wait_until_disconnected, if is_restart => return SessionOutcome::Silent,
+                () = wait_until_disconnected, if is_restart => {}
                 () = sleep_until(silence_deadline.min(deadline)) => {}
             }
         }
@@ -260,10 +313,47 @@ impl Leader {
             && !self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_connected)
     }
 
+    /// Returns whether the session is silent, or this leader has seen its connection close.
+    pub fn is_session_absent(&self, holder: &Holder) -> bool {
+        self.is_session_silent(holder)
+            || self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_disconnected)
+    }
+
+    /// Returns whether the session is no gateway's, has closed its connection to this leader and has
+    /// not returned. A connection that timed out, or one to an earlier leader, is no such evidence.
+    pub fn has_session_exited(&self, holder: &Holder) -> bool {
+        self.sessions.borrow().sessions.get(holder).is_some_and(|session| self.has_exited(session))
+    }
+
+    /// Lists the sessions that have exited and still have records of open volumes.
+    pub fn list_exited_sessions(&self) -> BTreeSet<Holder> {
+        let (sessions, machine) = (self.sessions.borrow(), self.borrow_machine());
+        (sessions.sessions.iter())
+            .filter(|(holder, session)| {
+                self.has_exited(session) && machine.open_volumes().has_records(holder)
+            })
+            .map(|(holder, _)| holder.clone())
+            .collect()
+    }
+
+    /// Returns whether the gateway has a connected session, and each has confirmed `check_id`.
+    pub fn has_gateway_confirmed(&self, name: &str, check_id: u64) -> bool {
+        let [first, last] =
+            [0, u64::MAX].map(|session_id| Holder { name: name.into(), session_id });
+        let sessions = self.sessions.borrow();
+        let connected =
+            sessions.sessions.range(first..=last).filter(|(_, session)| session.is_connected());
+        connected.map(|(_, session)| session.confirmed_check_id).min() >= Some(check_id)
+    }
+
     /// A session without an entry counts as silent too.
     pub fn remove_ended_sessions(&self) {
-        self.sessions.borrow_mut().sessions.retain(|_, session| {
-            !session.requests.is_empty() || !self.is_silent(session) || session.is_connected()
+        let exited = self.list_exited_sessions();
+        self.sessions.borrow_mut().sessions.retain(|holder, session| {
+            exited.contains(holder)
+                || !session.requests.is_empty()
+                || !self.is_silent(session)
+                || session.is_connected()
         });
     }
 
@@ -278,6 +368,13 @@ impl Leader {
             .collect();
         names.dedup();
         names
+    }
+
+    fn has_exited(&self, session: &Session) -> bool {
+        let is_closed_client = session.contact.as_ref().is_some_and(|(_, connection)| {
+            connection.is_closed_by_peer() && connection.peer().role != Role::Gateway
+        });
+        is_closed_client && self.is_silent(session)
     }
 
     fn is_silent(&self, session: &Session) -> bool {

@@ -22,6 +22,7 @@ impl Leader {
             Self::plan_witnesses,
             Self::plan_pool_usage,
             Self::plan_snapshot_expiry,
+            Self::plan_record_expiry,
         ] {
             if let Some(command) = plan_command(self) {
                 self.commit(command).await?;

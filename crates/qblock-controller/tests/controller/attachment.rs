@@ -316,3 +316,21 @@ async fn keeps_first_unclean_layer_across_later_unclean_detach() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_holder_of_same_name_that_has_not_found_new_leader() {
+    run_test(async {
+        let (cluster, volume_id, holder) = start_with_holder(false).await;
+        let second = cluster.create_session("gateway-0", 2);
+        cluster.log.rotate_leader();
+        let decline_late = async {
+            sleep(Duration::from_millis(3500)).await;
+            decline_during(&holder, sleep(Duration::from_secs(1))).await;
+        };
+
+        let (result, ()) = join(second.attach_volume(volume_id), decline_late).await;
+
+        assert!(matches!(result, Err(ControlError::VolumeInUse { .. })), "result={result:?}");
+    })
+    .await;
+}

@@ -227,6 +227,7 @@ impl TestSession {
             holder: self.holder.clone(),
             known_revision: Revision::MAX,
             known_request_ids: Vec::new(),
+            confirmed_check_id: 0,
         };
         let polling = async {
             for _ in 0..10 {

@@ -340,7 +340,14 @@ impl LinkState {
 }
 
 pub(super) fn convert_error(error: &io::Error) -> RpcError {
-    RpcError::from_close_reason(describe_error(error))
+    let reason = describe_error(error);
+    match error.kind() {
+        io::ErrorKind::TimedOut
+        | io::ErrorKind::HostUnreachable
+        | io::ErrorKind::NetworkUnreachable
+        | io::ErrorKind::NetworkDown => RpcError::Lost { reason },
+        _ => RpcError::Closed { reason },
+    }
 }
 
 fn wake_task(waker: &mut Option<Waker>) {

@@ -1,14 +1,19 @@
 //! Commands that refuse an open volume, and the temporary snapshots of a session.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
+use qblock_client::ErrorKind;
 use qblock_client::admin::AdminError;
 use qblock_protocol::Role;
-use qblock_protocol::message::control::{AdminCommand, ControlError, VolumeCommand};
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_protocol::message::control::{
+    AdminCommand, ControlError, ProcessReport, ReportOpenVolumes, ReportProcess, VolumeCommand,
+};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
-use crate::attachment::kill_controllers;
+use crate::attachment::{assert_writes_not_permitted, kill_controllers};
 use crate::fencing::create_revert;
 use crate::support::{
     BLOCK, assert_content, create_config, create_snapshot, get_entry, open_as, run_on_three_nodes,
@@ -57,7 +62,7 @@ fn refuses_deletion_of_volume_that_was_opened_without_controllers() {
 }
 
 #[test]
-fn keeps_volume_open_across_gateway_restart_until_its_guest_reconnects_and_closes() {
+fn keeps_volume_open_across_gateway_restart_until_its_guest_writes_and_closes() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
         cluster.create_volume("disk", false).await.unwrap();
         create_snapshot(&cluster, "disk", "base").await;
@@ -69,6 +74,10 @@ fn keeps_volume_open_across_gateway_restart_until_its_guest_reconnects_and_close
         assert_open_on(&cluster, "gateway-0").await;
 
         cluster.read("gateway-0", "disk", 0..1).await.unwrap();
+        cluster.close_volume("gateway-0", "disk").await.unwrap();
+        assert_open_on(&cluster, "gateway-0").await;
+
+        cluster.write("gateway-0", "disk", 0..1).await.unwrap();
         cluster.close_volume("gateway-0", "disk").await.unwrap();
         cluster.administer_volume("disk", DELETE).await.unwrap();
     });
@@ -133,4 +142,227 @@ fn deletes_temporary_snapshot_only_after_its_session_has_ended() {
         sleep(Duration::from_secs(10)).await;
         assert_eq!(get_entry(cluster, &volume).snapshots, []);
     });
+}
+
+/// Runs `scenario` after `gateway-0` has written to `disk`, which has the snapshot `base`.
+fn run_with_writer(is_multi_attach: bool, scenario: impl AsyncFnOnce(&Rc<Cluster>)) {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        cluster.create_volume("disk", is_multi_attach).await.unwrap();
+        create_snapshot(&cluster, "disk", "base").await;
+        cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+        scenario(&cluster).await;
+    });
+}
+
+fn restart_gateway(cluster: &Rc<Cluster>, name: &str) {
+    cluster.kill_process(name);
+    cluster.start_process(name);
+}
+
+async fn assert_write_refused(cluster: &Cluster, gateway_name: &str) {
+    let error = cluster.write(gateway_name, "disk", 0..1).await.unwrap_err();
+    assert_eq!(error.get_kind(), Some(ErrorKind::NotPermitted), "error={error:?}");
+}
+
+fn create_transfer(gateway_name: &str) -> VolumeCommand {
+    VolumeCommand::Transfer { gateway_name: gateway_name.into() }
+}
+
+#[test]
+fn keeps_multi_attach_volume_open_on_silent_gateway_after_write_of_another() {
+    run_with_writer(true, async |cluster| {
+        cluster.pause_process("gateway-0");
+
+        cluster.write("gateway-1", "disk", 1..2).await.unwrap();
+        cluster.close_volume("gateway-1", "disk").await.unwrap();
+
+        assert_open_on(cluster, "gateway-0").await;
+    });
+}
+
+#[test]
+fn refuses_other_gateway_while_fenced_writer_has_volume_open() {
+    run_with_writer(false, async |cluster| {
+        cluster.pause_process("gateway-0");
+        create_snapshot(cluster, "disk", "second").await;
+        cluster.resume_process("gateway-0");
+        sleep(Duration::from_secs(2)).await;
+
+        assert_write_refused(cluster, "gateway-1").await;
+
+        cluster.close_volume("gateway-0", "disk").await.unwrap();
+        cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+    });
+}
+
+#[test]
+fn locks_displaced_gateway_at_unforced_revert_unless_it_has_closed_volume() {
+    for is_closed in [false, true] {
+        run_with_writer(false, async |cluster| {
+            cluster.pause_process("gateway-0");
+            cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+            cluster.close_volume("gateway-1", "disk").await.unwrap();
+            if is_closed {
+                cluster.resume_process("gateway-0");
+                sleep(Duration::from_secs(3)).await;
+                assert_open_on(cluster, "gateway-0").await;
+                cluster.close_volume("gateway-0", "disk").await.unwrap();
+            }
+
+            cluster.administer_volume("disk", create_revert(false)).await.unwrap();
+
+            let volume = cluster.borrow_state().find_volume("disk").unwrap().clone();
+            assert_eq!(volume.locked_gateways.contains("gateway-0"), !is_closed);
+            assert_eq!(volume.displaced_sessions.is_empty(), is_closed);
+        });
+    }
+}
+
+#[test]
+fn refuses_displaced_gateway_on_volume_that_reuses_name_until_unlock() {
+    for command in [DELETE, VolumeCommand::Rename { new_name: "old".into() }] {
+        run_with_writer(false, async |cluster| {
+            cluster.kill_process("gateway-0");
+            cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+            cluster.close_volume("gateway-1", "disk").await.unwrap();
+            cluster.administer_volume("disk", command).await.unwrap();
+            cluster.create_volume("disk", false).await.unwrap();
+            cluster.start_process("gateway-0");
+
+            assert_write_refused(cluster, "gateway-0").await;
+
+            cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+            cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn permits_reuse_of_name_after_guest_of_deleted_volume_has_closed_it() {
+    run_with_writer(false, async |cluster| {
+        cluster.administer_volume("disk", VolumeCommand::Delete { is_forced: true }).await.unwrap();
+        cluster.close_volume("gateway-0", "disk").await.unwrap();
+        cluster.create_volume("disk", false).await.unwrap();
+        restart_gateway(cluster, "gateway-0");
+
+        cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+    });
+}
+
+#[test]
+fn keeps_record_of_unlocked_gateway_when_lock_of_another_is_lifted() {
+    run_with_writer(false, async |cluster| {
+        cluster.read("gateway-1", "disk", 0..1).await.unwrap();
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.close_volume("gateway-0", "disk").await.unwrap();
+        restart_gateway(cluster, "gateway-1");
+        sleep(Duration::from_secs(10)).await;
+
+        cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+
+        assert_open_on(cluster, "gateway-1").await;
+        cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
+        cluster.administer_volume("disk", DELETE).await.unwrap();
+    });
+}
+
+#[test]
+fn refuses_transfer_to_locked_gateway() {
+    run_with_writer(false, async |cluster| {
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+        cluster.write("gateway-1", "disk", 0..1).await.unwrap();
+
+        let result = cluster.administer_volume("disk", create_transfer("gateway-0")).await;
+
+        let is_locked =
+            matches!(result, Err(AdminError::Refused(ControlError::VolumeLocked { .. })));
+        assert!(is_locked, "result={result:?}");
+    });
+}
+
+#[test]
+fn withdraws_transfer_at_forced_detach() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let destination = open_as(cluster, "second", "disk").await;
+        cluster.administer_volume("disk", create_transfer("second")).await.unwrap();
+
+        cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+
+        let third = open_as(cluster, "third", "disk").await;
+        write_data(&third, 0, BLOCK, 2).await;
+        assert_writes_not_permitted(&destination).await;
+    });
+}
+
+#[test]
+fn refuses_only_deletion_while_snapshot_is_open() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        create_snapshot(cluster, "disk", "base").await;
+        let snapshot = client.open_volume("disk@base").await.unwrap();
+        drop(volume);
+
+        let result = cluster.administer_volume("disk", DELETE).await;
+
+        let is_open = matches!(result, Err(AdminError::Refused(ControlError::VolumeOpen { .. })));
+        assert!(is_open, "result={result:?}");
+        cluster.administer_volume("disk", create_revert(false)).await.unwrap();
+        drop(snapshot);
+        cluster.administer_volume("disk", DELETE).await.unwrap();
+    });
+}
+
+#[test]
+fn refuses_deletion_and_revert_while_gateway_cannot_report_its_open_volumes() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        create_snapshot(cluster, "disk", "base").await;
+        volume.close().await;
+        let report = ReportProcess { report: Some(ProcessReport::default()) };
+        client.cluster().call_controller(&report).await.unwrap().unwrap();
+        cluster.administer_volume("disk", create_revert(false)).await.unwrap();
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            &*message.sender == "first" && message.receiver.starts_with("controller")
+        });
+        let _volume = client.open_volume("disk").await.unwrap();
+
+        for command in [DELETE, create_revert(false)] {
+            let result = cluster.administer_volume("disk", command).await;
+
+            let Err(AdminError::Refused(ControlError::GatewaysSilent { gateway_names, .. })) =
+                result
+            else {
+                panic!("result={result:?}");
+            };
+            assert_eq!(gateway_names, ["first"]);
+        }
+    });
+}
+
+#[test]
+fn repeats_lookup_of_open_whose_report_follows_rename_or_revert() {
+    for is_renamed in [true, false] {
+        run_on_three_nodes(async |cluster, client, volume| {
+            create_snapshot(cluster, "disk", "base").await;
+            volume.close().await;
+            sleep(Duration::from_secs(5)).await;
+            let rule = cluster
+                .network()
+                .add_rule(RuleAction::Hold, |message| message.is_request::<ReportOpenVolumes>());
+            let change_volume = async {
+                sleep(Duration::from_millis(100)).await;
+                let rename = VolumeCommand::Rename { new_name: "new".into() };
+                let command = if is_renamed { rename } else { create_revert(false) };
+                cluster.administer_volume("disk", command).await.unwrap();
+                cluster.network().remove_rule(rule);
+            };
+
+            let (result, ()) = join(client.open_volume("disk"), change_volume).await;
+
+            if is_renamed {
+                assert_eq!(result.unwrap_err().kind(), ErrorKind::NotFound);
+            } else {
+                write_data(&result.unwrap(), 0, BLOCK, 1).await;
+            }
+        });
+    }
 }

@@ -1,5 +1,7 @@
 //! `qblock volume`.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Subcommand};
 use qblock_client::ClientConfig;
@@ -183,8 +185,15 @@ impl Command {
             },
             Self::Transfer { name, to } => {
                 let command = VolumeCommand::Transfer { gateway_name: to.clone() };
-                admin.change_volume(&name, command).await?;
-                format!("Gateway {to:?} takes over volume {name:?} with its next write.")
+                let command = AdminCommand::Volume { name: name.clone(), command };
+                match admin.run_command(command).await? {
+                    Some(_) => {
+                        format!("Gateway {to:?} takes over volume {name:?} with its next write.")
+                    }
+                    None => format!(
+                        "Volume {name:?} stays on gateway {to:?}. No hand-over is permitted."
+                    ),
+                }
             }
             Self::Detach { name, force: _ } => {
                 admin.change_volume(&name, VolumeCommand::ForceDetach).await?;
@@ -252,6 +261,8 @@ struct VolumeReport {
     open_on: Option<Vec<String>>,
     /// The gateways that cannot write until an unlock.
     locked_gateways: Vec<String>,
+    /// The gateways that were silent, with the volume open, when another one took it over.
+    displaced_gateways: BTreeSet<String>,
     attach_epoch: AttachEpoch,
     /// `NAME@SNAPSHOT` if the volume is a clone.
     parent: Option<String>,
@@ -282,6 +293,9 @@ impl VolumeReport {
                 volumes.get(&volume.volume_id).into_iter().flatten().cloned().collect()
             }),
             locked_gateways: volume.locked_gateways.iter().cloned().collect(),
+            displaced_gateways: (volume.displaced_sessions.keys())
+                .map(|session| session.name.clone())
+                .collect(),
             attach_epoch: volume.attach_epoch,
             parent,
             snapshots: volume.snapshots.iter().map(|snapshot| snapshot.name.clone()).collect(),
@@ -298,6 +312,10 @@ impl VolumeReport {
             (None, Some([])) => "detached".into(),
             (None, Some(names)) => format!("open on {}", format_list(names)),
             (None, None) => "not attached".into(),
+        };
+        let state = match Vec::from_iter(self.displaced_gateways.clone()).as_slice() {
+            [] => state,
+            names => format!("{state}, taken over from {}", format_list(names)),
         };
         match self.locked_gateways.as_slice() {
             [] => state,

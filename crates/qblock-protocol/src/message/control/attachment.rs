@@ -20,6 +20,8 @@ pub struct PollSession {
     pub known_revision: Revision,
     /// `request_id` of each request in the previous reply.
     pub known_request_ids: Vec<u64>,
+    /// The latest `PollReply::check_id` after whose receipt all open volumes were recorded.
+    pub confirmed_check_id: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,18 +29,29 @@ pub struct PollReply {
     pub update: SignedUpdate,
     /// All open requests, known ones included. An action can recur under a new `request_id`.
     pub requests: Vec<HolderRequest>,
-    /// The volumes that the controllers have recorded as open in this session.
-    pub open_volume_ids: BTreeSet<VolumeId>,
+    /// What the controllers have recorded as open in this session, or `None` if they need a report.
+    pub open_targets: Option<OpenTargets>,
+    /// Raised by each command that requires the records of all gateways to be complete.
+    pub check_id: u64,
 }
 
+/// What a session has open of one volume. The higher value applies if it has both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum OpenTarget {
+    Snapshot,
+    Head,
+}
+
+pub type OpenTargets = BTreeMap<VolumeId, OpenTarget>;
+
 /// Replaces the set of volumes that a session has open. The controllers store it, so a volume stays
-/// open while its gateway is silent or restarts, until that gateway opens and closes it again.
+/// open while its gateway is silent or restarts, until a later session of that gateway writes to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportOpenVolumes {
     pub holder: Holder,
     /// Higher in each report of a session.
     pub sequence: u64,
-    pub volume_ids: BTreeSet<VolumeId>,
+    pub targets: OpenTargets,
 }
 
 /// Lists the open volumes, each with the names of the gateways and other clients that have it open.
@@ -67,6 +80,8 @@ pub enum HolderAction {
     ReleaseIfClosed,
     /// Drain and send `RenewAttachment`, or `Detach` if the volume is closed.
     Seal,
+    /// Like `ReleaseIfClosed`, but also declined while a snapshot of the volume is open.
+    ReleaseIfUnused,
 }
 
 /// Takes the next attach epoch, by compare-and-swap on `expected_epoch`.
@@ -116,7 +131,7 @@ pub struct FenceSilentHolder {
     pub attach_epoch: AttachEpoch,
 }
 
-/// Answers `HolderAction::ReleaseIfClosed` for a volume that is open.
+/// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclineRelease {
     pub holder: Holder,

@@ -22,7 +22,8 @@ pub use self::admin::{
 };
 pub use self::attachment::{
     Attach, AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
-    ListOpenVolumes, OpenVolumes, PollReply, PollSession, RenewAttachment, ReportOpenVolumes,
+    ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply, PollSession, RenewAttachment,
+    ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{

@@ -1,0 +1,185 @@
+//! How reports, takeovers, deletions and rebuilds change the records of open volumes.
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::control::{Attach, ControlError, OpenTarget, ReportOpenVolumes};
+use qblock_protocol::{Holder, VolumeEntry, VolumeId};
+
+use super::StateMachine;
+use super::open_volumes::{OpenRecord, Usage};
+
+impl StateMachine {
+    /// Fails while the volume has a holder, or a session has `target` or the head open.
+    pub fn check_closed(
+        &self,
+        volume: &VolumeEntry,
+        target: OpenTarget,
+    ) -> Result<(), ControlError> {
+        let sessions = self.list_blocking_sessions(volume, target);
+        let names: BTreeSet<_> = sessions.into_iter().map(|session| session.name).collect();
+        if names.is_empty() {
+            return Ok(());
+        }
+        Err(ControlError::VolumeOpen {
+            name: volume.name.clone(),
+            client_names: Vec::from_iter(names),
+        })
+    }
+
+    pub fn list_blocking_sessions(
+        &self,
+        volume: &VolumeEntry,
+        target: OpenTarget,
+    ) -> BTreeSet<Holder> {
+        let sessions = self.list_sessions(volume.volume_id, |record| record.is_blocking(target));
+        sessions.into_iter().chain(volume.holder.clone()).collect()
+    }
+
+    pub fn list_sessions(
+        &self,
+        volume_id: VolumeId,
+        is_selected: impl Fn(&OpenRecord) -> bool,
+    ) -> BTreeSet<Holder> {
+        let records = self.open_volumes.iter_records(volume_id);
+        records
+            .filter(|(_, record)| is_selected(record))
+            .map(|(session, _)| session.clone())
+            .collect()
+    }
+
+    pub fn is_holder_gateway(&self, volume_id: VolumeId) -> bool {
+        !self.client_attached_ids.contains(&volume_id)
+    }
+
+    /// Iterates over the sessions whose guests opened another volume under the name of `volume`,
+    /// each with that other volume.
+    pub fn iter_former_users(
+        &self,
+        volume: &VolumeEntry,
+    ) -> impl Iterator<Item = (&Holder, VolumeId)> {
+        self.open_volumes.iter_all_records().filter_map(|(session, volume_id, record)| {
+            (volume_id != volume.volume_id && record.former_name.as_ref() == Some(&volume.name))
+                .then_some((session, volume_id))
+        })
+    }
+
+    /// Lists the holder and the gateways that may have a guest with the head open. A holder counts
+    /// as such a gateway because it can open the volume again without the controllers.
+    pub(super) fn list_gateways_in_use(&self, volume: &VolumeEntry) -> BTreeSet<String> {
+        let sessions = self.list_sessions(volume.volume_id, may_reconnect);
+        sessions.iter().chain(&volume.holder).map(|session| session.name.clone()).collect()
+    }
+
+    pub(super) fn set_open_volumes(&mut self, report: &ReportOpenVolumes, is_gateway: bool) {
+        let closed_ids = self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
+        let Some(closed_ids) = closed_ids else { return };
+        // The report can follow the `Attach`.
+        for &volume_id in report.targets.keys() {
+            let volume = self.state.cluster().get_volume(volume_id);
+            if volume.is_some_and(|volume| volume.holder.as_ref() == Some(&report.holder)) {
+                self.open_volumes.mark_writer(&report.holder, volume_id);
+            }
+        }
+        self.remove_displaced_sessions(closed_ids, |session| *session == report.holder);
+    }
+
+    pub(super) fn close_volume(&mut self, volume_id: VolumeId, sessions: &[Holder]) {
+        self.open_volumes.retain_records(volume_id, |session, _| !sessions.contains(session));
+    }
+
+    /// Ends every record of the selected sessions, which can never use a volume again.
+    pub(super) fn end_sessions(&mut self, is_selected: impl Fn(&Holder) -> bool) {
+        self.open_volumes.remove_sessions(&is_selected);
+        let volumes = self.cluster().iter_volumes();
+        let volumes = volumes.filter(|volume| !volume.displaced_sessions.is_empty());
+        let volume_ids = volumes.map(|volume| volume.volume_id).collect();
+        self.remove_displaced_sessions(volume_ids, is_selected);
+    }
+
+    pub(super) fn remove_displaced_sessions(
+        &mut self,
+        volume_ids: BTreeSet<VolumeId>,
+        is_selected: impl Fn(&Holder) -> bool,
+    ) {
+        let mut volumes: Vec<VolumeEntry> = (volume_ids.into_iter())
+            .filter_map(|volume_id| self.get_volume(volume_id).ok())
+            .filter(|volume| volume.displaced_sessions.keys().any(&is_selected))
+            .cloned()
+            .collect();
+        for volume in &mut volumes {
+            volume.displaced_sessions.retain(|session, _| !is_selected(session));
+        }
+        self.state.publish_volumes(volumes);
+    }
+
+    /// Attaches like `attach_volume`, and makes the requester the volume's writer.
+    pub(super) fn attach_writer(
+        &mut self,
+        request: Attach,
+        is_gateway: bool,
+        mut silent_sessions: BTreeSet<Holder>,
+    ) -> Result<(), ControlError> {
+        let (volume_id, writer) = (request.volume_id, request.holder.clone());
+        let previous_holder = self.get_volume(volume_id)?.holder.clone();
+        let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
+        // The writers of a multi-attach volume coexist, so one is no evidence about another.
+        if !volume.is_multi_attach {
+            if let Some(holder) = previous_holder.filter(|holder| *holder != writer) {
+                let record = OpenRecord::new(self.is_holder_gateway(volume_id), Usage::Writer);
+                self.open_volumes.insert_record(holder.clone(), volume_id, record);
+                silent_sessions.insert(holder);
+            }
+            self.open_volumes.retain_records(volume_id, |session, record| {
+                let is_silent = silent_sessions.contains(session);
+                if session.name == writer.name && record.is_gateway {
+                    return *session == writer;
+                }
+                if is_silent && session.name != writer.name && record.usage != Usage::Snapshot {
+                    volume.displaced_sessions.entry(session.clone()).or_insert(volume.attach_epoch);
+                }
+                if record.usage == Usage::Writer {
+                    record.usage = if is_silent { Usage::Displaced } else { Usage::Reader };
+                }
+                true
+            });
+        }
+        self.open_volumes.mark_writer(&writer, volume_id);
+        if is_gateway {
+            self.client_attached_ids.remove(&volume_id);
+        } else {
+            self.client_attached_ids.insert(volume_id);
+        }
+        self.state.publish_volumes([volume]);
+        Ok(())
+    }
+
+    /// Records that the guests of `volume` would reconnect to a name that it is about to lose.
+    pub(super) fn record_former_name(&mut self, volume: &VolumeEntry) {
+        self.open_volumes.retain_records(volume.volume_id, |_, record| {
+            if self.is_version_3 && may_reconnect(record) {
+                record.former_name.get_or_insert_with(|| volume.name.clone());
+            }
+            true
+        });
+    }
+
+    /// Recreates the records that a rebuilt catalog implies. A session that is alive corrects them.
+    pub(super) fn restore_open_records(&mut self) {
+        for volume in self.state.cluster().iter_volumes().filter(|volume| !volume.is_incomplete) {
+            let writer = (volume.ended_attachment.as_ref())
+                .filter(|(_, attach_epoch)| volume.unclean_epoch == Some(*attach_epoch))
+                .map(|(session, _)| (session, Usage::Writer));
+            let displaced =
+                volume.displaced_sessions.keys().map(|session| (session, Usage::Displaced));
+            for (session, usage) in writer.into_iter().chain(displaced) {
+                let record = OpenRecord::new(true, usage);
+                self.open_volumes.insert_record(session.clone(), volume.volume_id, record);
+            }
+        }
+    }
+}
+
+/// Returns whether the record's guest can open the head again through a later session.
+fn may_reconnect(record: &OpenRecord) -> bool {
+    record.is_gateway && record.get_target() == OpenTarget::Head
+}

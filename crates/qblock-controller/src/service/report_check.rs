@@ -1,0 +1,97 @@
+//! Confirmation that the gateways have reported all their open volumes.
+//!
+//! A gateway opens volumes without the controllers. A missing record therefore shows that a volume
+//! is closed only if every gateway has confirmed its records since the command arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qblock_protocol::VolumeId;
+use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT, OpenTarget};
+use tokio::time::{Instant, timeout};
+
+use super::HandlerResult;
+use super::leader::Leader;
+use crate::machine::Usage;
+
+/// A request that is repeated later than this starts a new check.
+const CHECK_RETENTION: Duration = Duration::from_secs(60);
+
+pub(super) struct ReportChecks {
+    pub latest_check_id: u64,
+    /// The check of each recent operator's request and its start, by `request_id`.
+    checks: BTreeMap<u64, (u64, Instant)>,
+}
+
+impl ReportChecks {
+    pub fn new(term: u64) -> Self {
+        // A session can still confirm a check of the previous leader.
+        Self { latest_check_id: term << 32, checks: BTreeMap::new() }
+    }
+
+    /// Returns whether a request may wait for a session that was last sent `sent_check_id`.
+    pub fn is_awaiting(&self, sent_check_id: u64) -> bool {
+        !self.checks.is_empty() && sent_check_id < self.latest_check_id
+    }
+
+    fn get_or_start_check(&mut self, request_id: u64) -> (u64, Instant) {
+        self.checks.retain(|_, (_, start_time)| start_time.elapsed() < CHECK_RETENTION);
+        *self.checks.entry(request_id).or_insert_with(|| {
+            self.latest_check_id += 1;
+            (self.latest_check_id, Instant::now())
+        })
+    }
+}
+
+impl Leader {
+    /// Fails if the volume is open, or if a gateway that is expected to run has not confirmed its
+    /// records within `holder_timeout` of the request's first arrival.
+    pub async fn confirm_volume_closed(
+        &self,
+        volume_id: VolumeId,
+        target: OpenTarget,
+        request_id: u64,
+    ) -> HandlerResult<()> {
+        let volume = self.borrow_machine().get_volume(volume_id)?.clone();
+        if self.borrow_machine().check_closed(&volume, target).is_err() {
+            self.confirm_state().await?;
+            self.borrow_machine().check_closed(&volume, target)?;
+        }
+        let (check_id, start_time) =
+            self.sessions.borrow_mut().checks.get_or_start_check(request_id);
+        // The command locks a displaced gateway, so its guests cannot write afterwards.
+        let displaced = self
+            .borrow_machine()
+            .list_sessions(volume_id, |record| record.usage == Usage::Displaced);
+        let mut names: BTreeSet<String> =
+            self.borrow_machine().iter_gateway_names().cloned().collect();
+        names.retain(|name| displaced.iter().all(|session| session.name != *name));
+        self.changed.notify_waiters();
+        if self.wait_for_confirmations(&mut names, check_id).await {
+            return Ok(());
+        }
+        if self.get_silence_start(Some(start_time)).elapsed() < self.replica.config.holder_timeout {
+            return Err(self.create_retry_error());
+        }
+        let (name, gateway_names) = (volume.name, Vec::from_iter(names));
+        Err(ControlError::GatewaysSilent { name, gateway_names }.into())
+    }
+
+    /// Removes from `names` the gateways that confirm `check_id` within `MAX_CONTROL_WAIT`, and
+    /// returns whether that is all of them.
+    async fn wait_for_confirmations(&self, names: &mut BTreeSet<String>, check_id: u64) -> bool {
+        let confirmed = self.sessions.borrow().check_confirmed.clone();
+        let waiting = async {
+            while let Some(name) = names.first() {
+                if self.has_gateway_confirmed(name, check_id) {
+                    names.pop_first();
+                } else {
+                    confirmed.notified().await;
+                }
+            }
+        };
+        let _ = timeout(MAX_CONTROL_WAIT, waiting).await;
+        names.retain(|name| !self.has_gateway_confirmed(name, check_id));
+        names.is_empty()
+    }
+}
