@@ -29,6 +29,8 @@ pub struct NodeConfig {
     pub maintenance_interval: Duration,
     /// Delay before background work that needs another process is repeated.
     pub retry_delay: Duration,
+    /// Idle time after which the node writes to its disk, to notice a hung one.
+    pub disk_probe_interval: Option<Duration>,
     /// Time without a completed operation after which a disk with pending ones counts as hung.
     pub disk_timeout: Duration,
     /// Age at which the node resolves a pending record itself.
@@ -63,6 +65,7 @@ impl NodeConfig {
             membership: MembershipConfig::default(),
             maintenance_interval: Duration::from_secs(5),
             retry_delay: Duration::from_secs(1),
+            disk_probe_interval: None,
             disk_timeout: Duration::from_secs(4),
             pending_timeout: PENDING_TIMEOUT,
             stage_timeout: STAGE_TIMEOUT,

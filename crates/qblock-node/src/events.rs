@@ -30,6 +30,8 @@ pub(crate) struct Events {
     pub is_collecting: Cell<bool>,
     /// Set from a restart until the first digest comparison has ended.
     pub may_have_missed_discards: Cell<bool>,
+    /// Set from a restart until a comparison of all groups has queued the missed writes for repair.
+    pub may_have_missed_writes: Cell<bool>,
     /// Set only if no volume has an unclean mark, so an idle node need not search the catalog.
     pub are_volumes_clean: Cell<bool>,
     /// Set while a member should be replaced, and no receiver or no controller is available.

@@ -40,6 +40,7 @@ mod resolution;
 mod route;
 mod rows;
 mod scheduler;
+mod self_check;
 mod service;
 mod space_report;
 #[cfg(test)]

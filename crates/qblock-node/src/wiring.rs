@@ -25,6 +25,7 @@ use crate::replica::Replica;
 use crate::report::Reporter;
 use crate::route::bind_handler;
 use crate::rows::Rows;
+use crate::self_check::{SelfCheck, handle_probe, run_disk_probes};
 use crate::service::{Acceptor, Session};
 use crate::{floor_votes, membership, reclamation, release, repair, resolution, service};
 
@@ -46,6 +47,7 @@ pub(crate) struct Subsystems {
     purger: Rc<Purger>,
     changes: Rc<Changes>,
     planning: Rc<Planning>,
+    self_check: Rc<SelfCheck>,
 }
 
 impl Subsystems {
@@ -75,7 +77,9 @@ impl Subsystems {
             missing_copies.clone(),
             purger.clone(),
         );
+        let self_check = SelfCheck::new(replica.clone());
         let reporter = Reporter::new(replica.clone())
+            .add_section(&self_check, SelfCheck::extend_report)
             .add_section(&grantor, report_window)
             .add_section(&skip_permits, SkipPermits::extend_report)
             .add_section(&pending_limits, |limits, report| {
@@ -115,6 +119,7 @@ impl Subsystems {
             purger,
             changes,
             planning,
+            self_check,
         }
     }
 
@@ -123,6 +128,7 @@ impl Subsystems {
         let (acceptor, cluster, events) =
             (self.acceptor.clone(), replica.cluster.clone(), replica.events.clone());
         let (polled, receiving) = (self.network.clone(), self.network.clone());
+        let (probed, reporter) = (replica.clone(), self.heartbeats.reporter.clone());
         let create_session = move |connection| Session::new(&acceptor, connection);
         let router = Router::with_grantor(self.grantor.clone(), create_session)
             .refuse_revoked_peers(move |peer| {
@@ -139,6 +145,7 @@ impl Subsystems {
                 &self.heartbeats.reporter,
                 async |reporter: &Reporter, _: GetNodeReport| reporter.create_report(),
             ))
+            .route(async move |_, request| handle_probe(&probed, &reporter, request).await)
             .route(async move |_, request| {
                 events.relay_offered.notify_one();
                 polled.handle_poll(request).await
@@ -169,6 +176,8 @@ impl Subsystems {
         let skip_permits = self.skip_permits.clone();
         tasks.spawn_local(self.planning.clone().run(move || skip_permits.get_slow_duration()));
         tasks.spawn_local(self.purger.clone().run());
+        tasks.spawn_local(self.self_check.clone().run_partner_check());
+        tasks.spawn_local(run_disk_probes(replica.clone()));
         membership::spawn_tasks(replica, tasks);
     }
 }

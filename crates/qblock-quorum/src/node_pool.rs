@@ -92,6 +92,11 @@ impl Cluster {
         })
     }
 
+    /// Returns whether no connection to `node_id` has succeeded since the last one failed.
+    pub fn has_connection_failed(&self, node_id: NodeId) -> bool {
+        self.nodes.borrow().peers.get(&node_id).is_some_and(|peer| peer.failure.is_some())
+    }
+
     /// Makes reads avoid `node_id` until it casts a vote or a short period has passed.
     pub fn mark_node_slow(&self, node_id: NodeId) {
         self.update_peer(node_id, |peer| peer.slow_until = Some(Instant::now() + SLOW_PERIOD));

@@ -173,7 +173,8 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
     let is_held = |node: &&NodeSummary| {
         state.get_node(node.node_id).is_some_and(|entry| entry.liveness == Liveness::Held)
     };
-    let (held, down): (Vec<_>, Vec<_>) = members(NodeState::Down).partition(is_held);
+    let (held, down): (Vec<_>, Vec<_>) =
+        members(NodeState::Down).filter(|node| !node.is_unreachable).partition(is_held);
     let grace_period = state.settings().replacement_grace_period;
     add_reason(
         &format!("nodes that are down, to be replaced after {grace_period:?} of silence"),
@@ -182,6 +183,17 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
     add_reason(
         "nodes that are down, not replaced during a maintenance hold or an outage of several racks",
         format_node_names(held),
+    );
+    add_reason(
+        "nodes to which their partners cannot connect; check their advertised address, firewall and certificate",
+        format_node_names(status.nodes.iter().filter(|node| node.is_unreachable)),
+    );
+    add_reason(
+        "restarted nodes that have yet to compare their copies",
+        format_node_names(
+            iter_running_nodes(status)
+                .filter(|node| node.may_have_missed_writes && node.group_count > 0),
+        ),
     );
     add_reason(
         "nodes whose disk is hung, and which serve nothing until it completes I/O again",

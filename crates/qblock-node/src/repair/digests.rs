@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 use super::{RepairError, apply_partner_listing, synchronize_keys};
 use crate::entries::LISTING_PAGE_SIZE;
+use crate::partners::count_abstaining_groups;
 use crate::reclamation::drop_unreachable_entries;
 use crate::replica::Replica;
 
@@ -109,9 +110,12 @@ async fn compare_batch(
 
 pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
     replica.events.may_have_missed_discards.set(replica.store.get_usage().required_slots > 0);
+    let may_have_missed_writes = &replica.events.may_have_missed_writes;
+    may_have_missed_writes.set(replica.identity.needs_rollback_check());
     // Hints are cheaper, and partners deliver theirs within `retry_delay` of this node's return.
     sleep(replica.scheduler.add_jitter(replica.config.retry_delay * 2)).await;
     loop {
+        let is_complete = count_abstaining_groups(&replica) == 0;
         let due_groups = select_due_groups(&replica).await;
         let interval_count =
             due_groups.len().div_ceil(PARTNERS_PER_INTERVAL).clamp(1, MAX_INTERVALS_PER_ROUND);
@@ -130,6 +134,7 @@ pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
         }
         replica.events.may_have_missed_discards.set(false);
         repair_overdue_entries(&replica, newer_entries).await;
+        may_have_missed_writes.update(|is_set| is_set && !is_complete);
         replica
             .scheduler
             .wait_for_interval(replica.config.maintenance_interval * interval_count as u32)

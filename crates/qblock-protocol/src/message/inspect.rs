@@ -17,6 +17,7 @@ define_methods! {
     222: GetNodeReport => NodeReport, [Admin, Controller, Monitor];
     223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller, Monitor];
     224: MeasureSnapshots => SnapshotUsagePage, [Admin, Monitor];
+    225: ProbeNode => (ProbeNode, NodeReport), [Admin];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +72,13 @@ pub struct LocateBlock {
 /// Asks for the current `space`, `repair_backlog_count` and `counters`, without a heartbeat's delay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetNodeReport;
+
+/// Like [`GetNodeReport`], but the node first writes to its disk, and returns the request too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeNode {
+    /// Makes both messages need packets of the full size.
+    pub padding: Vec<u8>,
+}
 
 /// Lists the volumes that have required entries or activity on the node, in ascending order.
 #[derive(Clone, Debug, Serialize, Deserialize)]

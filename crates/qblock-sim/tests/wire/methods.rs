@@ -61,7 +61,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         PrepareRebuild, RestoreState, RemoveController;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
-    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots;
+    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies;
     relay: PollRelay, DeliverPacket;

@@ -81,7 +81,7 @@ impl Command {
 }
 
 async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
-    let status = admin.fetch_node_status().await?;
+    let status = admin.probe_node_status().await?;
     let node_count =
         admin.cluster().state().iter_nodes().filter(|node| scope.contains(node)).count();
     let controller_count = check_controllers(admin, scope).await?;

@@ -27,6 +27,8 @@ use crate::service::{
 };
 use crate::units::{parse_address, parse_label, parse_quota};
 
+const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
 #[derive(Args)]
 pub struct RunArguments {
     #[command(flatten)]
@@ -64,6 +66,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let listener = network.listen(&arguments.listen)?;
     let mut config = create_config(&directory, &arguments, listener.local_address())?;
     config.name = Some(directory.name().into());
+    config.disk_probe_interval = Some(DISK_PROBE_INTERVAL);
     config.witness_path = Some(directory.path().join("witness"));
     config.filesystem_id = read_filesystem_id(&arguments.data);
     // Peers can take this long to notice the connections that a reboot has ended.

@@ -1,21 +1,30 @@
 //! Collects the facts behind `qblock status`, from the controllers or else from the nodes.
 
 mod filesystems;
+mod reachability;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{
     ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, SpaceRates, SpaceReport,
 };
-use qblock_protocol::message::inspect::GetNodeReport;
+use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
 use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
+use tokio::time::timeout;
 
 use self::filesystems::divide_shared_filesystems;
+use self::reachability::find_unreachable_nodes;
 use super::health::assess_health;
 use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
+
+/// Time in which a node must answer if the leader has no report from it.
+const MISSING_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// More than a jumbo frame.
+const PROBE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -126,11 +135,18 @@ pub struct NodeSummary {
     pub min_quota_bytes: u64,
     pub wait_reasons: Vec<String>,
     pub counters: BTreeMap<String, u64>,
+    /// Whether the node sends heartbeats, but most of its partners cannot connect to it.
+    pub is_unreachable: bool,
+    /// Whether the node has yet to compare its copies with its partners after a restart.
+    pub may_have_missed_writes: bool,
+    /// Whether the node runs under the incarnation that the map has for it.
+    #[serde(skip)]
+    has_incarnation: bool,
 }
 
 #[derive(Clone, Copy)]
 enum ReportSource {
-    /// A silent node can still have a report, and a running node can still lack one.
+    /// A silent node can still have a report.
     Heartbeat,
     /// Exactly the running nodes have a report.
     DirectCall,
@@ -162,7 +178,20 @@ impl Admin {
         Ok(self.poll_nodes(Status::default()).await)
     }
 
-    /// The nodes' figures are those of their latest heartbeats.
+    /// Counts a node as running only if the leader hears it, and it now stores a write and exchanges
+    /// full packets with this process.
+    pub async fn probe_node_status(&self) -> Result<Status, AdminError> {
+        self.fetch_state().await?;
+        let request = ProbeNode { padding: vec![0; PROBE_BYTES] };
+        let calls = self.list_node_ids().into_iter().map(async |node_id| {
+            Some((node_id, self.cluster.call_node(node_id, &request).await.ok()?.1))
+        });
+        let reports = join_all(calls).await.into_iter().flatten().collect();
+        Ok(Status::default().add_nodes(&self.cluster.state(), reports, ReportSource::Heartbeat))
+    }
+
+    /// The nodes' figures are those of their latest heartbeats. A node that is up in the map, but
+    /// has sent none to this leader, is asked directly.
     pub async fn fetch_leader_status(&self) -> Result<Status, AdminError> {
         let request = GetStatus { known_revision: self.cluster.state().revision() };
         let reply = self.query_leader(&request).await?;
@@ -179,8 +208,21 @@ impl Admin {
             placement_wait_reason: reply.placement_wait_reason,
             ..Status::default()
         };
-        let reports = reply.nodes.into_iter().filter_map(|node| Some((node.node_id, node.report?)));
-        Ok(status.add_nodes(&self.cluster.state(), reports.collect(), ReportSource::Heartbeat))
+        let reports = reply.nodes.into_iter().map(async |node| {
+            let is_up = (self.cluster.state().get_node(node.node_id)).is_some_and(|entry| {
+                entry.liveness == Liveness::Up && entry.mode != NodeMode::Removed
+            });
+            let report = match node.report {
+                None if is_up => {
+                    let call = self.cluster.call_node(node.node_id, &GetNodeReport);
+                    timeout(MISSING_REPORT_TIMEOUT, call).await.ok()?.ok()?
+                }
+                report => report?,
+            };
+            Some((node.node_id, report))
+        });
+        let reports = join_all(reports).await.into_iter().flatten().collect();
+        Ok(status.add_nodes(&self.cluster.state(), reports, ReportSource::Heartbeat))
     }
 
     /// Returns what is certain to remain available if the nodes that `is_stopped` selects stop.
@@ -220,10 +262,18 @@ impl Status {
     ) -> Self {
         divide_shared_filesystems(&mut reports);
         let memberships = count_memberships(state);
+        let unreachable_ids = find_unreachable_nodes(state, &reports);
         self.nodes = (state.iter_nodes())
             .map(|node| {
                 let memberships = memberships.get(&node.node_id).copied().unwrap_or_default();
-                summarize_node(node, memberships, reports.remove(&node.node_id), source)
+                let is_unreachable = unreachable_ids.contains(&node.node_id);
+                summarize_node(
+                    node,
+                    memberships,
+                    reports.remove(&node.node_id),
+                    source,
+                    is_unreachable,
+                )
             })
             .filter(|node| node.state != NodeState::Removed || node.group_count > 0)
             .collect();
@@ -239,7 +289,8 @@ impl Status {
         self.group_count = state.group_count();
         self.volume_count = state.iter_volumes().count();
         self.availability = Availability::compute(state, |node| {
-            self.find_node(node.node_id).is_some_and(|summary| summary.state.is_running())
+            self.find_node(node.node_id)
+                .is_some_and(|summary| summary.state.is_running() && summary.has_incarnation)
         });
         self.capacity = Capacity::compute(&self, state);
         self.forecast = Forecast::compute(&self);
@@ -268,14 +319,17 @@ fn summarize_node(
     memberships: Memberships,
     report: Option<NodeReport>,
     source: ReportSource,
+    is_unreachable: bool,
 ) -> NodeSummary {
-    let is_silent = match source {
-        ReportSource::Heartbeat => node.liveness != Liveness::Up,
-        ReportSource::DirectCall => report.is_none(),
-    };
-    let is_voting = report
-        .as_ref()
-        .is_some_and(|report| report.abstaining_group_count == 0 && !report.needs_map);
+    let is_silent = report.is_none()
+        || is_unreachable
+        || (matches!(source, ReportSource::Heartbeat) && node.liveness != Liveness::Up);
+    let has_incarnation =
+        report.as_ref().is_some_and(|report| report.member == Some(node.to_member()));
+    let is_voting = has_incarnation
+        && report
+            .as_ref()
+            .is_some_and(|report| report.abstaining_group_count == 0 && !report.needs_map);
     let state = match node.mode {
         NodeMode::Removed => NodeState::Removed,
         _ if is_silent && node.liveness == Liveness::Dead => NodeState::Dead,
@@ -308,5 +362,8 @@ fn summarize_node(
         min_quota_bytes: report.min_quota_bytes,
         wait_reasons: report.wait_reasons,
         counters: report.counters,
+        is_unreachable,
+        may_have_missed_writes: report.may_have_missed_writes,
+        has_incarnation,
     }
 }

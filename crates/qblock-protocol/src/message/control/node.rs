@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::message::session::Witness;
-use crate::{Member, Revision, StateUpdate};
+use crate::{Member, NodeId, Revision, StateUpdate};
 
 /// A node's own configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,12 @@ pub struct FetchWitnesses {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// `None` while the node needs a new incarnation.
+    pub member: Option<Member>,
+    /// Partners that are up in the map, and to which the node has long failed to connect.
+    pub unreachable_partner_ids: Vec<NodeId>,
+    /// Whether the node has yet to compare its copies with its partners after a restart.
+    pub may_have_missed_writes: bool,
     pub space: SpaceReport,
     /// Blocks that the node has yet to repair.
     pub repair_backlog_count: u64,
