@@ -6,9 +6,21 @@ Found by an independent model-run test of 965defd.
 
 `maintenance check` approves a stop although another member is cut off, has a hung disk, or loses large packets.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+The check counted every node that answered one small request from the admin machine.
+
+## Fix
+
+A node counts only if it is also up in the map, and answers `ProbeNode`: 16 KiB in each direction, after a durable write. An
+idle node also writes to its log every 10 s, so that the watchdog notices a hung disk. The simulator leaves that write out.
+
+Cost: one small write for each idle node every 10 s.
+
+## What remains
+
+`status` does not name a node that loses only large packets, and nothing replaces it. Padded heartbeats were considered: they
+stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
 
 ## Test
 
