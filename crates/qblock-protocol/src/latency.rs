@@ -25,9 +25,9 @@ impl LatencyHistogram {
 
     pub fn merge(&mut self, other: &Self) {
         for (count, other_count) in self.bucket_counts.iter_mut().zip(other.bucket_counts) {
-            *count += other_count;
+            *count = count.saturating_add(other_count);
         }
-        self.total_microseconds += other.total_microseconds;
+        self.total_microseconds = self.total_microseconds.saturating_add(other.total_microseconds);
     }
 
     /// Returns the latencies that were recorded after this histogram was equal to `earlier`.
@@ -43,7 +43,7 @@ impl LatencyHistogram {
 
     /// Interpolates linearly within a bucket. Returns `None` if the histogram is empty.
     pub fn estimate_quantile(&self, quantile: f64) -> Option<Duration> {
-        let mut rank = quantile * self.bucket_counts.iter().sum::<u64>() as f64;
+        let mut rank = quantile * self.bucket_counts.iter().map(|&count| count as f64).sum::<f64>();
         let mut lower_bound = Duration::ZERO;
         for (upper_bound, count) in self.iter_buckets() {
             let width = upper_bound.unwrap_or(lower_bound) - lower_bound;

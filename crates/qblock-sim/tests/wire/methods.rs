@@ -50,7 +50,7 @@ macro_rules! describe_methods {
 pub const METHODS: &[MethodInfo] = describe_methods! {
     session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries, PushSignedState;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
-        ReadCopy, VerifyCopy, CacheCopy, ReadThrough, PollCreditRecall;
+        ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,

@@ -158,7 +158,10 @@ async fn run_node(network: Rc<dyn Network>, name: &str, seed: u64) {
     let mut config = NodeConfig::new(description, store, create_cluster_config());
     config.membership.purge_interval = Duration::from_secs(1);
     let listener = network.listen(name).unwrap();
-    let node = Node::open(config, network, Rc::new(MemoryDisk::new(seed)), seed).await.unwrap();
+    // A mutated heartbeat can raise the quota, and the node's files count as heap.
+    let disk = MemoryDisk::new(seed);
+    disk.set_capacity(2 * config.description.quota_bytes);
+    let node = Node::open(config, network, Rc::new(disk), seed).await.unwrap();
     let error = node.run(listener).await;
     // A mutated request can remove the node, or give its name to another one.
     assert!(
