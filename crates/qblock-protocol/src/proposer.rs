@@ -71,6 +71,35 @@ impl ReadStep {
     pub fn is_final(&self) -> bool {
         matches!(self, Self::Return(..) | Self::ReturnAbsent)
     }
+
+    /// Returns the highest layer that is not known to be absent, and its highest ballot.
+    pub fn get_highest_ballot(&self) -> Option<(LayerId, Ballot)> {
+        match *self {
+            Self::Return(layer_id, state) => Some((layer_id, state.ballot)),
+            Self::WriteBack(layer_id, tally) | Self::Resolve(layer_id, tally) => {
+                Some((layer_id, tally.highest.ballot))
+            }
+            Self::ReturnAbsent | Self::RaiseFloor => None,
+        }
+    }
+}
+
+/// Returns the record in one member's `report` if the read may return it instead of completing the
+/// step whose highest ballot is `lower_bound`. Both must come from the same epochs.
+///
+/// Whatever was committed before the read is at most `lower_bound`. A committed record at or above
+/// it was therefore the latest at some instant of the read.
+pub fn find_committed_successor(
+    volume: &VolumeEntry,
+    top_layer_id: LayerId,
+    lower_bound: (LayerId, Ballot),
+    report: &BlockReport,
+) -> Option<(LayerId, BlockState)> {
+    let &(layer_id, state) = report.layers.first()?;
+    let is_recent = (layer_id, state.ballot) >= lower_bound;
+    let is_final = !volume.is_chain_unclean(top_layer_id) || volume.is_stable(state.ballot);
+    (is_recent && is_final && state.is_committed && state.record.kind != RecordKind::Absent)
+        .then_some((layer_id, state))
 }
 
 /// Returns a member's state in one layer, given its absence floor and its report.

@@ -1,7 +1,7 @@
 //! The reader's decisions for given replies (R4, R5).
 
 use qblock_protocol::message::block::BlockReport;
-use qblock_protocol::proposer::{ReadStep, decide_read_step};
+use qblock_protocol::proposer::{ReadStep, decide_read_step, find_committed_successor};
 use qblock_protocol::{AttachEpoch, BlockState, LayerId, Record, RecordKind, Version, VolumeEntry};
 
 fn create_volume(attach_epoch: u32, unclean_epoch: Option<u32>) -> VolumeEntry {
@@ -100,4 +100,23 @@ fn prefers_absence_floor_to_pending_record_of_dead_writer() {
         matches!(step, ReadStep::WriteBack(_, tally) if tally.highest.record == Record::ABSENT),
         "step={step:?}"
     );
+}
+
+#[test]
+fn takes_only_committed_stable_successor_at_or_above_highest_ballot() {
+    let is_taken = |volume: &VolumeEntry, bound_layer_index, state| {
+        let lower_bound = (LayerId::new(bound_layer_index), create_pending(1, 5).ballot);
+        let report = BlockReport { layers: [(LayerId::new(1), state)].into(), pages: None };
+        find_committed_successor(volume, LayerId::new(2), lower_bound, &report).is_some()
+    };
+    let (clean, unclean) = (create_volume(2, None), create_volume(2, Some(1)));
+
+    assert!(is_taken(&clean, 1, create_committed(1, 5)));
+    assert!(is_taken(&clean, 0, create_committed(1, 4)));
+    assert!(is_taken(&unclean, 1, create_committed(2, 1)));
+    assert!(!is_taken(&clean, 1, create_committed(1, 4)));
+    assert!(!is_taken(&clean, 2, create_committed(1, 6)));
+    assert!(!is_taken(&clean, 1, create_pending(1, 6)));
+    assert!(!is_taken(&clean, 1, BlockState { record: Record::ABSENT, ..create_committed(1, 6) }));
+    assert!(!is_taken(&unclean, 1, create_committed(1, 6)));
 }

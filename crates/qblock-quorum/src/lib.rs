@@ -18,6 +18,7 @@ mod refresh;
 mod relay;
 mod replica_lag;
 mod resolve;
+mod successor;
 mod vote;
 
 pub use backoff::{Backoff, RetryDelay};

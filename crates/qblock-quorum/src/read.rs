@@ -16,6 +16,7 @@ use qblock_rpc::{FlowStatus, RpcError};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout_at};
 
+use crate::successor::SuccessorSearch;
 use crate::{Cluster, QuorumError, Resolution, VoteContext, Votes};
 
 /// The hedge delay as a multiple of the mean read latency.
@@ -65,6 +66,12 @@ pub struct BlockValue {
     pub pages: Option<Pages>,
     /// The member that sent `pages` with its vote.
     pub source: Option<NodeId>,
+}
+
+pub(crate) fn needs_pages(query: &BlockQuery, record: Record) -> bool {
+    record.kind == RecordKind::Payload
+        && !query.pages.is_empty()
+        && query.cached_version != Some(record.version)
 }
 
 /// The replies to one round of `Read` requests.
@@ -140,7 +147,8 @@ impl Cluster {
                         round.raise_floors().await?;
                         round.collect_replies().await?;
                     }
-                    try_join_all(indexes.map(|index| round.complete_block(index))).await
+                    try_join_all(indexes.map(|index| round.complete_or_supersede_block(index)))
+                        .await
                 })
                 .await
             }
@@ -297,10 +305,7 @@ impl ReadRound<'_> {
     }
 
     fn needs_pages(&self, index: usize, record: Record) -> bool {
-        let query = &self.queries[index];
-        record.kind == RecordKind::Payload
-            && !query.pages.is_empty()
-            && query.cached_version != Some(record.version)
+        needs_pages(&self.queries[index], record)
     }
 
     /// Returns the block's value if the replies suffice.
@@ -340,6 +345,17 @@ impl ReadRound<'_> {
         });
         let (source, pages) = supplies.next().unzip();
         BlockValue { key, ballot, record, pages, source }
+    }
+
+    async fn complete_or_supersede_block(&self, index: usize) -> Result<BlockValue, QuorumError> {
+        let Self { cluster, context, top_layer_id, .. } = *self;
+        let completion = self.complete_block(index);
+        let Some(lower_bound) = self.decide_step(index).get_highest_ballot() else {
+            return completion.await;
+        };
+        let query = self.queries[index];
+        let search = SuccessorSearch { cluster, context, top_layer_id, query, lower_bound };
+        search.race_with(completion).await
     }
 
     /// Performs the write-back, resolution or payload fetch that the block needs.

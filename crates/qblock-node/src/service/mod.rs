@@ -41,6 +41,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(bind_handler(replica, state::handle_push_signed_state))
         .route(bind_handler(replica, read::handle_list_stripes))
         .route_with_responder(bind_vote_handler(read::handle_read))
+        .route_with_responder(bind_vote_handler(read::handle_read_committed))
         .route_with_responder(bind_vote_handler(accept::handle_prepare))
         .route_with_responder(bind_vote_handler(accept::handle_accept))
         .route(accept::handle_commit)

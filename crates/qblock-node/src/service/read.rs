@@ -2,11 +2,12 @@
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{
-    BlockQuery, BlockReport, ListStripes, Read, ReadReply, StripeList, VoteError,
+    BlockQuery, BlockReport, ListStripes, Read, ReadCommitted, ReadReply, StripeList, VoteError,
 };
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    BlockKey, GroupId, LayerId, PayloadStatus, RecordKind, StripeIndex, VolumeEntry, VolumeId,
+    BlockKey, BlockState, GroupId, LayerId, PayloadStatus, RecordKind, StripeIndex, VolumeEntry,
+    VolumeId,
 };
 use qblock_store::{ReadError, Scope};
 use rustc_hash::FxHashSet;
@@ -26,6 +27,21 @@ const MAX_READ_ATTEMPTS: usize = 3;
 const MAX_LISTED_ENTRIES: usize = 64 * 1024;
 
 pub(super) async fn handle_read(session: &Session, request: Read) -> PendingResult<ReadReply> {
+    read_blocks(session, request, report_layers).await
+}
+
+pub(super) async fn handle_read_committed(
+    session: &Session,
+    ReadCommitted(request): ReadCommitted,
+) -> PendingResult<ReadReply> {
+    read_blocks(session, request, report_committed_layer).await
+}
+
+async fn read_blocks(
+    session: &Session,
+    request: Read,
+    create_report: impl Fn(&Replica, &VolumeEntry, LayerId, &BlockQuery) -> BlockReport,
+) -> PendingResult<ReadReply> {
     let (replica, start_time): (&Replica, _) = (&session.acceptor, Instant::now());
     let Read { header, top_layer_id, blocks: queries } = request;
     let volume_id = header.volume_id;
@@ -39,7 +55,7 @@ pub(super) async fn handle_read(session: &Session, request: Read) -> PendingResu
         let floor = replica.journal.get_floor(volume_id, header.group_id);
         let mut blocks: Vec<_> = queries
             .iter()
-            .map(|query| report_layers(replica, &volume, top_layer_id, query))
+            .map(|query| create_report(replica, &volume, top_layer_id, query))
             .collect();
         let sequence = (block_indexes.clone())
             .map(|block_index| BlockKey { volume_id, block_index, layer_id: top_layer_id })
@@ -95,6 +111,24 @@ fn report_layers(
         }
     }
     BlockReport { layers, pages: None }
+}
+
+/// Reports only the highest committed record that is not absent, also below a pending version.
+fn report_committed_layer(
+    replica: &Replica,
+    volume: &VolumeEntry,
+    top_layer_id: LayerId,
+    query: &BlockQuery,
+) -> BlockReport {
+    let (volume_id, block_index) = (volume.volume_id, query.block_index);
+    let key = BlockKey { volume_id, block_index, layer_id: top_layer_id };
+    let mut layers = replica.entries.iter_layers(key, volume.iter_chain(top_layer_id));
+    let layer = layers.find_map(|(layer_id, _)| {
+        let (ballot, record) = replica.store.get_committed_record(BlockKey { layer_id, ..key })?;
+        let state = BlockState { ballot, record, is_committed: true, ..BlockState::UNWRITTEN };
+        (record.kind != RecordKind::Absent).then_some((layer_id, state))
+    });
+    BlockReport { layers: layer.into_iter().collect(), pages: None }
 }
 
 /// Adds the requested pages to `report`. Returns `false` if its version was dropped meanwhile.

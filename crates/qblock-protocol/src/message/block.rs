@@ -6,7 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::demand::{describe_accept, describe_read, describe_read_copy, describe_read_through};
+use super::demand::{
+    describe_accept, describe_committed_read, describe_read, describe_read_copy,
+    describe_read_through,
+};
 use super::pending_limit::LimitSuspension;
 use super::session::{LogPosition, Witness};
 use crate::{
@@ -30,6 +33,7 @@ define_methods! {
     21: VerifyCopy => CopyStatus, [Admin, Node];
     22: ReadThrough => Option<Pages>, [Admin, Gateway], describe_read_through;
     23: PollCreditRecall => bool, [Admin, Gateway];
+    27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
 }
 
 /// The state under which a request was made.
@@ -150,6 +154,19 @@ pub struct Read {
     pub header: VoteHeader,
     pub top_layer_id: LayerId,
     pub blocks: SmallVec<[BlockQuery; 1]>,
+}
+
+/// Like [`Read`], but each report has only the highest committed record that is not absent, even if
+/// a later version is pending. Its pages are omitted if the node lacks them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCommitted(pub Read);
+
+impl VoteRequest for ReadCommitted {
+    type Value = ReadReply;
+
+    fn header(&self) -> VoteHeader {
+        self.0.header
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

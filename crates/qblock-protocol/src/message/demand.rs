@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::block::{Accept, Read, ReadCopy, ReadThrough};
+use super::block::{Accept, Read, ReadCommitted, ReadCopy, ReadThrough};
 use super::change::FetchCurrentBlock;
 use crate::{BLOCK_BYTES, BlockIndex, BlockKey, PAGE_BYTES, VolumeId};
 
@@ -69,6 +69,10 @@ pub(super) fn describe_read(request: &Read) -> Demand {
     let queries = request.blocks.iter();
     let blocks = queries.map(|query| (query.block_index, query.pages.len() * PAGE_BYTES));
     Demand::from_blocks(DemandKind::Read, request.header.volume_id, blocks)
+}
+
+pub(super) fn describe_committed_read(request: &ReadCommitted) -> Demand {
+    describe_read(&request.0)
 }
 
 pub(super) fn describe_accept(request: &Accept) -> Demand {

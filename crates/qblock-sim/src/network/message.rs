@@ -79,7 +79,7 @@ impl fmt::Display for Message {
         write_body! {
             session: Hello, FetchState, FetchEntries, PushState, PushSignedState, ReportWitnesses;
             block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor,
-                ListStripes, ReadCopy, CacheCopy, ReadThrough;
+                ListStripes, ReadCopy, CacheCopy, ReadThrough, ReadCommitted;
             control: FetchLatestState, Administer, RegisterNode, Heartbeat, FetchWitnesses,
                 ListCandidates, BeginChanges, RecordOutcomes, RaiseEpochs, ReportResolved,
                 PollSession, Attach, Detach, RenewAttachment, DeclineRelease, FenceSilentHolder,

@@ -11,6 +11,7 @@ mod open_volumes;
 mod partial_writes;
 mod pending_limits;
 mod pools;
+mod racing_reads;
 mod read_copies;
 mod replication;
 mod requests;
