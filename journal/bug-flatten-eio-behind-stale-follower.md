@@ -1,14 +1,18 @@
-# Flatten eio behind stale follower
+# Flatten EIO behind stale follower
 
 Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-After a flatten, a guest gets `EIO` although its gateway reaches every node.
+After a flatten and the deletion of the former parent, a guest got `EIO` although its gateway reached every node.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+A node's refusal carried the deletion without the flatten. The gateway then refreshed its catalog from a follower that was cut off with it, and took the missing parent as final.
+
+## Fix
+
+A deleted ancestor proves that a flatten has ended. The gateway asks the nodes too, and repeats that until the quorum timeout. It costs nothing otherwise.
 
 ## Test
 

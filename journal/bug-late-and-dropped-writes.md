@@ -1,15 +1,23 @@
 # Late and dropped writes
 
-Found by a model-run review of the journal of 965defd.
+The first two were found by a model-run review of the journal of 965defd, the third by an independent model-run test.
 
-## Symptom
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Of 1,500 writes before `NBD_CMD_DISC`, 1,025 were applied if the client closed its socket | The first failure to send a reply ended the session | A closed connection is read to its end at once, and replies are discarded. New connections wait for its writes |
+| A write that waited in a paused TCP proxy overwrote its resent copy's successor | The proxy acknowledges the probe in the client's place | `resend_filter.rs`: the write gets `EIO` if a newer connection has sent the same bytes and the range was overwritten since |
+| After packet loss, a closed connection's write overwrote newer data if `NBD_CMD_DISC` followed it | Those writes skipped the probe | Over TCP they are dropped once a newer connection has written |
 
-A write delayed in a proxy overwrites newer data; a reader without controllers sees a dead write appear; writes before `NBD_CMD_DISC` are dropped.
+## Cost
 
-## State
+A live TCP connection that was idle gets one `EIO` if its next write repeats one of a newer connection's first 256, which has been overwritten.
 
-Open. No fix has been attempted.
+## What remains
+
+- A write in a proxy that nobody resends has the same bytes and timing as a new write of a live client with two connections. Refusing both would refuse every
+  overwrite through the older of two TCP connections.
+- If a TCP client closes before its kernel has sent everything, the first reply resets the connection, and `NBD_CMD_DISC` never arrives. The protocol tells a client to await its replies first.
 
 ## Test
 
-`tests/bugs/clients/late_and_dropped_writes.py`.
+`tests/bugs/clients/late_and_dropped_writes.py` and `late_disconnect_overwrites.py`; `crates/qblock-nbd/tests/reconnection.rs`.

@@ -6,14 +6,20 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
 use qblock_protocol::{AttachEpoch, LayerId, Version};
-use tokio::sync::{Mutex, RwLock, RwLockReadGuard};
+use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::session::fetch_latest_state;
 use crate::volume_state::VolumeState;
 use crate::{RequestStamp, VolumeError};
 
 /// Time for which closing a volume waits for third members, and again for commit marks.
 const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// Time for which later writes wait for the running ones before an attachment ends. It is below the
+/// time for which a command waits for the controllers.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time after a failed drain in which the controllers' repeated request is refused without another.
+const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -48,6 +54,8 @@ pub(crate) struct AttachmentState {
     /// Shared by each write from before it attaches until it ends, and exclusive while the
     /// attachment is ended. The lock is fair, so a hand-over waits for earlier writes only.
     drain_lock: RwLock<()>,
+    /// Shared by all who wait for `drain_lock`, because the controllers repeat their request.
+    drain_deadline: Cell<Option<Instant>>,
     /// Held by the one write that calls the controllers.
     attach_lock: Mutex<()>,
 }
@@ -57,6 +65,8 @@ pub(crate) struct AttachmentState {
 pub(crate) enum DetachMode {
     /// The client detaches even if the volume is open.
     Release,
+    /// Like `Release`, at the controllers' request for another client.
+    HandOver,
     /// The attachment continues if the volume is open.
     ReleaseIfClosed,
     /// The client takes the next attachment if the volume is open.
@@ -198,7 +208,13 @@ impl VolumeState {
         if !is_required() {
             return Ok(());
         }
-        let _guard = self.attachment.drain_lock.write().await;
+        let _guard = self.drain_writes().await?;
+        // Without a leader, the client would give up its epoch and get no other.
+        let is_continued =
+            self.is_open() && matches!(mode, DetachMode::HandOver | DetachMode::RenewIfOpen);
+        if is_continued && is_required() && !fetch_latest_state(&self.context.cluster).await {
+            return Err(VolumeError::LeaderUnconfirmed);
+        }
         if !is_required() {
             return Ok(());
         }
@@ -212,6 +228,19 @@ impl VolumeState {
         let reply = self.context.cluster.call_controller(&request).await??;
         self.install_attachment(reply, attach_epoch);
         Ok(())
+    }
+
+    /// Waits for the running writes, and holds up the later ones until the guard is dropped.
+    async fn drain_writes(&self) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
+        let (AttachmentState { drain_lock, drain_deadline, .. }, now) =
+            (&self.attachment, Instant::now());
+        let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
+        let deadline = deadline.unwrap_or(now + DRAIN_TIMEOUT);
+        drain_deadline.set(Some(deadline));
+        let guard = (timeout_at(deadline, drain_lock.write()).await)
+            .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
+        drain_deadline.take();
+        Ok(guard)
     }
 
     async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FenceSilentHolder, OpenTarget};
-use qblock_protocol::{Holder, Snapshot, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::spawn_local;
 
@@ -68,6 +68,9 @@ impl Client {
                     continue;
                 }
             }
+            if !has_leader {
+                volume.mark_name_unconfirmed(&entry.name);
+            }
             if !volume.is_read_only() {
                 self.fence_silent_holder(&state).await;
             }
@@ -78,10 +81,13 @@ impl Client {
     /// Fences another session that holds the volume and is silent, so that none of its unfinished
     /// writes appears after a later read (R5). An `Attach` would exclude other writers, and end a
     /// live migration's source too early.
-    pub(crate) async fn fence_silent_holder(&self, volume: &VolumeState) {
-        if volume.find_foreign_epoch().is_none() {
-            return;
+    ///
+    /// Returns the epoch of the holder that it has checked.
+    pub(crate) async fn fence_silent_holder(&self, volume: &VolumeState) -> Option<AttachEpoch> {
+        if volume.get_attachment().is_none() && self.session.has_unchecked_pause() {
+            Box::pin(self.fetch_leader_state()).await;
         }
+        let checked_epoch = volume.find_foreign_epoch()?;
         let send_request = async {
             let Some(attach_epoch) = volume.find_foreign_epoch() else { return };
             let request = FenceSilentHolder { volume_id: volume.volume_id, attach_epoch };
@@ -97,6 +103,12 @@ impl Client {
         };
         // Boxed to keep the future of a holder's read small.
         Box::pin(volume.holder_check.run_call(send_request)).await;
+        Some(checked_epoch)
+    }
+
+    /// Returns whether the cached state now includes every command that completed before the call.
+    pub async fn fetch_leader_state(&self) -> bool {
+        self.session.fetch_leader_state().await
     }
 
     /// Makes the controllers regard the volume as open beyond the end of this client, until a client
@@ -127,7 +139,12 @@ impl Client {
     pub async fn open_incomplete_volume(&self, name: &str) -> Result<Volume, VolumeError> {
         let has_leader = self.session.fetch_leader_state().await;
         let (entry, snapshot) = self.fetch_export(name, has_leader).await?;
-        Ok(Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot))
+        let volume =
+            Volume::new(self.clone(), self.session.get_volume_state(&entry), &entry, snapshot);
+        if !has_leader {
+            volume.mark_name_unconfirmed(&entry.name);
+        }
+        Ok(volume)
     }
 
     /// Returns the names that [`Self::open_volume`] accepts, from the cached catalog if the cluster

@@ -61,6 +61,15 @@ pub enum VolumeError {
     ClusterUnreachable(CallError),
     #[error("the controllers did not attach the volume within timeout={timeout:?}")]
     AttachTimedOut { timeout: Duration },
+    #[error("the attachment continues, because its writes did not end within timeout={timeout:?}")]
+    DrainTimedOut { timeout: Duration },
+    #[error("the attachment continues, because no controller confirmed that it is the leader")]
+    LeaderUnconfirmed,
+    #[error(
+        "the name {name:?} was resolved from an outdated catalog, and its volume is now named \
+         {current_name:?}; open it again"
+    )]
+    OutdatedName { name: String, current_name: String },
     #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]
     Fenced { attach_epoch: AttachEpoch },
     #[error(transparent)]
@@ -99,6 +108,7 @@ impl VolumeError {
                 | ControlError::PermissionDenied { .. },
             ) => ErrorKind::NotPermitted,
             Self::Quorum(QuorumError::NotFound(_))
+            | Self::OutdatedName { .. }
             | Self::Refused(
                 ControlError::VolumeNotFound { .. }
                 | ControlError::VolumeDeleted { .. }

@@ -29,6 +29,7 @@ mod counters;
 mod directory;
 mod error;
 mod join;
+mod leader_contact;
 mod pending_set;
 mod read;
 mod request_stamp;

@@ -1,6 +1,6 @@
 //! The rule that a write never applies after a change of writer that followed its arrival.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -20,11 +20,27 @@ pub(crate) struct HandleState {
     open_epoch: AttachEpoch,
     /// Whether nobody waits for the results of the handle's requests any more.
     pub is_abandoned: Cell<bool>,
+    /// The volume's name, while only a cached catalog has shown it.
+    pub unconfirmed_name: RefCell<Option<String>>,
 }
 
 impl HandleState {
     pub fn new(open_epoch: AttachEpoch) -> Rc<Self> {
-        Rc::new(Self { open_epoch, is_abandoned: Cell::new(false) })
+        Rc::new(Self {
+            open_epoch,
+            is_abandoned: Cell::new(false),
+            unconfirmed_name: RefCell::new(None),
+        })
+    }
+
+    pub fn check_name(&self, entry: &VolumeEntry) -> Result<(), VolumeError> {
+        match self.unconfirmed_name.borrow().as_ref().filter(|&name| *name != entry.name) {
+            Some(name) => Err(VolumeError::OutdatedName {
+                name: name.clone(),
+                current_name: entry.name.clone(),
+            }),
+            None => Ok(()),
+        }
     }
 }
 
@@ -143,6 +159,8 @@ impl VolumeState {
     /// next write, or write its queue or its cache over reverted content or another writer's data.
     pub fn check_stamp(&self, stamp: &RequestStamp) -> Result<(), VolumeError> {
         let (entry, history) = (self.observe_entry()?, &self.writer_history);
+        // An attachment's entry is current, and a volume with a holder is never renamed.
+        stamp.handle.check_name(&entry)?;
         let own = &self.context.holder;
         if self.is_locked(&entry) {
             history.refused_epoch.set(entry.attach_epoch);

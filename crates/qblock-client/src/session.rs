@@ -5,34 +5,35 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use qblock_protocol::message::control::{
     DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
     OpenTargets, PollReply, PollSession, ReportOpenVolumes,
 };
-use qblock_protocol::{VolumeEntry, VolumeId};
+use qblock_protocol::{NodeMode, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::VolumeError;
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::leader_contact::LeaderContact;
 use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
 /// Time after which a catalog lookup does without the controllers' leader.
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Time without the reply to a poll after which the client assumes that there is no leader.
-const LEADER_SILENCE_TIMEOUT: Duration = MAX_CONTROL_WAIT.saturating_mul(3);
 const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Session {
     pub context: Rc<ClientContext>,
     /// The volumes that are open, attached or recently closed.
     pub volumes: RefCell<BTreeMap<VolumeId, Rc<VolumeState>>>,
-    last_reply_time: Cell<Instant>,
+    leader_contact: LeaderContact,
+    /// The number of this process's pauses that preceded the latest lookup.
+    checked_pause_count: Cell<u64>,
     running_request_ids: RefCell<BTreeSet<u64>>,
     lookup: SharedCall<bool>,
     open_volume_report: Mutex<OpenVolumeReport>,
@@ -57,7 +58,8 @@ impl Session {
         Rc::new(Self {
             context,
             volumes: RefCell::default(),
-            last_reply_time: Cell::new(Instant::now()),
+            leader_contact: LeaderContact::new(),
+            checked_pause_count: Cell::new(0),
             running_request_ids: RefCell::default(),
             lookup: SharedCall::default(),
             open_volume_report: Mutex::new(OpenVolumeReport {
@@ -84,20 +86,27 @@ impl Session {
     pub async fn fetch_leader_state(&self) -> bool {
         self.lookup
             .run_call(async {
-                !self.is_leader_silent() && fetch_latest_state(&self.context.cluster).await
+                let pause_count = self.leader_contact.count_pauses();
+                let has_leader =
+                    !self.is_leader_silent() && fetch_latest_state(&self.context.cluster).await;
+                self.checked_pause_count.set(pause_count);
+                has_leader
             })
             .await
     }
 
+    /// Returns whether the cached state can lack what happened while this process was paused.
+    pub fn has_unchecked_pause(&self) -> bool {
+        self.leader_contact.count_pauses() > self.checked_pause_count.get()
+    }
+
     /// Returns whether the reply to a poll is overdue.
     pub fn is_leader_silent(&self) -> bool {
-        self.last_reply_time.get().elapsed() >= LEADER_SILENCE_TIMEOUT
+        self.leader_contact.is_silent()
     }
 
     pub async fn wait_until_leader_silent(&self) {
-        while !self.is_leader_silent() {
-            sleep_until(self.last_reply_time.get() + LEADER_SILENCE_TIMEOUT).await;
-        }
+        self.leader_contact.wait_until_silent().await;
     }
 
     /// Runs until `ended`, and then reports the closes. The connection can outlast the session, so
@@ -112,7 +121,7 @@ impl Session {
         tokio::select! {
             biased;
             () = self.ended.notified() => {}
-            _ = join(self.poll_controllers(), report_changes) => {}
+            _ = join3(self.poll_controllers(), report_changes, self.leader_contact.run_ticks()) => {}
         }
         self.report_open_volumes().await;
     }
@@ -181,7 +190,7 @@ impl Session {
         loop {
             match self.send_poll(&requests).await {
                 Ok(reply) => {
-                    self.last_reply_time.set(Instant::now());
+                    self.leader_contact.record_reply();
                     self.context.cluster.merge_signed_state(reply.update);
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     requests = reply.requests;
@@ -228,23 +237,41 @@ impl Session {
         let target = volume.get_open_target().max(retained_target);
         let mode = match action {
             HolderAction::ReleaseIfClosed if target == Some(OpenTarget::Head) => {
-                return self.decline_release(request_id).await;
+                return self.decline_release(request_id, Vec::new()).await;
             }
             HolderAction::ReleaseIfUnused if target.is_some() => {
-                return self.decline_release(request_id).await;
+                return self.decline_release(request_id, Vec::new()).await;
             }
-            HolderAction::ReleaseIfClosed
-            | HolderAction::ReleaseIfUnused
-            | HolderAction::Release => DetachMode::Release,
+            HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused => DetachMode::Release,
+            HolderAction::Release => DetachMode::HandOver,
             HolderAction::Seal => DetachMode::RenewIfOpen,
         };
-        volume.end_attachment(attach_epoch, mode).await?;
+        let result = volume.end_attachment(attach_epoch, mode).await;
+        if action == HolderAction::Seal && matches!(result, Err(VolumeError::DrainTimedOut { .. }))
+        {
+            self.decline_release(request_id, self.list_suspected_nodes()).await?;
+        }
+        result?;
         self.report_open_volumes().await;
         Ok(())
     }
 
-    async fn decline_release(&self, request_id: u64) -> Result<(), VolumeError> {
-        let decline = DeclineRelease { holder: self.context.holder.clone(), request_id };
+    fn list_suspected_nodes(&self) -> Vec<String> {
+        let (cluster, state) = (&self.context.cluster, self.context.cluster.state());
+        let nodes = state.iter_nodes().filter(|node| node.mode != NodeMode::Removed);
+        nodes
+            .filter(|node| cluster.is_node_suspected(node.node_id))
+            .map(|node| node.name.clone())
+            .collect()
+    }
+
+    async fn decline_release(
+        &self,
+        request_id: u64,
+        missing_node_names: Vec<String>,
+    ) -> Result<(), VolumeError> {
+        let decline =
+            DeclineRelease { holder: self.context.holder.clone(), request_id, missing_node_names };
         Ok(self.context.cluster.call_controller(&decline).await??)
     }
 

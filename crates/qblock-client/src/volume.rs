@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{Snapshot, VolumeEntry, VolumeId, compute_device_bytes};
+use qblock_protocol::{
+    STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId, compute_device_bytes,
+};
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::Instant;
 
@@ -117,7 +119,7 @@ impl Volume {
                 return Ok(Vec::new());
             };
             let _permit = self.state.admit_request(RequestCost::from_transfer(false, length)).await;
-            Ok(self.prepare_read(&range).await?.read_segments(range).await?)
+            self.run_read(&range, async |reader| reader.read_segments(range.clone()).await).await
         }
         .await;
         self.record_request(RequestKind::Read, length as u64, start_time, result)
@@ -184,7 +186,8 @@ impl Volume {
     /// zero. A block is a hole if no layer or parent supplies a payload for it.
     pub async fn list_extents(&self, offset: u64, length: u64) -> Result<Vec<Extent>, VolumeError> {
         let Some(range) = self.check_range(offset, length)? else { return Ok(Vec::new()) };
-        Ok(Box::pin(self.prepare_read(&range).await?.list_extents(range)).await?)
+        self.run_read(&range, async |reader| Box::pin(reader.list_extents(range.clone())).await)
+            .await
     }
 
     /// Returns the names of the snapshots that [`Self::list_changes`] accepts. A volume has none.
@@ -210,9 +213,16 @@ impl Volume {
                 name: entry.name.clone(),
                 snapshot_name: snapshot_name.to_owned(),
             })?;
-        let reader = self.prepare_read(&range).await?;
-        Ok(Box::pin(reader.list_changes(base.layer_id, range, max_count, &self.last_change_list))
-            .await?)
+        let list_changes = async |reader: Reader<'_>| {
+            Box::pin(reader.list_changes(
+                base.layer_id,
+                range.clone(),
+                max_count,
+                &self.last_change_list,
+            ))
+            .await
+        };
+        self.run_read(&range, list_changes).await
     }
 
     /// Takes the attachment now instead of at the first write.
@@ -240,15 +250,51 @@ impl Volume {
         }
     }
 
-    async fn prepare_read(&self, range: &Range<u64>) -> Result<Reader<'_>, QuorumError> {
-        if !self.is_read_only() {
-            self.client.fence_silent_holder(&self.state).await;
-            self.state.resolve_indeterminate_writes(range).await?;
+    /// Makes each request confirm `name`, which the leader has not.
+    pub(crate) fn mark_name_unconfirmed(&self, name: &str) {
+        self.handle.unconfirmed_name.replace(Some(name.to_owned()));
+    }
+
+    /// A majority of every group stores the release of a name before it is reused, so any one group
+    /// can confirm it. That of `offset` is one that the read needs anyway.
+    async fn confirm_name(&self, offset: u64) -> Result<(), VolumeError> {
+        let (context, stripe_index) =
+            (&self.state.context, StripeIndex::new((offset / STRIPE_BYTES as u64) as u32));
+        context.cluster.refresh_volume_from_majority(self.volume_id(), stripe_index).await?;
+        self.handle.check_name(&*context.get_volume(self.volume_id())?)?;
+        self.handle.unconfirmed_name.take();
+        Ok(())
+    }
+
+    async fn run_read<T>(
+        &self,
+        range: &Range<u64>,
+        read: impl AsyncFn(Reader<'_>) -> Result<T, QuorumError>,
+    ) -> Result<T, VolumeError> {
+        if self.handle.unconfirmed_name.borrow().is_some() {
+            Box::pin(self.confirm_name(range.start)).await?;
         }
-        Ok(Reader {
+        let reader = Reader {
             is_parent_expected: Some(&self.is_parent_expected),
             ..Reader::new(&self.state.context, self.volume_id(), self.target)
-        })
+        };
+        let mut is_final = self.is_read_only();
+        loop {
+            let mut checked_epoch = None;
+            if !self.is_read_only() {
+                checked_epoch = self.client.fence_silent_holder(&self.state).await;
+                self.state.resolve_indeterminate_writes(range).await?;
+            }
+            let value = read(reader).await?;
+            // The read can reveal a holder that had died before it (R5). One that the second read
+            // reveals was alive after the request's start.
+            if is_final
+                || self.state.find_foreign_epoch().is_none_or(|epoch| Some(epoch) == checked_epoch)
+            {
+                return Ok(value);
+            }
+            is_final = true;
+        }
     }
 
     fn get_current_size(&self) -> Option<u64> {

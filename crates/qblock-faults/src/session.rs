@@ -41,6 +41,8 @@ pub struct Session<'a> {
     next_address_index: Cell<usize>,
     connection: Mutex<Option<Rc<Connection>>>,
     is_only_writer: bool,
+    /// Set when a restarted gateway cannot tell this client from a stale guest.
+    pub needs_unlock: Cell<bool>,
 }
 
 impl<'a> Session<'a> {
@@ -52,6 +54,7 @@ impl<'a> Session<'a> {
             next_address_index: Cell::new(device.volume_index as usize),
             connection: Mutex::default(),
             is_only_writer: false,
+            needs_unlock: Cell::new(false),
         }
     }
 
@@ -125,9 +128,12 @@ impl<'a> Session<'a> {
                 (Outcome::Acknowledged, "acknowledged")
             }
             Err((Some(ErrorCode::NoSpace), _)) => (Outcome::Refused, "enospc"),
-            Err((Some(ErrorCode::NotPermitted), _)) => {
-                // A restarted gateway has taken its attachment back, so the writer follows it.
-                connection.is_broken.update(|is_broken| is_broken || self.is_only_writer);
+            Err((Some(ErrorCode::NotPermitted), error)) => {
+                let message = error.to_string();
+                // The only writer looks for the holder's gateway, and a stale guest is started again.
+                let must_reconnect = self.is_only_writer || message.contains("open it again");
+                connection.is_broken.update(|is_broken| is_broken || must_reconnect);
+                self.needs_unlock.set(message.contains("can be the old guest"));
                 (Outcome::Refused, "eperm")
             }
             Err((Some(ErrorCode::Io), error)) => {

@@ -4,13 +4,14 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use bytes::Bytes;
-use qblock_client::{ErrorKind, RequestStamp, Volume, VolumeError};
+use qblock_client::{Client, ErrorKind, RequestStamp, Volume, VolumeError};
 use qblock_nbd::{BlockDevice, DirtyExtent, ErrorCode, ExportInfo, Extent, RequestError, Segment};
 use qblock_protocol::BLOCK_BYTES;
 use tokio::time::Instant;
 
 use crate::NbdCounters;
 use crate::polling::RequestPoller;
+use crate::predecessors::{BootTicks, Predecessors};
 
 /// An overwrite of this size always fits in a node's recovery reserve.
 const ADVERTISED_MAX_PAYLOAD_BYTES: u32 = 2 << 20;
@@ -19,7 +20,11 @@ const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct VolumeDevice<'a> {
     export_name: &'a str,
+    client: &'a Client,
     volume: &'a Volume,
+    predecessors: &'a Predecessors,
+    /// The start of the NBD client's process, if it is known.
+    client_start_ticks: Option<BootTicks>,
     counters: &'a RefCell<NbdCounters>,
     poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
@@ -28,11 +33,50 @@ pub struct VolumeDevice<'a> {
 impl<'a> VolumeDevice<'a> {
     pub fn new(
         export_name: &'a str,
+        client: &'a Client,
         volume: &'a Volume,
+        predecessors: &'a Predecessors,
         counters: &'a RefCell<NbdCounters>,
         poller: &'a RequestPoller,
     ) -> Self {
-        Self { export_name, volume, counters, poller, last_error_log_time: Cell::new(None) }
+        Self {
+            export_name,
+            client,
+            volume,
+            predecessors,
+            client_start_ticks: None,
+            counters,
+            poller,
+            last_error_log_time: Cell::new(None),
+        }
+    }
+
+    pub fn set_client_start(&mut self, client_start_ticks: Option<BootTicks>) {
+        self.client_start_ticks = client_start_ticks;
+        // This dates the displaced sessions even if the client writes only after the next restart.
+        self.may_be_stale();
+    }
+
+    fn may_be_stale(&self) -> bool {
+        let state = self.client.cluster().state();
+        state.get_volume(self.volume.volume_id()).is_some_and(|entry| {
+            self.predecessors.may_be_stale(entry, self.client.holder(), self.client_start_ticks)
+        })
+    }
+
+    /// Refuses the write of a client that can be a stale guest. A displacement that the cached entry
+    /// lacks is later than the write's stamp, which then refuses it.
+    async fn check_client(&self) -> Result<(), RequestError> {
+        if self.may_be_stale() {
+            // An unlock applies to the next write.
+            Box::pin(self.client.fetch_leader_state()).await;
+            if self.may_be_stale() {
+                let message = "another gateway took the volume over from this one before its restart, \
+                    and this client can be the old guest; stop the old guest, then run `qblock volume unlock`";
+                return Err(self.record_error(ErrorCode::NotPermitted, message.into()));
+            }
+        }
+        Ok(())
     }
 
     /// The result does not depend on which gateway holds the volume: QEMU aborts if an export has
@@ -54,6 +98,10 @@ impl<'a> VolumeDevice<'a> {
             ErrorKind::InvalidArgument => ErrorCode::InvalidArgument,
             ErrorKind::NotFound | ErrorKind::Io => ErrorCode::Io,
         };
+        self.record_error(code, error.to_string())
+    }
+
+    fn record_error(&self, code: ErrorCode, error: String) -> RequestError {
         let mut counters = self.counters.borrow_mut();
         match code {
             ErrorCode::NoSpace => counters.out_of_space_error_count += 1,
@@ -64,7 +112,7 @@ impl<'a> VolumeDevice<'a> {
             self.last_error_log_time.set(Some(Instant::now()));
             tracing::warn!(export_name = self.export_name, %code, %error, "NBD request failed");
         }
-        RequestError::new(code, error.to_string())
+        RequestError::new(code, error)
     }
 }
 
@@ -98,6 +146,7 @@ impl BlockDevice for VolumeDevice<'_> {
         data: Bytes,
     ) -> Result<(), RequestError> {
         let _request = self.poller.start_request();
+        self.check_client().await?;
         self.volume
             .write_stamped(stamp, offset, data)
             .await
@@ -110,6 +159,7 @@ impl BlockDevice for VolumeDevice<'_> {
         offset: u64,
         length: u32,
     ) -> Result<(), RequestError> {
+        self.check_client().await?;
         let result = self.volume.discard_stamped(stamp, offset, length.into()).await;
         result.map_err(|error| self.report_error(&error))
     }

@@ -5,6 +5,7 @@ use std::error::Error;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, select_all, try_join_all};
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::assignment::AssignmentTable;
 use crate::catalog::ConnectionCatalog;
 use crate::listener::bind_listener;
+use crate::predecessors::Predecessors;
 use crate::worker::{Command, SESSION_DRAIN_TIMEOUT, WorkerHandle};
 use crate::{GatewayCounters, GatewayError};
 
@@ -34,6 +36,8 @@ pub struct GatewayConfig {
     /// connection, so renewal and revocation need no restart.
     pub tls_directory: Option<PathBuf>,
     pub worker_count: NonZeroUsize,
+    /// The file that records when the displaced sessions of earlier processes had ended.
+    pub predecessors_path: PathBuf,
 }
 
 pub struct Gateway {
@@ -52,13 +56,20 @@ impl Gateway {
         config: GatewayConfig,
         create_client: impl FnOnce() -> Result<Client, E> + Clone + Send + 'static,
     ) -> Result<Self, GatewayError> {
-        let GatewayConfig { addresses, tls_directory, worker_count } = config;
+        let GatewayConfig { addresses, tls_directory, worker_count, predecessors_path } = config;
         let has_tls = tls_directory.as_deref().map(load_tls_acceptor).transpose()?.is_some();
+        let predecessors = Arc::new(Predecessors::load(predecessors_path));
         let listeners =
             try_join_all(addresses.iter().map(|address| bind_listener(address, has_tls))).await?;
         let shutdown = CancellationToken::new();
-        let workers = (0..worker_count.get())
-            .map(|index| WorkerHandle::spawn(index, create_client.clone(), shutdown.clone()));
+        let workers = (0..worker_count.get()).map(|index| {
+            WorkerHandle::spawn(
+                index,
+                create_client.clone(),
+                Arc::clone(&predecessors),
+                shutdown.clone(),
+            )
+        });
         Ok(Self {
             listeners,
             tls_directory,

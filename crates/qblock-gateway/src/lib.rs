@@ -12,6 +12,7 @@ mod error;
 mod gateway;
 mod listener;
 mod polling;
+mod predecessors;
 mod worker;
 
 pub use counters::{GatewayCounters, NbdCounters, WorkerCounters};

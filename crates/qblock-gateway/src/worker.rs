@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_client::{Client, Volume};
@@ -18,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::assignment::Assignment;
 use crate::device::VolumeDevice;
 use crate::polling::RequestPoller;
+use crate::predecessors::{Predecessors, read_process_start};
 use crate::{GatewayError, NbdCounters, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
@@ -49,6 +51,7 @@ impl WorkerHandle {
     pub async fn spawn<E: Into<Box<dyn Error + Send + Sync>>>(
         worker_index: usize,
         create_client: impl FnOnce() -> Result<Client, E> + Send + 'static,
+        predecessors: Arc<Predecessors>,
         shutdown: CancellationToken,
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
@@ -60,7 +63,8 @@ impl WorkerHandle {
             };
             let _ = start_sender.send(Ok(()));
             let (exports, counters, poller) = Default::default();
-            let worker = Rc::new(Worker { client, shutdown, exports, counters, poller });
+            let worker =
+                Rc::new(Worker { client, predecessors, shutdown, exports, counters, poller });
             runtime.block_on(worker.run(command_receiver));
         };
         std::thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
@@ -93,6 +97,7 @@ fn start_client<E: Into<Box<dyn Error + Send + Sync>>>(
 
 struct Worker {
     client: Client,
+    predecessors: Arc<Predecessors>,
     shutdown: CancellationToken,
     /// The exports that are open, attached or recently closed, by name.
     exports: RefCell<HashMap<String, Rc<Export>>>,
@@ -183,10 +188,18 @@ impl Worker {
         reply: oneshot::Sender<Result<OpenExport, String>>,
     ) {
         let export_name = &export.assignment.export_name;
-        let device = VolumeDevice::new(export_name, volume, &self.counters, &self.poller);
+        let mut device = VolumeDevice::new(
+            export_name,
+            &self.client,
+            volume,
+            &self.predecessors,
+            &self.counters,
+            &self.poller,
+        );
         let (session_sender, session) = oneshot::channel();
         let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
-        let Ok(session) = session.await else { return };
+        let Ok(mut session) = session.await else { return };
+        device.set_client_start(session.get_peer_process_id().and_then(read_process_start));
 
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{GroupId, NodeMode, Role, SignedUpdate};
+use qblock_protocol::message::session::{FetchEntries, FetchState};
+use qblock_protocol::{GroupId, NodeMode, QUORUM_SIZE, Role, SignedUpdate, StripeIndex, VolumeId};
 use qblock_rpc::{Connection, RpcError};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::{CallError, Cluster};
+use crate::{CallError, Cluster, QuorumError, VoteContext};
 
 /// Time without a controller's reply after which the nodes are asked as well.
 const NODE_FALLBACK_DELAY: Duration = Duration::from_secs(2);
@@ -65,6 +65,40 @@ impl Cluster {
             .map(|node| self.call_node(node.node_id, &request))
             .collect();
         self.merge_replies(calls).await
+    }
+
+    /// Merges the volume's entry from a majority of the stripe's group, retrying for up to
+    /// `quorum_timeout`. The cached entry then includes every change that has been stored as a fence.
+    pub async fn refresh_volume_from_majority(
+        self: &Rc<Self>,
+        volume_id: VolumeId,
+        stripe_index: StripeIndex,
+    ) -> Result<(), QuorumError> {
+        let mut backoff = self.create_backoff(self.config.quorum_timeout);
+        loop {
+            let VoteContext { group_id, group, .. } =
+                self.create_vote_context(volume_id, stripe_index)?;
+            let (group_ids, volume_ids) = (vec![group_id], vec![volume_id]);
+            let request = FetchEntries { node_ids: Vec::new(), group_ids, volume_ids };
+            let calls = group.members.iter().map(|member| self.call_node(member.node_id, &request));
+            let (mut calls, mut reply_count) = (FuturesUnordered::from_iter(calls), 0);
+            let mut error = QuorumError::StateChanged;
+            while reply_count < QUORUM_SIZE
+                && let Some(result) = calls.next().await
+            {
+                reply_count += usize::from(result.is_ok());
+                match result {
+                    Ok(update) => _ = self.merge_signed_state(update),
+                    Err(source) => error = QuorumError::NoQuorum { group_id, source },
+                }
+            }
+            if reply_count == QUORUM_SIZE && self.state().get_group(group_id) == Some(&group) {
+                return Ok(());
+            }
+            if !backoff.wait_for_retry().await {
+                return Err(error);
+            }
+        }
     }
 
     /// Exchanges the group's entries with each member, in the background. Call it after an attempt has

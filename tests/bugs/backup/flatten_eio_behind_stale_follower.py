@@ -52,7 +52,7 @@ def test_read_after_flatten():
         if not IS_CONTROL:
             start_partition(cluster, follower)
         cluster.run_qblock("volume", "flatten", "update")
-        cluster.run_qblock("volume", "delete", "golden", "--yes")
+        cluster.run_qblock("volume", "delete", "golden", "--yes", "--force")
         time.sleep(3)
         failures, offsets = [], range(BLOCK_BYTES, IMAGE_BYTES, 8 * BLOCK_BYTES)
         for offset in offsets:

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""A write delayed in a proxy (5), a late write of a dead gateway (6), and writes before NBD_CMD_DISC (25). Requires root and socat.
+"""A write delayed in a proxy (5) and writes before NBD_CMD_DISC (25). Requires root and socat.
 
 5:  a write that waits in a paused TCP proxy overwrites a later acknowledged write.
-6:  a reader without controllers sees a dead gateway's write appear.
 25: writes before NBD_CMD_DISC are dropped if the client closes its socket.
 
---control does not pause the proxy, lets the reader reach the controllers, and reads the replies.
+--control does not pause the proxy, and reads the replies.
 """
 
 import signal
@@ -14,7 +13,6 @@ import struct
 import subprocess
 import time
 
-import nbd
 from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test
 
 PROXY_PORT = 24200
@@ -72,29 +70,12 @@ def test_disconnect(cluster):
         return f"25: {applied_count} of {WRITE_COUNT} writes were applied"
 
 
-def test_reader(cluster):
-    controller_names = [] if IS_CONTROL else [f"controller-{index}" for index in range(3)]
-    cluster.partition_gateway(1, [*controller_names, "node-0"])
-    reader, writer = cluster.open_export(1, "reader"), cluster.open_export(0, "reader")
-    # With credits, the last write sends its accepts without staging.
-    for _ in range(40):
-        writer.pwrite(b"\1" * BLOCK_BYTES, 0)
-    cluster.partition_gateway(0, ["node-1", "node-2"])
-    writer.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"\2" * BLOCK_BYTES)), 0)
-    writer.poll(300)
-    cluster.stop_gateway(0, signal.SIGKILL)
-    first_value = reader.pread(1, 0)
-    time.sleep(8)
-    if reader.pread(1, 0) != first_value:
-        return "6: the block changed after the dead gateway's write was read as absent"
-
-
 def test_known_bugs():
     with LocalCluster() as cluster:
-        for name in ("proxy", "disconnect", "reader"):
+        for name in ("proxy", "disconnect"):
             cluster.run_qblock("volume", "create", name, "--size", "64M")
-        violations = list(filter(None, [test(cluster) for test in (test_proxy, test_disconnect, test_reader)]))
-        return bool(violations), "; ".join(violations) or "none of the three appeared"
+        violations = list(filter(None, [test(cluster) for test in (test_proxy, test_disconnect)]))
+        return bool(violations), "; ".join(violations) or "neither appeared"
 
 
 enter_network_namespace()

@@ -57,9 +57,14 @@ impl<'a> Reader<'a> {
     /// Returns whether `ancestor_id`, which a read has not found, is no longer among the ancestors.
     pub(super) async fn has_lost_ancestor(self, ancestor_id: VolumeId) -> bool {
         let is_in_chain = || self.iter_chain().any(|reader| reader.volume_id == ancestor_id);
-        if ancestor_id != self.volume_id && is_in_chain() {
-            // A node's refusal carries the deletion without the flatten that preceded it.
-            Box::pin(self.context.cluster.refresh_state()).await.ok();
+        let mut backoff = self.context.create_backoff(self.context.compute_deadline());
+        // A node's refusal carries the deletion without the flatten that must have preceded it. A
+        // majority of every group has stored that flatten, whereas a follower can lack it.
+        while ancestor_id != self.volume_id && is_in_chain() {
+            Box::pin(self.context.cluster.refresh_state_from_all()).await.ok();
+            if !is_in_chain() || !backoff.wait_for_retry().await {
+                break;
+            }
         }
         !is_in_chain()
     }

@@ -40,6 +40,8 @@ struct Session {
     contact: Option<(Instant, ServerConnection)>,
     requests: BTreeMap<u64, OpenRequest>,
     request_added: Rc<Notify>,
+    /// From the latest seal that the session declined.
+    missing_node_names: Vec<String>,
     /// The latest check that the session was sent, and the latest that it has confirmed.
     sent_check_id: u64,
     confirmed_check_id: u64,
@@ -188,16 +190,17 @@ impl Leader {
     pub async fn handle_decline_release(
         &self,
         connection: &ServerConnection,
-        DeclineRelease { holder, request_id }: DeclineRelease,
+        DeclineRelease { holder, request_id, missing_node_names }: DeclineRelease,
     ) -> HandlerResult<()> {
         self.authenticate_holder(connection, &holder)?;
         let mut sessions = self.sessions.borrow_mut();
-        if let Some(open) = sessions.get_session(&holder).requests.get_mut(&request_id)
-            && matches!(
-                open.request.action,
-                HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused
-            )
+        let session = sessions.get_session(&holder);
+        if let Some(open) = session.requests.get_mut(&request_id)
+            && open.request.action != HolderAction::Release
         {
+            if open.request.action == HolderAction::Seal {
+                session.missing_node_names = missing_node_names;
+            }
             open.is_declined = true;
             self.changed.notify_waiters();
         }
@@ -229,10 +232,15 @@ impl Leader {
     ///
     /// Returns the holder if it is silent.
     pub async fn wait_for_holder(&self, wait: HolderWait) -> HandlerResult<Option<Holder>> {
-        let HolderWait { volume_id, attach_epoch, .. } = wait;
+        let HolderWait { volume_id, attach_epoch, action, .. } = wait;
         let find_holder = || self.find_holder(volume_id, attach_epoch);
         let Some(holder) = find_holder() else { return Ok(None) };
         let outcome = self.wait_for_session(&holder, wait, || find_holder().is_some()).await;
+        if action == HolderAction::Seal && matches!(outcome, SessionOutcome::Declined) {
+            let node_names =
+                self.sessions.borrow_mut().get_session(&holder).missing_node_names.clone();
+            return Err(ControlError::WritesStalled { holder_name: holder.name, node_names }.into());
+        }
         self.check_outcome(outcome, volume_id, holder)
     }
 

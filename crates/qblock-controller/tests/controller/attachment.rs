@@ -25,8 +25,11 @@ async fn start_with_holder(is_multi_attach: bool) -> (TestCluster, VolumeId, Tes
 async fn decline_during<T>(holder: &TestSession, operation: impl Future<Output = T>) -> T {
     let answering = holder.answer_request(operation, async |request| {
         assert_eq!(request.action, HolderAction::ReleaseIfClosed);
-        let decline =
-            DeclineRelease { holder: holder.holder.clone(), request_id: request.request_id };
+        let decline = DeclineRelease {
+            holder: holder.holder.clone(),
+            request_id: request.request_id,
+            missing_node_names: Vec::new(),
+        };
         holder.peer.call_leader(&decline).await.unwrap();
     });
     answering.await

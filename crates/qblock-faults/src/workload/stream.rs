@@ -66,6 +66,11 @@ impl Workload<'_> {
             for pages in recent_writes.drain(..suspect_count) {
                 session.read_pages(pages).await?;
             }
+            if session.needs_unlock.take() {
+                let arguments = format!("volume unlock {}", session.device.export_name);
+                // After a failure, the next refused write causes another attempt.
+                self.command_line.run_command(&arguments).await.ok();
+            }
             if outcome == Outcome::Refused {
                 sleep(RETRY_INTERVAL).await;
             }

@@ -81,6 +81,12 @@ impl Session {
         }
     }
 
+    /// Returns the process that connected to a Unix socket, or 0 if it is in another PID namespace.
+    pub fn get_peer_process_id(&mut self) -> Option<i32> {
+        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
+        stream.peer_cred().ok()?.pid()
+    }
+
     /// Serves requests until the client disconnects or `shutdown` completes. Every started request
     /// has finished on return, also on error.
     ///

@@ -58,6 +58,8 @@ pub(crate) struct Recorder {
     generations: Vec<Generation>,
     seals: BTreeMap<SnapshotId, Seal>,
     snapshot_layers: BTreeMap<(VolumeId, String), LayerId>,
+    /// The gateway of each attachment of a volume that is not multi-attach.
+    holder_names: BTreeMap<(VolumeId, AttachEpoch), String>,
 }
 
 impl Recorder {
@@ -72,8 +74,32 @@ impl Recorder {
         update.volumes.iter().for_each(|volume| self.observe_volume(volume));
     }
 
+    /// Checks that no other gateway attached between the arrival of a write, in the first of
+    /// `epochs`, and its first accept, in the last.
+    pub(crate) fn check_same_writer(
+        &self,
+        volume_id: VolumeId,
+        gateway_name: &str,
+        epochs: RangeInclusive<AttachEpoch>,
+    ) {
+        let attachments = self
+            .holder_names
+            .range((volume_id, epochs.start().next())..(volume_id, AttachEpoch::MAX));
+        for ((_, epoch), holder_name) in
+            attachments.take_while(|((_, epoch), _)| epoch < epochs.end())
+        {
+            assert_eq!(
+                holder_name, gateway_name,
+                "a write to volume_id={volume_id} waited during epochs={epochs:?}, and outlived the attachment in epoch={epoch}"
+            );
+        }
+    }
+
     fn observe_volume(&mut self, volume: &VolumeEntry) {
         let &VolumeEntry { volume_id, attach_epoch, head_layer_id, .. } = volume;
+        if let Some(holder) = volume.holder.as_ref().filter(|_| !volume.is_multi_attach) {
+            self.holder_names.insert((volume_id, attach_epoch), holder.name.clone());
+        }
         let time = self.advance_time();
         let create_generation = |base| Generation {
             volume_id,

@@ -221,8 +221,8 @@ impl Gateway {
         result
     }
 
-    /// Returns the written value. A write that reveals a revert or forced detach is repeated through
-    /// a new handle, with a new value.
+    /// Returns the written value. A write that reveals a change of writer is repeated with a new
+    /// value, through a new handle if its own is stale.
     async fn write_pages(
         &self,
         name: &str,
@@ -230,7 +230,7 @@ impl Gateway {
         value: u64,
     ) -> Result<u64, VolumeError> {
         let result = self.attempt_write(name, pages.clone(), value).await;
-        if !matches!(result, Err(VolumeError::StaleHandle)) {
+        if !matches!(result, Err(VolumeError::StaleHandle | VolumeError::StaleRequest { .. })) {
             return result.and(Ok(value));
         }
         let value = if value == 0 { 0 } else { self.cluster.recorder.borrow_mut().advance_time() };
@@ -268,6 +268,16 @@ impl Gateway {
         {
             let mut votes = self.cluster.votes.borrow_mut();
             votes.record_writer_epoch(&self.name, volume.volume_id(), epoch);
+        }
+        if let Some(epoch) =
+            self.cluster.votes.borrow().find_first_epoch(value).filter(|_| value != 0)
+        {
+            let epochs = request.start_epoch..=epoch;
+            self.cluster.recorder.borrow().check_same_writer(
+                volume.volume_id(),
+                &self.name,
+                epochs,
+            );
         }
         if result.is_ok() && value != 0 {
             let mut votes = self.cluster.votes.borrow_mut();

@@ -1,19 +1,23 @@
 //! Seals, reverts and forced detaches in a partition, locks, and the writes of a dead holder.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::block::{Accept, Prepare, Read};
-use qblock_protocol::message::control::{Heartbeat, VolumeCommand};
+use qblock_protocol::message::control::{
+    ControlError, Heartbeat, PollSession, RenewAttachment, VolumeCommand,
+};
 use qblock_protocol::{GroupId, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach};
+use crate::attachment::{assert_writes_not_permitted, forbid_unclean_detach, kill_controllers};
 use crate::support::{
-    BLOCK, assert_content, assert_zeros, create_snapshot, create_volume, generate_data, get_entry,
-    open_as, run_on_three_nodes, write_data,
+    BLOCK, STRIPE, assert_content, assert_zeros, create_snapshot, create_volume, generate_data,
+    get_entry, measure_duration, open_as, run_on_three_nodes, write_data,
 };
 
 pub fn create_revert(is_forced: bool) -> VolumeCommand {
@@ -152,6 +156,33 @@ fn locks_silent_gateway_but_not_its_successor_after_open_has_fenced_it() {
 
 #[test]
 fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
+    check_dead_holders_write(async |_| {});
+}
+
+#[test]
+fn hides_dead_holders_write_from_reader_that_was_paused() {
+    check_dead_holders_write(async |cluster| {
+        cluster.pause_process("gateway-1");
+        sleep(Duration::from_secs(4)).await;
+    });
+}
+
+#[test]
+fn hides_dead_holders_write_from_reader_that_learns_of_holder_from_nodes() {
+    check_dead_holders_write(async |cluster| {
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_to("gateway-1") && message.is_reply::<PollSession>()
+        });
+        let cluster = Rc::clone(cluster);
+        spawn_local(async move {
+            sleep(Duration::from_millis(1500)).await;
+            cluster.network().remove_rule(rule_id);
+        });
+    });
+}
+
+/// `delay_reader` runs before the holder attaches.
+fn check_dead_holders_write(delay_reader: impl AsyncFnOnce(&Rc<Cluster>)) {
     let options = ClusterOptions {
         node_slot_counts: vec![100; 3],
         group_count: 1,
@@ -161,6 +192,7 @@ fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
         let network = cluster.network();
         cluster.create_volume("disk", false).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
+        delay_reader(&cluster).await;
         // These writes obtain the credits with which the next one is accepted in one round trip.
         for _ in 0..3 {
             cluster.write("gateway-0", "disk", 0..16).await.unwrap();
@@ -178,7 +210,9 @@ fn hides_dead_holders_write_from_connection_that_was_opened_before_it_died() {
         assert_eq!(entries[1].1.record.kind, RecordKind::Payload, "entries={entries:?}");
         cluster.kill_process("gateway-0");
         cluster.kill_process("node-2");
-        assert_eq!(cluster.read("gateway-1", "disk", 16..17).await.unwrap(), [0]);
+        let read = cluster.read("gateway-1", "disk", 16..17);
+        cluster.resume_process("gateway-1");
+        assert_eq!(read.await.unwrap(), [0]);
 
         cluster.start_process("node-2");
         network.add_rule(RuleAction::Drop, |message: &Message| {
@@ -304,5 +338,66 @@ fn refuses_waiting_write_of_abandoned_handle() {
 
         assert!(!result.unwrap_err().is_indeterminate());
         assert_zeros(&volume, 0, BLOCK).await;
+    });
+}
+
+#[test]
+fn keeps_writing_when_controllers_fail_after_requesting_seal() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let is_accept = |message: &Message| message.is_request::<Accept>();
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_accept);
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+        let fail_controllers = async {
+            let snapshot = cluster.administer_volume("disk", command);
+            timeout(Duration::from_millis(500), snapshot).await.unwrap_err();
+            kill_controllers(cluster);
+            cluster.network().remove_rule(rule_id);
+        };
+        join(write_data(&volume, 0, BLOCK, 2), fail_controllers).await;
+
+        write_data(&volume, 0, BLOCK, 3).await;
+    });
+}
+
+#[test]
+fn fails_seal_of_stalled_holder_and_lets_its_other_writes_continue() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            let request = message.decode_request::<Accept>();
+            request.is_some_and(|request| request.proposals[0].key.block_index.get() == 0)
+        });
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+        let create_snapshot_and_write = async {
+            let result = cluster.administer_volume("disk", command).await;
+            let is_stalled =
+                matches!(result, Err(AdminError::Refused(ControlError::WritesStalled { .. })));
+            assert!(is_stalled, "result={result:?}");
+            let duration = measure_duration(write_data(&volume, STRIPE, BLOCK, 3)).await;
+            assert!(duration < Duration::from_secs(1), "duration={duration:?}");
+            cluster.network().remove_faults();
+        };
+
+        join(write_data(&volume, 0, BLOCK, 2), create_snapshot_and_write).await;
+    });
+}
+
+/// An open bug: see `journal/bug-snapshot-during-controller-outage.md`.
+#[test]
+#[should_panic(expected = "AttachTimedOut")]
+fn keeps_writing_when_controllers_fail_during_renewal() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster
+            .network()
+            .add_rule(RuleAction::Drop, |message| message.is_request::<RenewAttachment>());
+        let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+        timeout(Duration::from_millis(500), cluster.administer_volume("disk", command))
+            .await
+            .unwrap_err();
+        kill_controllers(cluster);
+
+        write_data(&volume, 0, BLOCK, 2).await;
     });
 }

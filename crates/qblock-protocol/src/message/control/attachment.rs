@@ -131,9 +131,12 @@ pub struct FenceSilentHolder {
     pub attach_epoch: AttachEpoch,
 }
 
-/// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open.
+/// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open, or `HolderAction::Seal` for
+/// one whose writes do not end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclineRelease {
     pub holder: Holder,
     pub request_id: u64,
+    /// For a seal, the nodes that do not answer the holder.
+    pub missing_node_names: Vec<String>,
 }

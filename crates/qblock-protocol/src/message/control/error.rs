@@ -74,6 +74,11 @@ pub enum ControlError {
          reconnect them, run `qblock gateway remove` for one that is gone, or add --force"
     )]
     GatewaysSilent { name: String, gateway_names: Vec<String> },
+    #[error(
+        "the command has not run, because writes on {holder_name:?} do not end; start or reconnect \
+         the nodes that do not answer it, {node_names:?}, and run the command again"
+    )]
+    WritesStalled { holder_name: String, node_names: Vec<String> },
 }
 
 /// Why one replica set change did not start.

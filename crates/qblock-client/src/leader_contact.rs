@@ -1,0 +1,66 @@
+//! How long the leader has been silent, without the time for which this process was paused.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use qblock_protocol::message::control::MAX_CONTROL_WAIT;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Time without the reply to a poll after which the client assumes that there is no leader.
+const LEADER_SILENCE_TIMEOUT: Duration = MAX_CONTROL_WAIT.saturating_mul(3);
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// A longer time between two ticks shows a pause. A shorter pause and one poll stay below
+/// [`LEADER_SILENCE_TIMEOUT`].
+const MIN_PAUSE_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
+
+pub(crate) struct LeaderContact {
+    /// The latest reply, or the end of the latest pause.
+    silence_start_time: Cell<Instant>,
+    last_tick_time: Cell<Instant>,
+    pause_count: Cell<u64>,
+}
+
+impl LeaderContact {
+    pub fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            silence_start_time: now.into(),
+            last_tick_time: now.into(),
+            pause_count: Cell::new(0),
+        }
+    }
+
+    pub fn record_reply(&self) {
+        self.silence_start_time.set(Instant::now());
+    }
+
+    /// Returns the number of pauses so far. It ticks, because its caller can run before the timer.
+    pub fn count_pauses(&self) -> u64 {
+        let now = Instant::now();
+        if now - self.last_tick_time.replace(now) > MIN_PAUSE_DURATION {
+            self.silence_start_time.set(now);
+            self.pause_count.update(|count| count + 1);
+        }
+        self.pause_count.get()
+    }
+
+    /// Returns whether the reply to a poll is overdue.
+    pub fn is_silent(&self) -> bool {
+        self.count_pauses();
+        self.silence_start_time.get().elapsed() >= LEADER_SILENCE_TIMEOUT
+    }
+
+    pub async fn wait_until_silent(&self) {
+        while !self.is_silent() {
+            sleep_until(self.silence_start_time.get() + LEADER_SILENCE_TIMEOUT).await;
+        }
+    }
+
+    /// Never returns.
+    pub async fn run_ticks(&self) {
+        loop {
+            sleep(TICK_INTERVAL).await;
+            self.count_pauses();
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Whether an NBD client can be the guest of an earlier gateway process, from which another gateway
+//! has taken the volume. Such a guest reconnects with the same bytes as a new one.
+//!
+//! A local process that started after the earlier gateway had ended was never connected to it.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use qblock_protocol::{Holder, VolumeEntry};
+use qblock_rpc::write_private_file;
+
+/// Time since the boot, in the ticks of `/proc/PID/stat`: 10 ms.
+pub type BootTicks = u64;
+
+pub struct Predecessors {
+    /// Without this file, every session counts as having ended when this process started.
+    path: PathBuf,
+    /// `None` if `/proc` is unreadable, so that no client can be identified.
+    start_time: Option<(String, BootTicks)>,
+    /// For each displaced session, a boot ID and a time in that boot by which it had ended.
+    end_times: Mutex<BTreeMap<u64, (String, BootTicks)>>,
+}
+
+impl Predecessors {
+    /// Must be called directly before the listeners are bound, which shows that the previous
+    /// process has ended.
+    pub fn load(path: PathBuf) -> Self {
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let end_times = text.lines().filter_map(|line| {
+            let [session_id, boot_id, ticks] = Vec::from_iter(line.split(' '))[..] else {
+                return None;
+            };
+            Some((session_id.parse().ok()?, (boot_id.to_owned(), ticks.parse().ok()?)))
+        });
+        Self { path, start_time: read_current_time(), end_times: Mutex::new(end_times.collect()) }
+    }
+
+    /// Returns whether a client whose process started at `client_start_ticks` can have been connected
+    /// to a displaced session that has the name of `own`.
+    pub fn may_be_stale(
+        &self,
+        entry: &VolumeEntry,
+        own: &Holder,
+        client_start_ticks: Option<BootTicks>,
+    ) -> bool {
+        let sessions = entry.displaced_sessions.keys();
+        let end_ticks = (sessions.filter(|&session| session.name == own.name && session != own))
+            .map(|session| self.record_end(session.session_id))
+            .max();
+        end_ticks.is_some_and(|end_ticks| client_start_ticks.is_none_or(|ticks| ticks < end_ticks))
+    }
+
+    /// Returns a time in this boot by which the session had ended. The file keeps the first one, so
+    /// that a guest which has moved back here still counts as new after the next restart.
+    fn record_end(&self, session_id: u64) -> BootTicks {
+        let Some(start_time) = &self.start_time else { return BootTicks::MAX };
+        let mut end_times = self.end_times.lock().expect("no holder of the lock panics");
+        if let Some((boot_id, ticks)) = end_times.get(&session_id) {
+            return if *boot_id == start_time.0 { *ticks } else { 0 };
+        }
+        end_times.insert(session_id, start_time.clone());
+        let text: String = (end_times.iter())
+            .map(|(session_id, (boot_id, ticks))| format!("{session_id} {boot_id} {ticks}\n"))
+            .collect();
+        if let Err(error) = write_private_file(&self.path, text.as_bytes()) {
+            tracing::warn!(path = ?self.path, %error, "cannot record the end of a displaced session");
+        }
+        start_time.1
+    }
+}
+
+fn read_current_time() -> Option<(String, BootTicks)> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    // The first field has seconds with two decimals.
+    let uptime = fs::read_to_string("/proc/uptime").ok()?;
+    Some((boot_id.trim().to_owned(), uptime.split(' ').next()?.replace('.', "").parse().ok()?))
+}
+
+pub fn read_process_start(process_id: i32) -> Option<BootTicks> {
+    let status = fs::read(format!("/proc/{process_id}/stat")).ok()?;
+    // The command name can contain any byte. `starttime` is the 20th field after it.
+    String::from_utf8_lossy(&status).rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use qblock_protocol::AttachEpoch;
+
+    use super::{Holder, Predecessors, VolumeEntry, read_current_time, read_process_start};
+
+    #[test]
+    fn dates_end_of_displaced_session_by_first_later_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_session = |name: &str, session_id| Holder { name: name.into(), session_id };
+        let own = create_session("gateway-0", 3);
+        let sessions =
+            [create_session("gateway-0", 1), create_session("gateway-1", 2), own.clone()];
+        let may_be_stale = |sessions: &[Holder], boot_id: &str, start_ticks, client_start_ticks| {
+            let displaced_sessions =
+                sessions.iter().map(|session| (session.clone(), AttachEpoch::ZERO)).collect();
+            let entry = VolumeEntry { displaced_sessions, ..VolumeEntry::default() };
+            let start_time = Some((boot_id.to_owned(), start_ticks));
+            let predecessors =
+                Predecessors { start_time, ..Predecessors::load(directory.path().join("file")) };
+            predecessors.may_be_stale(&entry, &own, client_start_ticks)
+        };
+
+        assert!(!may_be_stale(&sessions[1..], "first", 50, None));
+        assert!(may_be_stale(&sessions, "first", 100, Some(99)));
+        assert!(may_be_stale(&sessions, "first", 200, Some(99)));
+        assert!(!may_be_stale(&sessions, "first", 200, Some(100)));
+        assert!(!may_be_stale(&sessions, "second", 200, Some(1)));
+        assert!(may_be_stale(&sessions, "second", 200, None));
+    }
+
+    #[test]
+    fn reads_process_start_in_unit_of_current_time() {
+        let (_, earliest_ticks) = read_current_time().unwrap();
+        let mut child = std::process::Command::new("true").spawn().unwrap();
+        let (_, latest_ticks) = read_current_time().unwrap();
+
+        let ticks = read_process_start(child.id() as i32).unwrap();
+
+        child.wait().unwrap();
+        assert!((earliest_ticks..=latest_ticks).contains(&ticks), "ticks={ticks}");
+    }
+}

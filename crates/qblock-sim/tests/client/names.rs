@@ -1,0 +1,91 @@
+//! Names that a client resolves from an outdated catalog.
+
+use std::time::Duration;
+
+use qblock_client::ErrorKind;
+use qblock_client::admin::AdminError;
+use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
+use qblock_sim::{Cluster, RuleAction};
+use tokio::time::sleep;
+
+use crate::support::{
+    BLOCK, VOLUME_BYTES, assert_content, create_snapshot,
+    create_volume, generate_data, get_error_kind, open_as, run_on_three_nodes,
+    write_data,
+};
+
+fn create_rename(new_name: &str) -> VolumeCommand {
+    VolumeCommand::Rename { new_name: new_name.into() }
+}
+
+/// Separates the client `first` and `node_names` from all other processes.
+fn isolate_first_client(cluster: &Cluster, node_names: &'static [&str]) {
+    let is_inside = move |name: &str| name == "first" || node_names.contains(&name);
+    cluster.network().add_rule(RuleAction::Drop, move |message| {
+        is_inside(&message.sender) != is_inside(&message.receiver)
+    });
+}
+
+#[test]
+fn neither_reads_nor_writes_volume_whose_cached_name_was_given_to_another() {
+    for node_names in [&[][..], &["node-0"]] {
+        run_on_three_nodes(async |cluster, client, volume| {
+            let data = write_data(&volume, 0, BLOCK, 1).await;
+            create_snapshot(cluster, "disk", "base").await;
+            volume.close().await;
+            create_volume(cluster, "restored", false).await;
+            isolate_first_client(cluster, node_names);
+            cluster.administer_volume("disk", create_rename("archive")).await.unwrap();
+            cluster.administer_volume("restored", create_rename("disk")).await.unwrap();
+            let head = client.open_volume("disk").await.unwrap();
+            let snapshot = client.open_volume("disk@base").await.unwrap();
+
+            cluster.network().remove_faults();
+
+            let expected = Some(ErrorKind::NotFound);
+            assert_eq!(get_error_kind(snapshot.read(0, 1).await), expected);
+            assert_eq!(get_error_kind(head.write(0, generate_data(2, BLOCK)).await), expected);
+            assert_eq!(get_error_kind(head.read(0, 1).await), expected);
+            assert_content(&open_as(cluster, "second", "archive").await, 0, &data).await;
+        });
+    }
+}
+
+#[test]
+fn reuses_no_name_while_client_is_cut_off_with_majority() {
+    let (name, size_bytes) = ("disk".to_owned(), VOLUME_BYTES);
+    let create_volume =
+        AdminCommand::CreateVolume { name: name.clone(), size_bytes, is_multi_attach: false, is_incomplete: false };
+    let command = VolumeCommand::CreateSnapshot { snapshot_name: "base".into() };
+    for (release, reuse) in [
+        (VolumeCommand::Delete { is_forced: false }, create_volume.clone()),
+        (create_rename("archive"), create_volume),
+        (VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() }, AdminCommand::Volume { name, command }),
+    ] {
+        run_on_three_nodes(async |cluster, _, volume| {
+            create_snapshot(cluster, "disk", "base").await;
+            volume.close().await;
+            isolate_first_client(cluster, &["node-0", "node-1"]);
+            cluster.administer_volume("disk", release).await.unwrap();
+
+            let result = cluster.administer(reuse.clone()).await;
+
+            let is_refused = matches!(result, Err(AdminError::FenceFailed { is_committed: false, .. }));
+            assert!(is_refused, "result={result:?}");
+            cluster.network().remove_faults();
+            cluster.administer(reuse).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn reuses_name_without_majority_once_every_member_has_stored_its_release() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        volume.close().await;
+        cluster.administer_volume("disk", VolumeCommand::Delete { is_forced: false }).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        isolate_first_client(cluster, &["node-0", "node-1"]);
+
+        create_volume(cluster, "disk", false).await;
+    });
+}

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""A stale guest reconnects to its restarted gateway after its replacement has written and exited.
+
+Its writes must be refused, while a guest that moves back to that gateway can write, also after
+another restart. A TCP client cannot be identified, and writes after `volume unlock`.
+"""
+
+import signal
+
+import nbd
+from local_cluster import LocalCluster, run_test, try_write
+
+
+def test_stale_guest():
+    with LocalCluster() as cluster:
+        stale_guest = cluster.start_qemu(0, "quickstart")
+        stale_guest.check_command("write -P 1 0 64k")
+        cluster.stop_gateway(0, signal.SIGKILL)
+        guest = cluster.start_qemu(1, "quickstart")
+        guest.check_command("write -P 0xbb 0 64k")
+        guest.process.communicate(b"quit\n")
+
+        cluster.start_gateway(0)
+        if stale_guest.run_command("write -P 0xaa 0 64k") is None:
+            return True, "the stale guest wrote after the restart"
+        guest = cluster.start_qemu(0, "quickstart")
+        guest.check_command("write -P 0xcc 64k 64k")
+        cluster.restart_gateway(0, signal.SIGKILL)
+        guest.check_command("write -P 0xdd 64k 64k")
+        if stale_guest.run_command("write -P 0xaa 0 64k") is None:
+            return True, "the stale guest wrote after the guest had moved back"
+        guest.check_command("read -P 0xbb 0 64k")
+
+        handle = nbd.NBD()
+        handle.connect_uri(f"nbd://{cluster.get_listen_address('gateway-0')}/quickstart")
+        if try_write(handle, b"x", 0) != "EPERM":
+            return True, "a TCP client was not refused"
+        cluster.run_qblock("volume", "unlock", "quickstart")
+        handle.pwrite(b"x", 0)
+        return False, "only the stale guest was refused, and the TCP client until the unlock"
+
+
+run_test(test_stale_guest)
