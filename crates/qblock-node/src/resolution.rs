@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use qblock_protocol::message::block::{CopyStatus, VerifyCopy};
 use qblock_protocol::message::control::ReportResolved;
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::timeouts::RETRY_TIMEOUT_FACTORS;
@@ -224,8 +225,27 @@ async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey>
         .await
 }
 
+/// Discards a last write of disk format 1 of which no member has an intact copy (R17). Its writer
+/// cannot connect to this release, so none can appear later.
+async fn discard_if_torn(replica: &Replica, key: BlockKey, state: &BlockState) -> Option<()> {
+    let group = replica.voter.get_voting_group(replica.voter.compute_group_id(key))?;
+    let request = VerifyCopy { key, version: state.record.version };
+    for member in group.members {
+        if !replica.cluster.state().is_member_lost(member) {
+            let status = replica.cluster.call_node(member.node_id, &request).await.ok()?;
+            (status == CopyStatus::Absent).then_some(())?;
+        }
+    }
+    replica.log.wait_for_space(2, 0).await;
+    tracing::warn!(%key, version = %request.version, "discarding a torn write of disk format 1");
+    replica.store.discard_torn_version(key, state.ballot).ok().map(drop)
+}
+
 /// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
 async fn resolve_entry(replica: &Replica, key: BlockKey, state: &BlockState) -> bool {
+    if state.ballot.is_possibly_torn() && !state.is_committed {
+        discard_if_torn(replica, key, state).await;
+    }
     let stored_epoch = replica
         .voter
         .get_voting_group(replica.voter.compute_group_id(key))

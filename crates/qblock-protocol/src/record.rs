@@ -45,6 +45,9 @@ pub struct Ballot {
     pub proposer: u64,
 }
 
+/// No count of rejected attempts reaches this bit of `Ballot::proposer`.
+const POSSIBLY_TORN_BIT: u64 = 1 << 63;
+
 impl Ballot {
     pub const ZERO: Self = Self::from_fence(AttachEpoch::ZERO);
 
@@ -68,7 +71,19 @@ impl Ballot {
 
     /// Returns how often the write was rejected before this ballot, or 0 for a resolution's ballot.
     pub const fn get_rejection_count(self) -> u64 {
-        if self.round == 0 { self.proposer } else { 0 }
+        if self.round == 0 && !self.is_possibly_torn() { self.proposer } else { 0 }
+    }
+
+    /// Returns the ballot under which one node reports a write of disk format 1 that it accepted
+    /// under `self`, and whose block is either torn or damaged. No other node reports the same one,
+    /// so two torn copies are no majority, and no proposal lies between the two ballots.
+    #[must_use]
+    pub const fn to_possibly_torn(self, node_salt: u64) -> Self {
+        Self { proposer: node_salt | POSSIBLY_TORN_BIT, ..self }
+    }
+
+    pub const fn is_possibly_torn(self) -> bool {
+        self.round == 0 && self.proposer & POSSIBLY_TORN_BIT != 0
     }
 }
 

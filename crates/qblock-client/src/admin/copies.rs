@@ -72,6 +72,14 @@ impl BlockCopies {
         records
     }
 
+    /// Counts the verified copies of `record` whose content is not the most frequent one.
+    pub fn count_differing_copies(&self, layer_id: LayerId, record: Record) -> usize {
+        let copies = self.iter_required(layer_id).filter(|copy| copy.state.record == record);
+        let hashes = Vec::from_iter(copies.filter_map(|copy| copy.content_hash));
+        let count_equal = |hash: &u64| hashes.iter().filter(|&other| other == hash).count();
+        hashes.len() - hashes.iter().map(count_equal).max().unwrap_or(0)
+    }
+
     /// Counts the intact required copies of `record` or of a later version.
     pub fn count_current_copies(&self, layer_id: LayerId, record: Record) -> usize {
         let is_current = |copy: &&CopyReport| {

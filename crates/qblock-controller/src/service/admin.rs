@@ -17,6 +17,9 @@ use super::{HandlerError, HandlerResult, wait_for_majority};
 use crate::machine::{AdminRequest, Command, Output};
 use crate::validation::ensure_argument;
 
+/// The largest cluster state that any node reports as its limit.
+const MAX_STATE_BYTES: u64 = 64 << 20;
+
 /// Logs a change that `peer` has made. A repeated request is logged again.
 pub(crate) fn log_change(peer: &PeerIdentity, change: fmt::Arguments) {
     tracing::info!(role = ?peer.role, certificate_name = ?peer.name, "administrative change: {change}");
@@ -211,7 +214,10 @@ impl Leader {
         };
         for node in machine.cluster().iter_nodes().filter(is_member) {
             let report = monitor.get_report(node.node_id);
-            let max_bytes = report.and_then(|report| report.max_state_bytes).unwrap_or(u64::MAX);
+            // A new leader has no report of a node that is down. It stores twice this if it must.
+            let default_bytes = (node.quota_bytes / 8).min(MAX_STATE_BYTES);
+            let max_bytes =
+                report.and_then(|report| report.max_state_bytes).unwrap_or(default_bytes);
             ensure_argument!(
                 state_bytes < max_bytes,
                 "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \

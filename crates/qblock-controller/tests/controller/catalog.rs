@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    AdminCommand, Administer, ControlError, FetchLatestState, Setting, VolumeCommand,
+    AdminCommand, Administer, ControlError, FetchLatestState, NodeCommand, Setting, VolumeCommand,
 };
 use qblock_protocol::{LayerId, MAX_VOLUME_BYTES, Role};
 use qblock_rpc::{Refusal, RpcError};
@@ -52,6 +52,26 @@ async fn refuses_new_volume_before_state_exceeds_journal_of_node() {
         assert!((MAX_STATE_BYTES / 2..MAX_STATE_BYTES).contains(&state_bytes), "{state_bytes}");
         cluster.change_volume(&format!("{:0100}", 0), DELETE).await.unwrap();
         create_volume(0).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn limits_state_by_quota_of_member_that_has_not_reported() {
+    run_test(async {
+        let cluster = TestCluster::start(3, 4).await;
+        let command = NodeCommand::SetQuota { quota_bytes: 32 << 10 };
+        cluster.run_command(AdminCommand::Node { name: "node-0".into(), command }).await.unwrap();
+        let create_volume = async |index| {
+            cluster.run_command(build_creation(&format!("{index:0100}"), false)).await
+        };
+
+        let mut volume_count = 0;
+        while volume_count < 100 && create_volume(volume_count).await.is_ok() {
+            volume_count += 1;
+        }
+
+        assert!((1..100).contains(&volume_count), "volume_count={volume_count}");
     })
     .await;
 }

@@ -1,4 +1,4 @@
-//! Verifies every required payload once per `scrub_interval`.
+//! Verifies the log, and every required payload once per `scrub_interval`.
 
 use std::mem;
 use std::rc::Rc;
@@ -13,6 +13,8 @@ use crate::pacer::TransferKind;
 use crate::replica::Replica;
 
 const SCRUB_BATCH_SIZE: usize = 64;
+/// Damage to one frame would cost all later ones at the next start.
+const MAX_LOG_VERIFICATION_INTERVAL: Duration = Duration::from_hours(1);
 
 struct ScrubCursor {
     group_id: GroupId,
@@ -49,9 +51,14 @@ pub(crate) async fn run_scrub(replica: Rc<Replica>) {
         replica.cluster.generate_random() % u64::from(replica.config.store.group_count);
     let mut cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
     let mut schedule = ScrubSchedule { due_count: 0.0, previous_time: Instant::now() };
+    let mut log_verification_time = Instant::now();
     loop {
         replica.scheduler.wait_for_interval(replica.config.maintenance_interval).await;
         let scrub_interval = replica.cluster.state().settings().scrub_interval;
+        if log_verification_time.elapsed() >= scrub_interval.min(MAX_LOG_VERIFICATION_INTERVAL) {
+            log_verification_time = Instant::now();
+            replica.store.verify_log().await.ok();
+        }
         schedule.handle_tick(
             replica.store.get_required_counts().entry_count,
             scrub_interval,

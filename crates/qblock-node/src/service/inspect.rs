@@ -39,6 +39,8 @@ pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -
         }
     }
     if is_verified {
+        // After a failure, the wait below does not return.
+        replica.store.verify_log().await.ok();
         stream::iter(&mut page.copies)
             .for_each_concurrent(CONCURRENT_VERIFICATIONS, |copy| verify_copy(replica, copy))
             .await;
@@ -54,7 +56,7 @@ fn report_entry(replica: &Replica, key: BlockKey, state: BlockState) -> CopyRepo
         replica.entries.create_entry(key, state).committed_predecessor.filter(|record| {
             record.kind != RecordKind::Payload || replica.store.has_payload(key, record.version)
         });
-    CopyReport { key, class, state, committed_predecessor }
+    CopyReport { key, class, state, committed_predecessor, content_hash: None }
 }
 
 async fn verify_copy(replica: &Replica, copy: &mut CopyReport) {
@@ -62,10 +64,12 @@ async fn verify_copy(replica: &Replica, copy: &mut CopyReport) {
     if copy.class == CopyClass::Required
         && record.kind == RecordKind::Payload
         && payload_status == PayloadStatus::Present
-        && let Err(ReadError::Damaged { .. }) =
-            replica.entries.read_block_uncached(copy.key, record.version).await
     {
-        copy.state.payload_status = PayloadStatus::Damaged;
+        match replica.entries.read_block_uncached(copy.key, record.version).await {
+            Ok(block) => copy.content_hash = Some(block.compute_content_hash()),
+            Err(ReadError::Damaged { .. }) => copy.state.payload_status = PayloadStatus::Damaged,
+            Err(ReadError::NotFound { .. }) => {}
+        }
     }
 }
 
@@ -90,6 +94,7 @@ pub(super) async fn handle_locate_block(
                 payload_status: PayloadStatus::Present,
             },
             committed_predecessor: None,
+            content_hash: None,
         });
     entries.chain(cached_copies).collect()
 }

@@ -37,6 +37,8 @@ pub struct CopyReport {
     pub state: BlockState,
     /// The committed record that the node keeps, with any payload, while `state` is pending.
     pub committed_predecessor: Option<Record>,
+    /// `Pages::compute_content_hash` of the payload of `state`, if a verified listing has read it.
+    pub content_hash: Option<u64>,
 }
 
 /// Lists required and surplus entries by group and then by key, from `start` up to but excluding

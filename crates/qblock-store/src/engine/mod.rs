@@ -4,6 +4,7 @@ mod block_writer;
 mod compactor;
 mod file_lengths;
 mod files;
+mod log_verifier;
 mod log_writer;
 mod migration;
 mod open;
@@ -29,6 +30,7 @@ use qblock_disk::Disk;
 use qblock_protocol::BlockKey;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use crate::format::{SlotIndex, Superblock};
 use crate::reservation::WaitingSlots;
@@ -75,6 +77,8 @@ pub(crate) struct Engine {
     compaction_lock: Mutex<()>,
     /// Held, by page index modulo their count, from the read of a table page to its cache update.
     table_locks: Vec<Mutex<()>>,
+    /// Locked during a verification of the log.
+    next_log_verification_time: Mutex<Option<Instant>>,
     signals: Signals,
 }
 

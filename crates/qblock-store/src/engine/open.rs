@@ -106,6 +106,7 @@ pub(crate) async fn open_engine(
         resize_lock: Mutex::default(),
         compaction_lock: Mutex::default(),
         table_locks: (0..TABLE_LOCK_COUNT).map(|_| Mutex::default()).collect(),
+        next_log_verification_time: Mutex::default(),
         signals: Signals::default(),
     });
     engine.write_row_map(u64::MAX).await.map_err(io::Error::other)?;
@@ -118,6 +119,8 @@ pub(crate) async fn open_engine(
         engine.wait_for_log_space(1, 0).await.map_err(io::Error::other)?;
         engine.update_state(|state| state.log.append(entry));
     }
+    let blocks = log.version_1_blocks.into_iter().map(|(_, key, slot_index)| (key, slot_index));
+    engine.verify_version_1_blocks(blocks).await.map_err(io::Error::other)?;
     if let Some(length_bytes) = found_data_bytes {
         engine.flag_copies_beyond(length_bytes).await.map_err(io::Error::other)?;
     }

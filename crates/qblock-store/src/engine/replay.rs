@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::{PAGE_BYTES, Pages};
+use qblock_protocol::{BlockKey, PAGE_BYTES, Pages};
 
 use super::files::{Files, split_transfers};
 use crate::LogSequence;
@@ -31,6 +31,8 @@ pub(super) struct ReplayedLog {
     pub is_damaged: bool,
     /// The copied blocks whose write to their slot may be incomplete, oldest first.
     pub unproven_blocks: VecDeque<(LogSequence, SlotIndex, Pages)>,
+    /// The blocks in frames of format 1 whose sync no frame of that format proves, oldest first.
+    pub version_1_blocks: VecDeque<(LogSequence, BlockKey, SlotIndex)>,
     /// File offsets of the pages after the end that have an invalid sector.
     pub damaged_pages: Vec<u64>,
     /// Number of `boundaries` up to the last frame that adds an entry or a proof.
@@ -47,6 +49,7 @@ impl ReplayedLog {
             open_count: tail.open_count,
             is_damaged: false,
             unproven_blocks: VecDeque::new(),
+            version_1_blocks: VecDeque::new(),
             damaged_pages: Vec::new(),
             needed_count: 1,
         }
@@ -70,6 +73,9 @@ impl ReplayedLog {
                 &LogEntry::ClearRow { row_index } => self.cleared_rows.push(row_index),
                 LogEntry::CopyBlock { slot_index, block } => {
                     self.unproven_blocks.push_back((sequence, *slot_index, block.clone()));
+                }
+                &LogEntry::WriteSlot { key, slot_index, .. } => {
+                    self.version_1_blocks.push_back((sequence, key, slot_index));
                 }
                 _ => {}
             }
@@ -105,6 +111,7 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
         log.needed_count = log.boundaries.len();
     }
     drop(data);
+    log.version_1_blocks.retain(|block| block.0 > log.proven_sequence);
 
     let mut scanner = FrameScanner::new(log.get_end(), files.salt);
     let start_bytes = log.get_end().position - tail.position;

@@ -25,8 +25,8 @@ pub(crate) use log_entry::{LogEntry, PendingPayload, PendingVersion, SnapshotLoc
 pub(crate) use log_extents::{LogExtents, MAX_LOG_EXTENTS};
 pub(crate) use row::{ROWS_PER_PAGE, Row, RowHeader};
 pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTORS_PER_MAP_PAGE};
-pub(crate) use sector::create_empty_sectors;
 use sector::{SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
+pub(crate) use sector::{are_sectors_valid, create_empty_sectors};
 pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
 pub(crate) use version_1::decode_version_1_frame;
 

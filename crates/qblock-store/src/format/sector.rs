@@ -70,6 +70,12 @@ pub(crate) fn create_empty_sectors(
     sectors
 }
 
+/// Returns whether all of `sectors`, which were read from `offset_bytes`, have a valid trailer.
+pub(crate) fn are_sectors_valid(sectors: &[u8], offset_bytes: u64, salt: u64) -> bool {
+    (sectors.as_chunks().0.iter().zip((offset_bytes..).step_by(SECTOR_BYTES)))
+        .all(|(sector, offset_bytes)| Stamp::decode(sector, offset_bytes, salt).is_some())
+}
+
 /// `offset_bytes` and `salt` make a misdirected write damage, instead of proof of a torn one.
 fn compute_sector_crc(sector: &[u8; SECTOR_BYTES], offset_bytes: u64, salt: u64) -> [u8; 4] {
     let sector_index = offset_bytes / SECTOR_BYTES as u64;

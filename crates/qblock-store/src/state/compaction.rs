@@ -39,6 +39,7 @@ impl State {
         !self.log.has_space(self.get_max_grant_bytes())
             || self.log.overlay.rows.len() > 2 * self.get_dirty_row_budget()
             || self.count_excess_lent_slots() > 0
+            || self.log.get_tail().position < self.min_tail_position
     }
 
     /// Returns how many writes compaction starts together. They delay the frames behind them in the

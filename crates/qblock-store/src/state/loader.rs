@@ -180,6 +180,7 @@ impl StateLoader {
             rows: self.rows,
             dirty_segments,
             checkpoint_position: self.superblock.checkpoint_position,
+            min_tail_position: 0,
             loan: Default::default(),
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),

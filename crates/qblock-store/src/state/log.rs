@@ -182,8 +182,12 @@ impl Log {
 
     /// Returns whether no frame before `boundary` is in flight.
     pub fn is_written_before(&self, boundary: LogBoundary) -> bool {
+        self.get_written_position() >= boundary.position
+    }
+
+    /// Returns the start of the first frame that is open or in flight.
+    pub fn get_written_position(&self) -> u64 {
         self.boundaries[self.boundaries.len() - 1 - self.in_flight_count].position
-            >= boundary.position
     }
 
     /// Adopts `tail` and the `extents` that start there, both of which are durable.

@@ -18,6 +18,7 @@ mod row_map;
 mod rows;
 mod slots;
 mod space;
+mod torn_writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,6 +44,8 @@ pub(crate) struct State {
     salt: u64,
     pub index: Index,
     pub log: Log,
+    /// The log has damage before this position, so compaction is due until the tail reaches it.
+    pub min_tail_position: u64,
     loan: Loan,
     pub slots: Slots,
     pub rows: Allocator,

@@ -170,6 +170,16 @@ impl Store {
             .update_block(key, |state| state.replace_state(key, new_state, block, reservation))
     }
 
+    /// Removes the uncommitted version that the key reports under `ballot`, if that ballot is possibly
+    /// torn, and keeps its promise. No member may have an intact copy of the version (R17).
+    pub fn discard_torn_version(
+        &self,
+        key: BlockKey,
+        ballot: Ballot,
+    ) -> Result<LogSequence, WriteError> {
+        self.engine.update_block(key, |state| state.discard_torn_version(key, ballot))
+    }
+
     /// Stores or renews a cached copy of a committed version. A key has at most one; a higher
     /// version replaces a lower one. Returns whether the store now holds `version`. Starts no sync.
     pub fn insert_cached_copy(

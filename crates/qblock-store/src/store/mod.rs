@@ -94,6 +94,12 @@ impl Store {
         self.engine.flush().await
     }
 
+    /// Reads the log, and rewrites from memory what is damaged there. Does nothing shortly after an
+    /// earlier call, which bounds its share of the disk's time.
+    pub async fn verify_log(&self) -> Result<(), StoreFailed> {
+        self.engine.verify_log().await
+    }
+
     /// Frees the payload cache and the thread's unused I/O buffers, and starts to return the slots
     /// that the log has borrowed, whose patches are also in memory.
     pub fn release_memory(&self) {

@@ -13,9 +13,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::support::{
-    cache_block, create_block, create_config, create_key, create_record, create_store,
-    create_version, list_all_entries, open_store, read_block, restart_store, run_seeded_test,
-    run_test, wait_until, write_block, write_content,
+    accept_content, cache_block, create_block, create_config, create_key, create_patch,
+    create_record, create_store, create_version, list_all_entries, open_store, read_block,
+    restart_store, run_seeded_test, run_test, wait_until, write_block, write_content,
 };
 use crate::workload::Workload;
 
@@ -115,6 +115,27 @@ fn shrinks_to_lowered_quota_despite_damaged_surplus_copy() {
 
         wait_until(|| store.get_usage().file_bytes <= quota_bytes).await;
         assert_eq!(store.get_usage().surplus_slots, 9);
+    });
+}
+
+#[test]
+fn rewrites_damaged_log_from_memory_when_verified() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        let changed = PageMask::from_index(3);
+        accept_content(&store, key, 2, Some(create_patch(key, 1, changed, 2))).await.unwrap();
+        let (name, frame) = disk.list_last_writes().pop().unwrap();
+        assert!(store.commit(key, create_version(2).to_ballot()).unwrap());
+        store.flush().await.unwrap();
+        disk.flip_bit(&name, frame.start + 1000, 0);
+
+        store.verify_log().await.unwrap();
+
+        let (store, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        let expected = create_block(key, 1).apply_patch(changed, &create_block(key, 2));
+        assert_eq!(read_block(&store, key, 2).await, Some(expected));
     });
 }
 

@@ -7,7 +7,8 @@ use qblock_client::admin::FsckReport;
 use super::GlobalOptions;
 use crate::output::{format_fields, format_list};
 
-/// Fails, after printing the report, if a block may lack a majority of intact copies.
+/// Fails, after printing the report, if a block may lack a majority of intact copies, or its
+/// copies differ.
 pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
     let admin = options.connect_admin()?;
     let progress_bar = ProgressBar::no_length();
@@ -25,6 +26,12 @@ pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
         report.counts.below_quorum_count,
         report.unchecked_group_count,
     );
+    ensure!(
+        report.counts.mismatch_count == 0,
+        "{} blocks have copies with different content; the warnings above name the nodes; stop the \
+         one that differs from both others, and start it with an empty data directory",
+        report.counts.mismatch_count,
+    );
     Ok(())
 }
 
@@ -35,6 +42,7 @@ fn format_report(report: &FsckReport) -> String {
         ("Under-replicated blocks", counts.under_replicated_count.to_string()),
         ("Blocks below quorum", counts.below_quorum_count.to_string()),
         ("Corrupt copies", counts.corrupt_count.to_string()),
+        ("Blocks with differing copies", counts.mismatch_count.to_string()),
         ("Missed discards", counts.missed_discard_count.to_string()),
         ("Unchecked groups", report.unchecked_group_count.to_string()),
         ("Unreachable nodes", format_list(&report.unreachable_nodes)),

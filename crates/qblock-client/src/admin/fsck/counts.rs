@@ -15,8 +15,10 @@ pub struct BlockCounts {
     pub under_replicated_count: u64,
     /// Blocks with fewer than two such copies. They are also under-replicated.
     pub below_quorum_count: u64,
-    /// Required copies that fail their checksum.
+    /// Required copies that fail their checksum, or differ from the other copies of their version.
     pub corrupt_count: u64,
+    /// Blocks with copies of one version that pass their checksums and differ in content.
+    pub mismatch_count: u64,
     /// Discarded blocks of which a member still holds an earlier payload.
     pub missed_discard_count: u64,
 }
@@ -37,12 +39,14 @@ impl BlockCounts {
                 }));
                 continue;
             }
-            let copy_count = copies.count_current_copies(layer_id, record);
+            let differing_count = copies.count_differing_copies(layer_id, record);
+            let copy_count = copies.count_current_copies(layer_id, record) - differing_count;
+            counts.mismatch_count += u64::from(differing_count > 0);
             counts.block_count += 1;
             counts.under_replicated_count += u64::from(copy_count < REPLICA_COUNT);
             counts.below_quorum_count += u64::from(copy_count < QUORUM_SIZE);
             let damaged = states.filter(|state| state.payload_status == PayloadStatus::Damaged);
-            counts.corrupt_count += damaged.count() as u64;
+            counts.corrupt_count += (damaged.count() + differing_count) as u64;
         }
         counts
     }
@@ -58,6 +62,7 @@ impl AddAssign for BlockCounts {
         self.under_replicated_count += other.under_replicated_count;
         self.below_quorum_count += other.below_quorum_count;
         self.corrupt_count += other.corrupt_count;
+        self.mismatch_count += other.mismatch_count;
         self.missed_discard_count += other.missed_discard_count;
     }
 }
@@ -77,6 +82,7 @@ mod tests {
         under_replicated_count: 0,
         below_quorum_count: 0,
         corrupt_count: 0,
+        mismatch_count: 0,
         missed_discard_count: 0,
     };
     const INTACT: BlockCounts = BlockCounts { block_count: 1, ..NO_BLOCK };
@@ -97,6 +103,7 @@ mod tests {
                 ..BlockState::UNWRITTEN
             },
             committed_predecessor: None,
+            content_hash: None,
         };
         modify(&mut copy);
         copy
@@ -135,6 +142,15 @@ mod tests {
         let damaged = create_copy(1, |copy| copy.state.payload_status = PayloadStatus::Damaged);
         let counts = count_block(&[create_committed(1), create_committed(1), damaged]);
         assert_eq!(counts, BlockCounts { corrupt_count: 1, ..UNDER_REPLICATED });
+    }
+
+    #[test]
+    fn reports_copies_of_one_version_with_different_content() {
+        let create_hashed = |hash| create_copy(1, |copy| copy.content_hash = Some(hash));
+        let expected = BlockCounts { corrupt_count: 1, mismatch_count: 1, ..UNDER_REPLICATED };
+        assert_eq!(count_block(&[7, 7, 7].map(create_hashed)), INTACT);
+        assert_eq!(count_block(&[7, 8, 7].map(create_hashed)), expected);
+        assert_eq!(count_block(&[7, 8].map(create_hashed)).below_quorum_count, 1);
     }
 
     #[test]

@@ -144,6 +144,12 @@ impl<'a> CopyChecker<'a> {
         while let Some((block, copies)) = scan.read_block().await? {
             let records = self.find_live_records(block.volume_id, &copies);
             let counts = BlockCounts::from_block(&copies, records.clone());
+            if counts.mismatch_count > 0 {
+                let hashes = copies.0.iter().map(|(node_id, copy)| {
+                    (self.admin.get_node_name(*node_id), copy.key.layer_id, copy.content_hash)
+                });
+                tracing::warn!(?block, hashes = ?Vec::from_iter(hashes), "copies differ in content");
+            }
             let has_lagging_member = records.iter().any(|(&layer_id, &record)| {
                 copies.count_current_copies(layer_id, record) < node_ids.len()
             });
