@@ -79,7 +79,9 @@ impl ResolutionPlanner {
         if is_unclean {
             round.unclean_keys.insert(key);
         }
-        if is_unclean || now >= first_time + self.pending_timeout {
+        // Readers of a torn write keep raising its promise, and cannot resolve it.
+        if is_unclean || state.ballot.is_possibly_torn() || now >= first_time + self.pending_timeout
+        {
             round.due_entries.insert(key, ballot);
             let is_writer_detached =
                 round.unclean_epochs.get(&key.volume_id) >= Some(&ballot.attach_epoch);
@@ -209,6 +211,7 @@ async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey>
 
     stream::iter(entries)
         .map(async |(&key, &ballot)| {
+            discard_if_torn(replica, key).await;
             let state = replica.store.get_state(key).filter(is_unsettled)?;
             // A higher ballot means that a writer or reader is at work, which is left to finish.
             let is_resolved = get_highest_ballot(&state) == ballot
@@ -227,7 +230,9 @@ async fn resolve_entries(replica: &Replica, round: &Round) -> BTreeSet<BlockKey>
 
 /// Discards a last write of disk format 1 of which no member has an intact copy (R17). Its writer
 /// cannot connect to this release, so none can appear later.
-async fn discard_if_torn(replica: &Replica, key: BlockKey, state: &BlockState) -> Option<()> {
+async fn discard_if_torn(replica: &Replica, key: BlockKey) -> Option<()> {
+    let state = replica.store.get_state(key)?;
+    (state.ballot.is_possibly_torn() && !state.is_committed).then_some(())?;
     let group = replica.voter.get_voting_group(replica.voter.compute_group_id(key))?;
     let request = VerifyCopy { key, version: state.record.version };
     for member in group.members {
@@ -243,9 +248,6 @@ async fn discard_if_torn(replica: &Replica, key: BlockKey, state: &BlockState) -
 
 /// Runs both Paxos phases above the ballots of `state`. Returns whether a record was committed.
 async fn resolve_entry(replica: &Replica, key: BlockKey, state: &BlockState) -> bool {
-    if state.ballot.is_possibly_torn() && !state.is_committed {
-        discard_if_torn(replica, key, state).await;
-    }
     let stored_epoch = replica
         .voter
         .get_voting_group(replica.voter.compute_group_id(key))
