@@ -72,7 +72,8 @@ One update limits the log to the old frames and marks where they end; every part
 is then formatted and appended, exactly as in a new store, and again after each truncation of old frames. The same list
 later let the log borrow slots.
 
-A last write of format 1 that fails its checksum at the upgrade is still taken as torn: its bytes hold no proof.
+A last frame of format 1 that fails its checksum at the upgrade is still taken as torn: its bytes hold no proof. For its
+block, see [the later fix](bug-upgrade-discards-damaged-last-write.md).
 
 ## Checks
 
