@@ -100,6 +100,11 @@ impl LocalGroups {
         self.joins.iter().map(|offer| offer.groups.len()).sum()
     }
 
+    /// Returns whether a join restores a missing copy. Its groups may hold only tombstones.
+    pub fn has_replacement(&self) -> bool {
+        self.joins.iter().any(|offer| offer.reason == ChangeReason::Replacement)
+    }
+
     /// Returns the slots of the joins that restore a missing copy.
     pub fn count_replacement_slots(&self) -> u32 {
         (self.joins.iter().filter(|offer| offer.reason == ChangeReason::Replacement))

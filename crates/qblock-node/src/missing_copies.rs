@@ -221,6 +221,7 @@ impl MissingCopies {
         copies.record_shares(now, shares, required_slots, free_slots);
         copies.record_rejoin(now, is_rejoining);
         let restoring_slots = groups.count_replacement_slots();
+        store.set_replacing(groups.has_replacement());
         store.set_missing_copy_slots(copies.count_withheld_slots(now, restoring_slots));
     }
 }

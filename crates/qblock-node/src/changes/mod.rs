@@ -181,6 +181,7 @@ impl Changes {
             return None;
         }
         groups.borrow_mut().add_join(offer.clone());
+        self.replica.store.set_replacing(groups.borrow().has_replacement());
         let (status, ended) = (OnceCell::new(), Notify::new());
         let join = Rc::new(JoinHandle { offer: offer.clone(), status, ended });
         self.joins.borrow_mut().push(Rc::clone(&join));

@@ -1,23 +1,26 @@
 //! A request that lacks space for one block changes no other block (R2).
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join, join_all};
-use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
+use futures::{FutureExt, StreamExt, stream};
+use qblock_client::{Client, ErrorKind, MAX_REQUEST_BYTES, Volume};
+use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Stage};
-use qblock_protocol::message::control::NodeCommand;
-use qblock_sim::Cluster;
+use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
+use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
-    BLOCK, PAGE, STRIPE, assert_content, assert_zeros, create_clone, create_config, create_options,
-    create_snapshot, create_volume, generate_data, get_error_kind, record_requests,
+    BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, create_clone, create_config,
+    create_options, create_snapshot, create_volume, generate_data, get_error_kind, record_requests,
     run_on_three_nodes, run_scenario, write_data,
 };
 
 const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
+const IMAGE_BYTES: u64 = 16 * STRIPE;
 
 /// Patches two blocks while `node-0` is silent and the full `node-2` lacks the second one.
 /// The earlier overwrites decide whether the client holds credits.
@@ -137,6 +140,60 @@ fn refuses_large_discard_whose_tombstones_do_not_all_fit() {
             }
         },
     );
+}
+
+/// Runs `scenario` on a volume whose first [`MAX_WRITE_STRIPES`] stripes each have an own block. The
+/// snapshot `image` shares the `IMAGE_BYTES` that follow, at the offset that `scenario` receives.
+fn run_beyond_largest_write(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
+    let options = ClusterOptions { check_interval: TIMEOUT, ..create_options(&[4700; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        let offset = MAX_WRITE_STRIPES as u64 * STRIPE;
+        write_data(&volume, offset, IMAGE_BYTES, 1).await;
+        create_snapshot(cluster, "disk", "image").await;
+        stream::iter((0..offset).step_by(STRIPE as usize))
+            .for_each_concurrent(64, async |start| _ = write_data(&volume, start, PAGE, 2).await)
+            .await;
+        scenario(cluster, client, &volume, offset).await;
+    });
+}
+
+#[test]
+fn discards_more_stripes_than_largest_write() {
+    run_beyond_largest_write(async |_, _, volume, offset| {
+        volume.discard(0, offset + IMAGE_BYTES).await.unwrap();
+
+        assert_zeros(volume, 0, STRIPE).await;
+        assert_zeros(volume, offset - STRIPE, STRIPE + IMAGE_BYTES).await;
+    });
+}
+
+/// An open bug; see `journal/bug-large-trim-half-applied.md`.
+#[test]
+#[should_panic(expected = "the discard is half applied")]
+fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
+    run_beyond_largest_write(async |cluster, client, volume, offset| {
+        let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.5));
+        cluster.administer(command).await.unwrap();
+        for name in (0..).map(|index| format!("clone-{index}")) {
+            let (snapshot_name, clone_name) = ("image".into(), name.clone());
+            let command =
+                VolumeCommand::Clone { snapshot_name, clone_name, is_multi_attach: false };
+            cluster.administer_volume("disk", command).await.unwrap();
+            let clone = client.open_volume(&name).await.unwrap();
+            let discards = (offset..offset + IMAGE_BYTES).step_by(STRIPE as usize);
+            let results = join_all(discards.map(|start| clone.discard(start, STRIPE))).await;
+            if results.iter().any(Result::is_err) {
+                break;
+            }
+        }
+        // A purge of the first tombstones would free rows.
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+
+        let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
+
+        let data = volume.read_bytes(0, PAGE as usize).await.unwrap();
+        assert!(data == generate_data(2, PAGE), "the discard is half applied: error={error}");
+    });
 }
 
 #[test]

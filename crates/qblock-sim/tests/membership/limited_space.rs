@@ -8,7 +8,8 @@ use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::support::{
-    OBSERVATION_PERIOD, VOLUME, WRITER, set_slot_count, sum_counters, wait_until_true, write_block,
+    OBSERVATION_PERIOD, VOLUME, WRITER, get_usage, set_slot_count, sum_counters, wait_until_true,
+    write_block,
 };
 
 const IMAGE_PAGES: u64 = 48 * PAGES_PER_BLOCK as u64;
@@ -31,6 +32,24 @@ async fn create_discarded_clone(cluster: &Rc<Cluster>, name: &str) {
 fn create_options(node_slot_counts: Vec<u32>) -> ClusterOptions {
     let rack_count = node_slot_counts.len();
     ClusterOptions { node_slot_counts, rack_count, group_count: 32, ..ClusterOptions::default() }
+}
+
+#[test]
+fn rejoins_with_tombstones_above_write_limit() {
+    Cluster::run(create_options(vec![100; 3]), async |cluster| {
+        create_image(&cluster).await;
+        for index in 0..30 {
+            create_discarded_clone(&cluster, &format!("clone-{index}")).await;
+        }
+        cluster.administer(AdminCommand::ChangeSetting(Setting::WriteLimit(0.03))).await.unwrap();
+        let row_count = get_usage(&cluster, "node-1").row_count;
+
+        cluster.wipe_disk("node-0");
+        cluster.start_process("node-0");
+
+        cluster.wait_until_healed().await;
+        assert_eq!(get_usage(&cluster, "node-0").row_count, row_count);
+    });
 }
 
 #[test]

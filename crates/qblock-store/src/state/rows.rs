@@ -99,9 +99,10 @@ impl State {
             return None;
         }
         let quota_slots = self.space.quota_slots;
+        let class = if self.space.is_replacing { SpaceClass::Repair } else { SpaceClass::NewBlock };
         let slot_count = (lacking_count.div_ceil(ROWS_PER_FREED_SLOT)
             + quota_slots / SLOTS_PER_EXTRA_SLOT)
-            .min(self.count_slots_below_limit(SpaceClass::NewBlock));
+            .min(self.count_slots_below_limit(class));
         let max_count = (Layout::compute_row_count(quota_slots) + MAX_EXTRA_ROWS)
             .next_multiple_of(ROWS_PER_PAGE);
         let row_count = share_count.saturating_add(slot_count.saturating_mul(ROWS_PER_FREED_SLOT));

@@ -33,6 +33,8 @@ pub(crate) struct Space {
     pub withheld_rows: u32,
     /// Slots that stay free for the third copies of groups that lack a member (R18).
     pub missing_copy_slots: u32,
+    /// Whether the node copies groups that lack a member, whose rows count as a repair.
+    pub is_replacing: bool,
     /// Length of each of the two snapshot files.
     pub snapshot_file_bytes: u64,
     /// The part of the quota that each of them has, and to which it grows once the slots have left it.

@@ -57,6 +57,11 @@ impl Store {
         self.engine.update_state(|state| state.space.missing_copy_slots = slot_count);
     }
 
+    /// While `is_replacing`, the table may grow up to the repair limit instead of the write limit.
+    pub fn set_replacing(&self, is_replacing: bool) {
+        self.engine.update_state(|state| state.space.is_replacing = is_replacing);
+    }
+
     /// Returns the slots that are reserved for credits, new blocks and overwrites.
     pub fn count_write_reservations(&self) -> u32 {
         let totals = &self.engine.state().space.totals;
