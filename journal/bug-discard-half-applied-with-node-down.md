@@ -4,12 +4,21 @@ Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-The same for a discard of 8 MiB with one node down.
+With one of three full nodes down, after a snapshot's deletion, a discard of 8 MiB was half applied and got `EIO`.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+A refused discard was divided, on the assumption that each part returns its rows. The rows of an absent member do not return.
+
+## Fix
+
+Before the first part, the client asks every member for a vote, and divides the discard only if all reply. Otherwise the request fits as a whole, or gets `ENOSPC`.
+A member that fails between two parts can still cause `EIO`.
 
 ## Test
 
-`tests/bugs/pressure/discard_half_applied_with_node_down.py`.
+`tests/bugs/pressure/discard_half_applied_with_node_down.py`, and `partial_writes::applies_all_or_none_of_discard_*` with a killed and a paused member.
+
+## Cost
+
+One round trip per refused attempt, or a call timeout if a member is silent. [The shortage itself](bug-overwrites-refused-with-node-down.md) is another bug.

@@ -4,12 +4,27 @@ Found by an independent model-run test of 965defd.
 
 ## Symptom
 
-A cluster that fills while a node is down leaves no space for the third copies.
+A cluster filled while one of six nodes was down within its grace period. After that node's removal, 80 to 144 blocks kept two copies.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+The controllers counted on the absent node's own space until the grace period ended.
+
+## Fix
+
+If the other nodes have the space for the copies of a node that is down without a hold, and a quarter more, they keep it until that node returns or is replaced.
+
+## What remains
+
+With less free space, nothing is kept. The controllers cannot know whether the node will return, so keeping the space always would give `ENOSPC` at every restart
+of a node in a cluster without that headroom: above 81% on six nodes, or 49% if each of three racks has two. The documents promise that a restart causes no error.
+A new leader decides again from the free space that is left. Such a cluster ends like one that filled just before the node failed.
 
 ## Test
 
-`tests/bugs/pressure/no_space_for_missing_copies.py`.
+`tests/bugs/pressure/no_space_for_missing_copies.py`, and `planner::keeps_space_from_new_blocks_for_copies_of_node_within_grace_period`.
+`keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter` is the expected failure for what remains.
+
+## Cost
+
+Clients that use up the spare quarter during one outage get `ENOSPC` earlier than before. A maintenance hold prevents that.
