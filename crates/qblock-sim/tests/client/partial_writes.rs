@@ -172,7 +172,8 @@ fn discards_more_stripes_than_largest_write() {
 #[should_panic(expected = "the discard is half applied")]
 fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
     run_beyond_largest_write(async |cluster, client, volume, offset| {
-        let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.5));
+        // The image alone exceeds this limit, so the table cannot grow into the freed slots.
+        let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.03));
         cluster.administer(command).await.unwrap();
         for name in (0..).map(|index| format!("clone-{index}")) {
             let (snapshot_name, clone_name) = ("image".into(), name.clone());

@@ -346,6 +346,20 @@ fn keeps_space_from_new_blocks_for_copies_of_node_within_grace_period() {
     });
 }
 
+/// An open bug; see `journal/bug-no-space-for-missing-copies.md`.
+#[test]
+#[should_panic(expected = "groups lack a member")]
+fn keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter() {
+    check_replacement_after_cluster_has_filled(async |cluster| {
+        let mut block_indexes = (1 << 22..).step_by(BLOCK_STRIDE as usize);
+        while sum_slots(cluster, |usage| usage.required_slots) < 0.82 * f64::from(7 * SLOT_COUNT) {
+            write_block(cluster, block_indexes.next().unwrap()).await;
+        }
+        cluster.kill_process("node-3");
+        sleep(Duration::from_secs(10)).await;
+    });
+}
+
 #[test]
 fn accepts_new_blocks_during_restart_of_node_whose_copies_fit_nowhere_else() {
     Cluster::run(create_options(vec![SLOT_COUNT; 7], 7), async |cluster| {
