@@ -6,10 +6,22 @@ Found by an independent model-run test of 965defd.
 
 Empty controllers give an empty node an intact node's identity, and groups lose their majority.
 
-## State
+## Cause
 
-Open. No fix has been attempted.
+The empty controllers issued the first node's identifier and incarnation again, stored the empty node's log position under
+them, and returned it to the intact node as its witness. The witness also survived the rebuild.
+
+## Fix
+
+A member is valid only in [its history](bug-rebuild-after-rack-loss-drops-all-volumes.md), which the registration returns.
+Controllers neither give nor take witnesses of another history, and drop those that they have received when a rebuild changes
+theirs. A node with neither a map nor volumes registers again if the controllers' history is not its own. When a node joins a
+history, it closes the connections that callers of another one opened earlier.
+
+## Cost
+
+None.
 
 ## Test
 
-`tests/bugs/recovery/empty_node_retires_intact_node.py`.
+`tests/bugs/recovery/empty_node_retires_intact_node.py` and `gives_intact_node_no_witness_of_empty_node_that_received_its_member`.

@@ -13,7 +13,8 @@ copied under other groups, where no request looks for them. Correcting the file 
 
 ## Fix
 
-A node stops if its stored map, or the first one that it receives, has another number of groups. The store no longer compares
+The controllers refuse to register a node with another value. A node also stops if its stored map, or the first one that it
+receives, has another number of groups. The store no longer compares
 the value with its superblock: only the index in memory depends on it, so correcting the file recovers the blocks. On a cluster
 that 965defd had drained onto three such nodes, `fsck` then counted all 512 blocks instead of 80, and all read correctly.
 

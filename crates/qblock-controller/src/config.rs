@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
+use qblock_protocol::HistoryId;
+
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
     /// The groups are placed once this many nodes have registered.
     pub expected_node_count: usize,
     /// Number of placement groups. It has no effect once they are placed.
     pub group_count: u32,
+    /// Identifies the history if this controller starts one. It must differ at every start.
+    pub new_history_id: HistoryId,
+    /// Nodes that are asked for an earlier map before the groups are placed.
+    pub node_addresses: Vec<String>,
     /// Time without a heartbeat after which a node is down.
     pub node_timeout: Duration,
     /// Time without a poll after which a session's attachments can be taken over. It must be well
@@ -25,6 +31,8 @@ impl ServiceConfig {
         Self {
             expected_node_count,
             group_count,
+            new_history_id: HistoryId::ZERO,
+            node_addresses: Vec::new(),
             node_timeout: Duration::from_secs(5),
             holder_timeout: Duration::from_secs(4),
             tick_interval: Duration::from_millis(500),

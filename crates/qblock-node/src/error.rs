@@ -45,4 +45,10 @@ pub enum NodeError {
     WrongGroupCount { group_count: u32, expected: u32 },
     #[error("cannot read the witness file {path:?}")]
     WitnessFile { path: std::path::PathBuf, source: std::io::Error },
+    #[error(
+        "this node has the cluster map of other controllers than the running ones, and no volume; \
+         if the running ones have the cluster's volumes, empty this node's data directory and start \
+         it again"
+    )]
+    OtherHistory,
 }

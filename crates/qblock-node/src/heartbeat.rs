@@ -3,9 +3,11 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use qblock_protocol::Member;
-use qblock_protocol::message::control::{ControlError, Heartbeat, HeartbeatReply, RegisterNode};
+use qblock_protocol::message::control::{
+    ControlError, Heartbeat, HeartbeatReply, RegisterNode, RegisterNodeReply,
+};
 use qblock_protocol::message::session::Witness;
+use qblock_protocol::{Member, StateUpdate};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
 use tokio::sync::Notify;
@@ -73,10 +75,26 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
         replica.cluster.refresh_state().await.ok();
         check_for_duplicate(replica, replaced.node_id).await?;
     }
-    let request =
-        RegisterNode { request_id, replaces, description: replica.config.description.clone() };
+    let history = replica.cluster.state().summarize_history();
+    let request = RegisterNode {
+        request_id,
+        replaces,
+        description: replica.config.description.clone(),
+        history: history.filter(|_| !replica.cluster.state().is_unused()),
+        group_count: replica.config.store.group_count,
+    };
     match replica.cluster.call_controller(&request).await {
-        Ok(Ok(member)) => {
+        Ok(Ok(RegisterNodeReply { member, history_id })) => {
+            let history_id = Some(history_id);
+            if replica.cluster.state().is_other_history(history_id) {
+                // The map of another history can have arrived during the call.
+                if !replica.cluster.state().is_unused() {
+                    return Ok(());
+                }
+                replica.cluster.discard_other_history(history_id);
+                replica.identity.early_witness.take();
+            }
+            replica.cluster.merge_state(StateUpdate { history_id, ..StateUpdate::default() });
             replica
                 .journal
                 .append_metadata(MetadataChange::SetRegistration(Registration::Granted(member)));
@@ -93,15 +111,20 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
             let registration = Registration::Requested { request_id, replaces: Some(current) };
             replica.journal.append_metadata(MetadataChange::SetRegistration(registration));
         }
-        Ok(Err(error)) => wait_after_failure(replica, &check_refusal(error)?).await,
+        Ok(Err(error)) => wait_after_failure(replica, &check_refusal(replica, error)?).await,
         Err(error) => wait_after_failure(replica, &check_revocation(error)?).await,
     }
     Ok(())
 }
 
 /// Fails if repeating the request cannot succeed.
-fn check_refusal(error: ControlError) -> Result<ControlError, NodeError> {
+fn check_refusal(replica: &Replica, error: ControlError) -> Result<ControlError, NodeError> {
+    let state = replica.cluster.state();
     match error {
+        // A node with volumes goes on serving the clients of its own history.
+        ControlError::OtherHistory { .. } if !state.is_unused() && !state.has_volumes() => {
+            Err(NodeError::OtherHistory)
+        }
         ControlError::NodeRemoved { .. } => Err(NodeError::Removed),
         ControlError::InvalidArgument(message) => Err(NodeError::InvalidDescription(message)),
         error => Ok(error),
@@ -134,6 +157,7 @@ async fn send_heartbeats(
             description: replica.config.description.clone(),
             known_revision,
             highest_revision: replica.cluster.state().highest_revision(),
+            history: replica.cluster.state().summarize_history(),
             report: sender.reporter.create_report(),
         };
         let failure = match replica.cluster.call_controller(&request).await {
@@ -176,7 +200,7 @@ fn handle_refusal(
     member: Member,
     error: ControlError,
 ) -> Result<String, NodeError> {
-    let error = check_refusal(error)?;
+    let error = check_refusal(replica, error)?;
     match error {
         ControlError::IncarnationMismatch { current } if current.node_id != member.node_id => {
             return Err(NodeError::WrongDirectory {
@@ -186,6 +210,9 @@ fn handle_refusal(
         }
         ControlError::IncarnationMismatch { current } => check_incarnation(replica, current),
         ControlError::NodeNotFound { .. } => request_incarnation(replica, None),
+        ControlError::OtherHistory { .. } if replica.cluster.state().is_unused() => {
+            request_incarnation(replica, None);
+        }
         _ => {}
     }
     Ok(error.to_string())

@@ -8,6 +8,8 @@ use qblock_store::Store;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
+use crate::membership::EarlyCallers;
+
 /// Progress of the check that the disk was not rolled back before this start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum RollbackCheck {
@@ -77,6 +79,7 @@ pub(crate) struct Identity {
     pub boot: Cell<LogPosition>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
+    pub early_callers: EarlyCallers,
 }
 
 impl Identity {
@@ -87,6 +90,7 @@ impl Identity {
             member_lost: Notify::new(),
             boot: Cell::default(),
             early_witness: Cell::default(),
+            early_callers: EarlyCallers::default(),
         }
     }
 

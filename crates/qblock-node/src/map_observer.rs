@@ -44,6 +44,7 @@ impl MapObserver {
     }
 
     fn apply_update(&self, update: &StateUpdate) {
+        self.replica.identity.early_callers.close_other_histories(&self.replica.cluster.state());
         if !update.groups.is_empty() && update.base_revision > Revision::ZERO {
             self.planning.record_group_change(Instant::now());
         }

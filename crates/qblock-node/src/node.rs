@@ -41,6 +41,7 @@ impl Node {
         let cluster_config = ClusterConfig { is_relay: false, ..config.cluster.clone() };
         let cluster = Cluster::new(Rc::new(network.clone()), cluster_config, seed);
         let journal = Journal::recover(&recovery, |update| {
+            cluster.discard_other_history(update.history_id);
             cluster.merge_state(update);
         })?;
         store.set_limits(cluster.state().settings());

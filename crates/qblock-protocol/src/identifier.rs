@@ -43,6 +43,9 @@ macro_rules! define_identifiers {
 define_identifiers! {
     /// Random identifier chosen when a cluster is initialized.
     ClusterId(u64);
+    /// Random identifier that empty controllers choose before the first registration. A rebuild
+    /// keeps it. It is zero in clusters from before format version 3.
+    HistoryId(u64);
     /// Identifier of a storage node. Never reused.
     NodeId(u32);
     /// Incremented each time a node returns with an empty or rolled-back disk (R9).

@@ -22,8 +22,8 @@ pub use geometry::{
     PAGES_PER_BLOCK, PageMask, STRIPE_BYTES, compute_group_id,
 };
 pub use identifier::{
-    AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, Incarnation, LayerId, NodeId,
-    Revision, StripeIndex, VolumeId,
+    AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, HistoryId, Incarnation, LayerId,
+    NodeId, Revision, StripeIndex, VolumeId,
 };
 pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
@@ -32,7 +32,8 @@ pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains, GroupEntry,
-    Holder, Liveness, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
-    ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
-    StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeLimits, compute_device_bytes,
+    HistorySummary, Holder, Liveness, Member, NodeEntry, NodeMode, Parent, Pool, Pools,
+    QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate,
+    Snapshot, StateUpdate, StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeLimits,
+    compute_device_bytes,
 };

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
-use qblock_protocol::{ClusterState, GroupId, NodeId, StateUpdate};
+use qblock_protocol::{ClusterState, GroupId, HistoryId, NodeId, StateUpdate};
 use qblock_rpc::Network;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -111,14 +111,29 @@ impl Cluster {
     }
 
     /// Merges `update` into the cached state and returns whether that changed it.
+    ///
+    /// A client that knows no volume follows `update` into another history. A node never does.
     pub fn merge_state(&self, update: StateUpdate) -> bool {
+        if self.config.is_relay && !self.state().has_volumes() {
+            self.discard_other_history(update.history_id);
+        }
+        let previous_id = self.state().history_id();
         let applied = self.state.borrow_mut().merge(update);
-        if applied.is_empty() {
+        if applied.is_empty() && self.state().history_id() == previous_id {
             return false;
         }
         self.state_observers.borrow().iter().for_each(|observe| observe(&applied));
         self.state_changed.notify_waiters();
         true
+    }
+
+    /// Empties the state and forgets all nodes, unless they belong to `history_id`.
+    pub fn discard_other_history(&self, history_id: Option<HistoryId>) {
+        if self.state().is_other_history(history_id) {
+            self.state.take();
+            self.proofs.take();
+            self.forget_nodes();
+        }
     }
 
     /// Calls `observer` with the applied entries of each merge, before any other task sees them.

@@ -29,10 +29,13 @@ impl Cluster {
     /// proof of its entries. Returns the revision up to which the update is complete.
     pub fn merge_signed_state(&self, signed: SignedUpdate) -> Revision {
         let update = signed.decode();
-        let revision = update.revision;
+        let (revision, history_id) = (update.revision, update.history_id);
         let is_whole = update.base_revision == Revision::ZERO && revision > Revision::ZERO;
         let versions = self.config.is_relay.then(|| update.iter_versions().collect());
         self.merge_state(update);
+        if self.state().is_other_history(history_id) {
+            return Revision::ZERO;
+        }
         if let Some(versions) = versions {
             self.proofs.borrow_mut().insert_update(signed, versions, is_whole, &self.state());
         }

@@ -4,7 +4,7 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::session::{Hello, Witness};
+use qblock_protocol::message::session::Hello;
 use qblock_protocol::{Method, NodeId};
 use qblock_rpc::{CallId, Connection, RpcError};
 use tokio::sync::{Mutex, Notify};
@@ -143,11 +143,11 @@ impl NodeConnection {
         }
     }
 
-    /// Checks the node's name and gives it `witness` to compare with its log (R9).
+    /// Checks the node's name and history, and gives it the witness to compare with its log (R9).
     pub(crate) async fn perform_handshake(
         &self,
         expected_name: String,
-        witness: Option<Witness>,
+        hello: Hello,
         call_timeout: Duration,
     ) -> Result<(), CallError> {
         let handshake = async {
@@ -155,7 +155,12 @@ impl NodeConnection {
             if actual_name != expected_name {
                 return Err(CallError::WrongNode { expected_name, actual_name });
             }
-            self.rpc().call(&Hello { witness }).await?;
+            let reply = self.rpc().call(&hello).await?;
+            if reply.history_id.zip(hello.history_id).is_some_and(|(actual, own)| actual != own) {
+                return Err(
+                    RpcError::from_close_reason("the node belongs to another history").into()
+                );
+            }
             Ok(())
         };
         let result = timeout(call_timeout, handshake)

@@ -6,7 +6,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::session::{ReportWitnesses, Witness};
+use qblock_protocol::message::session::{Hello, ReportWitnesses, Witness};
 use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
 use qblock_protocol::{ClusterState, GroupEntry, Method, NodeId, NodeMode, Role, VolumeId};
 use qblock_rpc::{Connection, FlowStatus, FlowTotals};
@@ -158,6 +158,12 @@ impl Cluster {
         });
     }
 
+    /// Closes all connections to nodes and drops their witnesses.
+    pub(crate) fn forget_nodes(&self) {
+        let peers = mem::take(&mut self.nodes.borrow_mut().peers);
+        drop(peers);
+    }
+
     fn update_peer(&self, node_id: NodeId, update: impl FnOnce(&mut Peer)) {
         update(self.nodes.borrow_mut().peers.entry(node_id).or_default());
     }
@@ -215,7 +221,9 @@ async fn monitor_connection(
     let node_id = connection.node_id();
     let call_timeout = cluster.upgrade()?.config.call_timeout;
     let initial_witness = cluster.upgrade()?.get_witness(node_id);
-    let error = match connection.perform_handshake(node_name, initial_witness, call_timeout).await {
+    let history_id = cluster.upgrade()?.state().history_id();
+    let hello = Hello { witness: initial_witness, history_id };
+    let error = match connection.perform_handshake(node_name, hello, call_timeout).await {
         Ok(()) => {
             cluster.upgrade()?.update_peer(node_id, |peer| peer.failure = None);
             connection.rpc().wait_until_closed().await.into()
@@ -232,7 +240,7 @@ async fn monitor_connection(
         .upgrade()?
         .get_witness(node_id)
         .filter(|&witness| Some(witness) != initial_witness)?;
-    let report = ReportWitnesses { witnesses: vec![witness] };
+    let report = ReportWitnesses { witnesses: vec![witness], history_id };
     let controllers = cluster.upgrade()?.connect_controllers();
     let calls = controllers.iter().map(|controller| controller.call(&report));
     timeout(call_timeout, join_all(calls)).await.ok().map(drop)

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
     Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach,
-    HolderAction, NodeDescription, RegisterNode, ReportOpenVolumes,
+    HolderAction, NodeDescription, ReportOpenVolumes,
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupEpoch, GroupId, Holder, Liveness, Member, NodeId,
-    REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeId,
+    AttachEpoch, ClusterState, GroupEpoch, GroupId, HistoryId, HistorySummary, Holder, Liveness,
+    Member, NodeId, REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,7 @@ use super::version_2::ReportOpenVolumesV2;
 pub(crate) enum Command {
     RegisterNode {
         name: String,
-        request: RegisterNode,
+        request: NodeRegistration,
     },
     DescribeNode {
         witness: Witness,
@@ -104,6 +104,25 @@ pub(crate) enum Command {
     },
     /// Ends the records of these sessions, whose processes have exited and are no gateways.
     EndSessions(BTreeSet<Holder>),
+    /// Has no effect once a node has registered.
+    StartHistory(HistoryId),
+    /// Stops all service if the node's history outweighs that of this log.
+    CheckHistory {
+        node_name: String,
+        history: HistorySummary,
+    },
+    BeginRebuild {
+        request_id: u64,
+        highest_revision: Revision,
+    },
+}
+
+/// The fields of `RegisterNode` on which its effect depends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeRegistration {
+    pub request_id: u64,
+    pub replaces: Option<Member>,
+    pub description: NodeDescription,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,4 +153,5 @@ pub(crate) enum Output {
     Pools,
     /// The command has not run. It needs the volume's current entry on a majority of every group.
     FenceRequired(VolumeId),
+    Revision(Revision),
 }

@@ -72,7 +72,12 @@ impl IndexedState {
         let revision = cluster.revision();
         let update_count = revision.get().saturating_sub(base_revision.get());
         let start_index = self.recent_updates.len().checked_sub(update_count as usize)?;
-        let mut result = StateUpdate { base_revision, revision, ..StateUpdate::default() };
+        let mut result = StateUpdate {
+            base_revision,
+            revision,
+            history_id: cluster.history_id(),
+            ..StateUpdate::default()
+        };
         for update in self.recent_updates.range(start_index..) {
             let nodes = update.nodes.iter().filter_map(|node| cluster.get_node(node.node_id));
             result.nodes.extend(nodes.filter(|node| node.revision == update.revision).cloned());
@@ -147,6 +152,12 @@ impl IndexedState {
         value.insert(role, name);
         let revocations = Some(Revised { revision: self.get_next_revision(), value });
         self.publish_update(StateUpdate { revocations, ..StateUpdate::default() });
+    }
+
+    /// Skips the revisions up to `revision`, in a state that is no longer distributed.
+    pub(super) fn skip_revisions(&mut self, revision: Revision) {
+        self.recent_updates.clear();
+        self.cluster.merge(StateUpdate { revision, ..StateUpdate::default() });
     }
 
     pub(super) fn get_next_revision(&self) -> Revision {

@@ -6,6 +6,7 @@ mod catalog;
 mod command;
 mod flatten;
 mod group;
+mod history;
 mod indexed_state;
 mod invariants;
 mod node;
@@ -30,12 +31,12 @@ use qblock_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attachment::check_unlocked;
-pub(crate) use self::command::{AdminRequest, Command, CommandResult, Output};
+pub(crate) use self::command::{AdminRequest, Command, CommandResult, NodeRegistration, Output};
 use self::indexed_state::IndexedState;
 use self::node::Registration;
 use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::open_volumes::Usage;
-pub(crate) use self::restore::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
+pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds};
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
 #[cfg(any(test, feature = "raft"))]
@@ -86,6 +87,7 @@ impl StateMachine {
         if !matches!(
             command,
             Command::Version3(_)
+                | Command::BeginRebuild { .. }
                 | Command::Restore(_)
                 | Command::RestoreV1(_)
                 | Command::RestoreV2(_)
@@ -122,7 +124,15 @@ impl StateMachine {
             Command::CheckRevision { node_name, revision } => {
                 self.check_revision(&node_name, revision)?;
             }
-            Command::Restore(cluster) => self.restore_state(*cluster)?,
+            Command::Restore(cluster) => self.finish_rebuild(*cluster)?,
+            Command::BeginRebuild { request_id, highest_revision } => {
+                return self
+                    .run_once(request_id, |machine| machine.begin_rebuild(highest_revision));
+            }
+            Command::StartHistory(history_id) => self.start_history(history_id),
+            Command::CheckHistory { node_name, history } => {
+                self.check_history(&node_name, history)?
+            }
             Command::SetPoolUsage(usages) => self.set_pool_usage(usages),
             Command::SetGatewayPresence { name, is_present: true } => {
                 self.gateway_names.insert(name);

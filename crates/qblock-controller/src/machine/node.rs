@@ -1,11 +1,11 @@
 //! Node registration, liveness and the operator's node commands.
 
-use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription, RegisterNode};
+use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription};
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, Revision, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{CommandResult, Output, StateMachine};
+use super::{CommandResult, NodeRegistration, Output, StateMachine};
 use crate::validation::{validate_description, validate_label, validate_quota};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -67,8 +67,12 @@ impl StateMachine {
         })
     }
 
-    pub(super) fn register_node(&mut self, name: String, request: RegisterNode) -> CommandResult {
-        let RegisterNode { request_id, replaces, description } = request;
+    pub(super) fn register_node(
+        &mut self,
+        name: String,
+        request: NodeRegistration,
+    ) -> CommandResult {
+        let NodeRegistration { request_id, replaces, description } = request;
         validate_label("node name", &name)?;
         validate_description(&description)?;
         let previous = self.cluster().find_node(&name);

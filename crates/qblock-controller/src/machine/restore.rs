@@ -1,17 +1,39 @@
 //! Detection of lost state, and its replacement by a rebuilt state.
 
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ClusterState, Incarnation, NodeId, Revision, StateUpdate, VolumeId};
+use qblock_protocol::{
+    ClusterState, Incarnation, NodeId, Revision, Settings, StateUpdate, VolumeId,
+};
 
-use super::StateMachine;
+use super::{CommandResult, Output, StateMachine};
 use crate::validation::ensure_argument;
 
 /// A revision's bits above these count the rebuilds.
-pub(crate) const REVISION_BITS_PER_REBUILD: u32 = 40;
+const REVISION_BITS_PER_REBUILD: u32 = 40;
 
 /// Number of epochs or identifiers that a rebuild skips. It bounds what the lost controllers can
 /// have issued without any reachable node learning of it.
 pub(crate) const REBUILD_MARGIN: u32 = 1 << 16;
+
+pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
+    revision.get() >> REVISION_BITS_PER_REBUILD
+}
+
+/// Overrides `restored` with the values of `changed` that are not the default. The space limits
+/// count as one value, because they must stay ordered.
+fn merge_settings(restored: &Settings, changed: &Settings) -> Settings {
+    let default = Settings::default();
+    let select = |is_default: bool| if is_default { restored } else { changed };
+    let get_limits = |it: &Settings| [it.low_water, it.high_water, it.write_limit, it.repair_limit];
+    let grace_period = changed.replacement_grace_period;
+    Settings {
+        replacement_grace_period: select(grace_period == default.replacement_grace_period)
+            .replacement_grace_period,
+        scrub_interval: select(changed.scrub_interval == default.scrub_interval).scrub_interval,
+        read_copies: select(changed.read_copies == default.read_copies).read_copies,
+        ..*select(get_limits(changed) == get_limits(&default))
+    }
+}
 
 impl StateMachine {
     /// Checks that the controllers hold no usable state, so that a rebuild may replace it.
@@ -38,6 +60,50 @@ impl StateMachine {
         self.check_not_lost()
     }
 
+    /// The lost state's revision records the latest rebuild.
+    pub(super) fn begin_rebuild(&mut self, highest_revision: Revision) -> CommandResult {
+        self.check_restore_permitted()?;
+        let highest_revision = highest_revision.max(self.cluster().revision());
+        ensure_argument!(
+            highest_revision.get() <= u64::MAX / 2,
+            "revision={highest_revision} is in the upper half of its range"
+        );
+        let rebuild_count = count_rebuilds(highest_revision) + 1;
+        let revision = Revision::new(rebuild_count << REVISION_BITS_PER_REBUILD);
+        self.loss_evidence.get_or_insert_with(|| "a rebuild has started and not finished".into());
+        self.state.skip_revisions(revision);
+        Ok(Output::Revision(revision))
+    }
+
+    /// Installs the result of the latest rebuild, and keeps the revocations and settings that these
+    /// controllers confirmed before they noticed the loss.
+    pub(super) fn finish_rebuild(&mut self, cluster: ClusterState) -> Result<(), ControlError> {
+        let lost = self.cluster();
+        let is_repeated = cluster.revision() <= lost.revision();
+        ensure_argument!(
+            count_rebuilds(cluster.revision()) == count_rebuilds(lost.revision())
+                && count_rebuilds(lost.revision()) > 0,
+            "a later `qblock controller rebuild` has replaced this one"
+        );
+        if is_repeated {
+            return self.check_not_lost();
+        }
+        let revocations = lost.revocations().clone();
+        let is_new_history =
+            !self.are_groups_placed() || lost.is_other_history(cluster.history_id());
+        let changed_settings = is_new_history.then(|| lost.settings().clone());
+        self.restore_state(cluster)?;
+        for (role, name) in revocations.iter() {
+            if !self.cluster().revocations().contains(role, name) {
+                self.state.publish_revocation(role, name);
+            }
+        }
+        if let Some(changed) = changed_settings.filter(|changed| *changed != Settings::default()) {
+            self.state.publish_settings(merge_settings(self.cluster().settings(), &changed));
+        }
+        Ok(())
+    }
+
     pub(super) fn restore_state(&mut self, cluster: ClusterState) -> Result<(), ControlError> {
         let revision = cluster.revision();
         if revision <= self.cluster().revision() {
@@ -47,7 +113,7 @@ impl StateMachine {
         self.check_restore_permitted()?;
         // No node records the identifiers that a rebuild skips, so each rebuild skips further than
         // the one before it.
-        let rebuild_count = (revision.get() >> REVISION_BITS_PER_REBUILD) as u32;
+        let rebuild_count = count_rebuilds(revision) as u32;
         let add_margin = |highest: Option<u32>| {
             highest.unwrap_or(0).saturating_add(rebuild_count.saturating_mul(REBUILD_MARGIN))
         };

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{
     AdminCommand, Administer, Attach, Detach, HoldScope, NodeDescription, OpenTarget, PoolCommand,
-    RegisterNode, ReportOpenVolumes, Setting, VolumeCommand,
+    ReportOpenVolumes, Setting, VolumeCommand,
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{
@@ -11,7 +11,9 @@ use qblock_protocol::{
 };
 
 use super::version_1::AdminRequestV1;
-use super::{AdminRequest, Command, StateMachine, StateMachineV1, StateMachineV2};
+use super::{
+    AdminRequest, Command, NodeRegistration, StateMachine, StateMachineV1, StateMachineV2,
+};
 use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_value, parse_hex};
 
 /// Returns commands that together fill every collection of the state.
@@ -21,7 +23,7 @@ fn create_commands() -> Vec<Command> {
         let description = NodeDescription { address, host, rack, quota_bytes: 1 << 30 };
         Command::RegisterNode {
             name,
-            request: RegisterNode { request_id: 1, replaces: None, description },
+            request: NodeRegistration { request_id: 1, replaces: None, description },
         }
     });
     let session = Holder { name: "e".into(), session_id: 9 };

@@ -26,6 +26,7 @@ use std::{fmt, io};
 
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
+use qblock_protocol::HistoryId;
 use qblock_rpc::{Link, Listener, Network, Router};
 use serde::{Deserialize, Serialize};
 use tokio::select;
@@ -73,6 +74,8 @@ pub struct ControllerConfig {
     pub initial_controllers: Vec<(String, String)>,
     pub expected_node_count: usize,
     pub group_count: u32,
+    /// Nodes that are asked for an earlier map before the groups are placed.
+    pub node_addresses: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -140,6 +143,8 @@ async fn run_until_rollback(
         membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));
     let service_config = ServiceConfig {
         read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
+        new_history_id: HistoryId::new(rand::random()),
+        node_addresses: config.node_addresses.clone(),
         ..ServiceConfig::new(config.expected_node_count, config.group_count)
     };
     let service = Service::new(service_config, log, network.clone());

@@ -36,4 +36,11 @@ pub enum RecoveryError {
          entry; repeat the command"
     )]
     GroupUnsettled(GroupId),
+    #[error(
+        "the nodes and the backup have the volumes of several histories, which cannot be merged; \
+         they are on the nodes {node_names:?}; stop the nodes of all but one, and repeat the command"
+    )]
+    SeveralHistories { node_names: Vec<Vec<String>> },
+    #[error("a later `qblock controller rebuild` has replaced this one")]
+    Superseded,
 }

@@ -1,14 +1,14 @@
 //! The rebuild: fence the groups against the lost controllers, then issue a state above theirs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::message::control::{PrepareRebuild, RestoreState};
+use qblock_protocol::message::control::{BeginRebuild, PrepareRebuild, RestoreState};
 use qblock_protocol::{
-    AttachEpoch, GroupEntry, GroupEpoch, GroupId, LayerId, QUORUM_SIZE, Revision, StateUpdate,
-    VolumeEntry,
+    AttachEpoch, GroupEntry, GroupEpoch, GroupId, HistoryId, LayerId, QUORUM_SIZE, Revision,
+    StateUpdate, VolumeEntry,
 };
 use qblock_quorum::Cluster;
 use qblock_rpc::Network;
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::survey::Survey;
 use super::{Backup, RecoveryError};
-use crate::machine::{REBUILD_MARGIN, REVISION_BITS_PER_REBUILD};
+use crate::machine::{REBUILD_MARGIN, count_rebuilds};
 
 /// The pauses between the rounds add up to over a minute, in which members can end a change.
 const MAX_ROUND_COUNT: u32 = 13;
@@ -38,6 +38,8 @@ pub struct RebuildReport {
     pub volume_count: usize,
     /// Zero unless the rebuild was forced.
     pub unconfirmed_group_count: usize,
+    /// Nodes with the map of another history, which has no volumes. They must be emptied.
+    pub other_history_node_names: Vec<String>,
 }
 
 /// Gives running controllers that are empty or have lost state the state that the nodes hold.
@@ -52,8 +54,24 @@ pub async fn rebuild_controllers(
     let mut addresses = cluster.call_controller(&PrepareRebuild).await??;
     addresses.extend(cluster.config().node_addresses.iter().cloned());
     let backup = options.backup.as_ref().map(|backup| &backup.state);
-    let read_nodes = || Survey::read_nodes(network, &addresses, backup);
-    let (mut survey, revision) = fence_groups(read_nodes, options.is_forced).await?;
+    let mut surveys = Survey::read_nodes(network, &addresses, backup).await;
+    let history_id = select_history(&surveys)?;
+    let survey = surveys.remove(&history_id).unwrap_or_default();
+    let other_history_node_names =
+        surveys.into_values().flat_map(|other| other.list_node_names()).collect();
+    check_majorities(&survey, options.is_forced)?;
+    let revisions = survey.groups.iter().map(|group| group.entry.revision);
+    let highest_revision = revisions.fold(survey.state.highest_revision(), Revision::max);
+    let request = BeginRebuild { request_id: cluster.generate_random(), highest_revision };
+    let revision = cluster.call_controller(&request).await??;
+    let read_nodes = async || {
+        Survey::read_nodes(network, &addresses, backup)
+            .await
+            .remove(&history_id)
+            .unwrap_or_default()
+    };
+    let (mut survey, revision) =
+        fence_groups(survey, revision, read_nodes, options.is_forced).await?;
     let update = create_successor_state(&survey, revision.next());
     // The nodes come first, so that a second loss of the controllers cannot reissue these epochs.
     survey.push_update(update.clone()).await;
@@ -62,9 +80,24 @@ pub async fn rebuild_controllers(
         reachable_node_count: survey.connections.len(),
         volume_count: update.volumes.len(),
         unconfirmed_group_count: check_majorities(&survey, options.is_forced)?,
+        other_history_node_names,
     };
     cluster.call_controller(&RestoreState { state: update.into() }).await??;
     Ok(report)
+}
+
+/// Returns the only history with volumes, or else the one that has had the most changes.
+fn select_history(
+    surveys: &BTreeMap<Option<HistoryId>, Survey>,
+) -> Result<Option<HistoryId>, RecoveryError> {
+    let used_surveys = surveys.values().filter(|survey| survey.state.has_volumes());
+    let node_names: Vec<_> = used_surveys.map(Survey::list_node_names).collect();
+    if node_names.len() > 1 {
+        return Err(RecoveryError::SeveralHistories { node_names });
+    }
+    let states = surveys.values().map(|survey| &survey.state);
+    let state = states.max_by_key(|state| (state.has_volumes(), state.highest_revision()));
+    Ok(state.ok_or(RecoveryError::NoClusterMap)?.history_id())
 }
 
 /// Has a majority of each group store its latest entry under a revision above all earlier ones.
@@ -72,23 +105,22 @@ pub async fn rebuild_controllers(
 /// Those members then refuse any epoch that the lost controllers gave to an unreachable process,
 /// so no unknown change can be decided. Returns the last survey and the last revision used.
 async fn fence_groups(
+    mut survey: Survey,
+    mut revision: Revision,
     read_nodes: impl AsyncFn() -> Survey,
     is_forced: bool,
 ) -> Result<(Survey, Revision), RecoveryError> {
-    let mut survey = read_nodes().await;
-    let revisions = survey.groups.iter().map(|group| group.entry.revision);
-    let highest_revision = revisions.fold(survey.state.revision(), Revision::max);
-    let rebuild_count = (highest_revision.get() >> REVISION_BITS_PER_REBUILD) + 1;
-    let mut revision = Revision::new(rebuild_count << REVISION_BITS_PER_REBUILD);
     let mut round_count = 0;
     loop {
-        check_majorities(&survey, is_forced)?;
         let groups = iter_groups(&survey, revision).collect();
         let group_count = survey.groups.len() as u32;
         survey.push_update(StateUpdate { group_count, groups, ..StateUpdate::default() }).await;
         sleep(ROUND_DELAY_STEP * round_count).await;
         survey = read_nodes().await;
         round_count += 1;
+        if count_rebuilds(survey.state.highest_revision()) > count_rebuilds(revision) {
+            return Err(RecoveryError::Superseded);
+        }
         check_majorities(&survey, is_forced)?;
         match find_unfenced_group(&survey, revision) {
             None => return Ok((survey, revision)),

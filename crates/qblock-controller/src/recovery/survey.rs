@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use qblock_protocol::message::session::{FetchState, Hello, PushState};
-use qblock_protocol::{ClusterState, GroupEntry, Member, Method, Revision, Role, StateUpdate};
+use qblock_protocol::{
+    ClusterState, GroupEntry, HistoryId, Member, Method, Revision, Role, StateUpdate,
+};
 use qblock_rpc::{Connection, Network};
 use tokio::time::timeout;
 
@@ -30,29 +32,32 @@ pub(super) struct GroupObservation {
 }
 
 impl Survey {
-    /// Reads the nodes at `addresses`, and those that `backup` or any node's map lists.
+    /// Reads the nodes at `addresses`, and those that `backup` or any node's map lists. Returns one
+    /// survey for each history.
     pub async fn read_nodes(
         network: &Rc<dyn Network>,
         addresses: &[String],
         backup: Option<&ClusterState>,
-    ) -> Self {
-        let mut survey = Self::default();
+    ) -> BTreeMap<Option<HistoryId>, Self> {
+        let mut surveys = BTreeMap::<_, Self>::new();
         if let Some(backup) = backup {
+            let survey = surveys.entry(backup.history_id()).or_default();
             survey.merge_copy(None, backup.create_update(Revision::ZERO));
         }
         let mut visited = BTreeSet::new();
         loop {
-            let listed =
-                addresses.iter().chain(survey.state.iter_nodes().map(|node| &node.address));
+            let nodes = surveys.values().flat_map(|survey| survey.state.iter_nodes());
+            let listed = addresses.iter().chain(nodes.map(|node| &node.address));
             let unvisited: Vec<_> =
                 listed.filter(|&address| visited.insert(address.clone())).cloned().collect();
             if unvisited.is_empty() {
-                return survey;
+                return surveys;
             }
             let reads = stream::iter(&unvisited).map(|address| read_node(network, address));
             let mut reads = reads.buffer_unordered(CONCURRENT_CALL_COUNT);
             while let Some(read) = reads.next().await {
                 let Some((member, connection, copy)) = read else { continue };
+                let survey = surveys.entry(copy.history_id).or_default();
                 // Two addresses can lead to one node, which must count once.
                 if survey.connections.insert(member, connection).is_none() {
                     survey.merge_copy(Some(member), copy);
@@ -61,9 +66,17 @@ impl Survey {
         }
     }
 
+    /// Lists the reachable nodes.
+    pub fn list_node_names(&self) -> Vec<String> {
+        let nodes =
+            self.connections.keys().filter_map(|member| self.state.get_node(member.node_id));
+        nodes.map(|node| node.name.clone()).collect()
+    }
+
     /// Sends `update` to all reachable nodes. A node that does not confirm it becomes unreachable.
     pub async fn push_update(&mut self, update: StateUpdate) {
-        let request = &PushState { update };
+        let history_id = self.state.history_id();
+        let request = &PushState { update: StateUpdate { history_id, ..update } };
         let pushes = stream::iter(std::mem::take(&mut self.connections)).map(
             async |(member, connection)| {
                 call_node(&connection, request).await.map(|()| (member, connection))
@@ -93,17 +106,22 @@ impl Survey {
     }
 }
 
-/// Returns `None` if the node is unreachable, or has no incarnation or no map. A node without a map
-/// can have registered with the empty controllers, under the identifier of another node.
+/// Returns `None` if the node is unreachable, has no incarnation or no map, or has the member of
+/// another name than its certificate.
 async fn read_node(
     network: &Rc<dyn Network>,
     address: &str,
 ) -> Option<(Member, Connection, StateUpdate)> {
     let connection = Connection::connect(network, address, Role::Node);
-    let member = call_node(&connection, &Hello { witness: None }).await?.witness?.member;
+    let hello = call_node(&connection, &Hello::default()).await?;
+    let (member, name) =
+        (hello.witness?.member, connection.wait_until_connected().await.ok()?.name);
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
     let copy = copy.decode();
-    (!copy.groups.is_empty()).then_some((member, connection, copy))
+    let is_valid = !copy.groups.is_empty()
+        && copy.history_id == hello.history_id
+        && copy.nodes.iter().all(|node| node.node_id != member.node_id || node.name == name);
+    is_valid.then_some((member, connection, copy))
 }
 
 async fn call_node<M: Method>(connection: &Connection, request: &M) -> Option<M::Reply> {

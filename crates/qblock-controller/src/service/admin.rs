@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use qblock_protocol::message::control::{
-    AdminCommand, AdminReply, Administer, ControlError, MAX_CONTROL_WAIT, NodeCommand,
-    PrepareRebuild, RestoreState, VolumeCommand,
+    AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, MAX_CONTROL_WAIT,
+    NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{GroupId, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
@@ -112,14 +112,31 @@ impl Leader {
         Ok(self.refused_addresses.borrow().values().cloned().collect())
     }
 
+    pub async fn handle_begin_rebuild(
+        &self,
+        _: &ServerConnection,
+        BeginRebuild { request_id, highest_revision }: BeginRebuild,
+    ) -> HandlerResult<Revision> {
+        match self.commit(Command::BeginRebuild { request_id, highest_revision }).await? {
+            Output::Revision(revision) => Ok(revision),
+            _ => {
+                Err(ControlError::InvalidArgument(format!("request_id={request_id} is in use"))
+                    .into())
+            }
+        }
+    }
+
     pub async fn handle_restore_state(
         &self,
         connection: &ServerConnection,
         request: RestoreState,
     ) -> HandlerResult<()> {
+        let was_lost = self.borrow_machine().check_not_lost().is_err();
         self.commit(Command::Restore(Box::new(request.state))).await?;
         log_change(connection.peer(), format_args!("RestoreState"));
-        self.confirm_revision();
+        if was_lost {
+            self.confirm_revision();
+        }
         self.restart_silence_timers();
         self.refused_addresses.take();
         Ok(())

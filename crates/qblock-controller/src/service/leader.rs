@@ -108,7 +108,13 @@ impl Leader {
     }
 
     pub async fn commit(&self, command: Command) -> HandlerResult<Output> {
-        if !matches!(command, Command::CheckRevision { .. } | Command::Restore(_)) {
+        if !matches!(
+            command,
+            Command::CheckRevision { .. }
+                | Command::CheckHistory { .. }
+                | Command::BeginRebuild { .. }
+                | Command::Restore(_)
+        ) {
             self.wait_for_revision_check().await?;
         }
         let command = Command::Version3(Box::new(command));

@@ -4,6 +4,7 @@ mod admin;
 mod attachment;
 mod confirmation;
 mod group;
+mod history;
 mod leader;
 mod liveness;
 mod node;
@@ -102,10 +103,18 @@ impl Service {
                 replica.create_signed_update(request.known_revision).await
             })
             .add_replica_route(async |replica, request: FetchWitnesses| {
+                if replica.borrow_machine().cluster().is_other_history(request.history_id) {
+                    return Vec::new();
+                }
                 replica.list_witnesses(request.member)
             })
             .add_replica_route(async |replica, request: ReportWitnesses| {
-                request.witnesses.into_iter().for_each(|witness| replica.record_witness(witness));
+                if !replica.borrow_machine().cluster().is_other_history(request.history_id) {
+                    request
+                        .witnesses
+                        .into_iter()
+                        .for_each(|witness| replica.record_witness(witness));
+                }
             })
             .add_replica_route(async |replica, _: ListControllers| replica.log.list_controllers())
             .add_leader_route(Leader::handle_fetch_latest_state)
@@ -115,6 +124,7 @@ impl Service {
             .add_leader_route(Leader::handle_list_processes)
             .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_prepare_rebuild)
+            .add_leader_route(Leader::handle_begin_rebuild)
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)
             .add_leader_route(Leader::handle_heartbeat)

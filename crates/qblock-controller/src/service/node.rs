@@ -1,31 +1,56 @@
 //! Handlers for node registration and heartbeats.
 
 use qblock_protocol::message::control::{
-    ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode,
+    ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode, RegisterNodeReply,
 };
-use qblock_protocol::{Liveness, Member, Revision, StateUpdate};
+use qblock_protocol::{HistorySummary, Liveness, Revision, StateUpdate};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
 use super::leader::Leader;
 use super::{HandlerError, HandlerResult};
-use crate::machine::{Command, Output};
+use crate::machine::{Command, NodeRegistration, Output};
+use crate::validation::ensure_argument;
 
 impl Leader {
     pub async fn handle_register_node(
         &self,
         connection: &ServerConnection,
         request: RegisterNode,
-    ) -> HandlerResult<Member> {
+    ) -> HandlerResult<RegisterNodeReply> {
+        let RegisterNode { request_id, replaces, description, history, group_count } = request;
         let name = connection.peer().name.clone();
+        self.check_node_state(&name, &description.address, history, Revision::ZERO).await?;
+        self.check_group_count(group_count)?;
+        self.start_history().await?;
+        let get_history_id = || self.borrow_machine().cluster().history_id().unwrap_or_default();
+        let history_id = get_history_id();
+        let request = NodeRegistration { request_id, replaces, description };
         if let Some(node) = self.borrow_machine().cluster().find_node(&name) {
             self.confirmation.borrow_mut().record_emptied_node(node.node_id);
         }
         let output = self.commit(Command::RegisterNode { name, request }).await?;
         let Output::Node(member) = output else { unreachable!("output={output:?}") };
+        if get_history_id() != history_id {
+            return Err(self.create_retry_error());
+        }
         self.nodes.borrow_mut().record_contact(member.node_id);
         self.replica.tick_requested.notify_one();
-        Ok(member)
+        Ok(RegisterNodeReply { member, history_id })
+    }
+
+    /// A node with another `group_count` would file the blocks that it copies under other groups.
+    fn check_group_count(&self, group_count: u32) -> Result<(), ControlError> {
+        let expected = match self.borrow_machine().cluster().group_count() {
+            0 => self.replica.config.group_count,
+            placed_count => placed_count,
+        };
+        ensure_argument!(
+            group_count == expected,
+            "the node has group_count={group_count}, and the controllers have {expected}; correct \
+             the node's cluster.toml"
+        );
+        Ok(())
     }
 
     pub async fn handle_heartbeat(
@@ -34,9 +59,10 @@ impl Leader {
         request: Heartbeat,
     ) -> HandlerResult<HeartbeatReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        let Heartbeat { witness, description, known_revision, highest_revision, report } = request;
+        let Heartbeat { witness, description, known_revision, highest_revision, history, report } =
+            request;
         let name = &connection.peer().name;
-        self.check_node_revision(name, &description.address, highest_revision).await?;
+        self.check_node_state(name, &description.address, history, highest_revision).await?;
         let refusal = self.borrow_machine().authenticate_member(name, witness.member).err();
         if let Some(refusal) = refusal {
             if matches!(refusal, ControlError::NodeNotFound { .. }) {
@@ -82,14 +108,18 @@ impl Leader {
         })
     }
 
-    /// Fails if this or any earlier node has shown a revision that the log has not issued.
-    async fn check_node_revision(
+    /// Fails if this or any earlier node has shown a history or revision that the log has not issued.
+    async fn check_node_state(
         &self,
         name: &str,
         address: &str,
+        history: Option<HistorySummary>,
         revision: Revision,
     ) -> HandlerResult<()> {
         let mut result = self.borrow_machine().check_not_lost().map_err(HandlerError::from);
+        if result.is_ok() {
+            result = self.check_node_history(name, history).await;
+        }
         if result.is_ok() && revision > self.borrow_machine().cluster().revision() {
             // Only the log can tell lost state from a deposed leader's outdated copy.
             let command = Command::CheckRevision { node_name: name.into(), revision };
@@ -98,7 +128,7 @@ impl Leader {
         if let Err(HandlerError::Refused(error)) = &result
             && self.refused_addresses.borrow_mut().insert(name.into(), address.into()).is_none()
         {
-            tracing::error!(node = ?name, %error, "refused a heartbeat");
+            tracing::error!(node = ?name, %error, "refused a node");
         }
         result
     }

@@ -1,11 +1,11 @@
 //! The state that a controller has whether or not it leads, and the reads that it serves from it.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Ref, RefCell, RefMut};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{Member, Revision, SignedUpdate, StateUpdate};
+use qblock_protocol::{HistoryId, Member, Revision, SignedUpdate, StateUpdate};
 use qblock_rpc::Network;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::yield_now;
@@ -19,10 +19,10 @@ use crate::witness::WitnessTable;
 pub(super) struct Replica {
     pub config: ServiceConfig,
     pub log: Rc<dyn ReplicatedLog>,
-    network: Rc<dyn Network>,
+    pub network: Rc<dyn Network>,
     start_time: Instant,
-    /// Witnesses that this controller has received itself. The leader commits them.
-    pub witnesses: RefCell<WitnessTable>,
+    /// Witnesses that this controller has received itself, and their history. The leader commits them.
+    witnesses: RefCell<(Option<HistoryId>, WitnessTable)>,
     pub tick_requested: Notify,
     full_scan_lock: Mutex<()>,
     /// The latest result of `encode_state`, with its revision.
@@ -99,14 +99,24 @@ impl Replica {
         yield_now().await;
     }
 
+    /// Returns the received witnesses. A rebuild that restores another history discards them.
+    pub fn borrow_witnesses(&self) -> RefMut<'_, WitnessTable> {
+        let history_id = self.borrow_machine().cluster().history_id();
+        let mut received = self.witnesses.borrow_mut();
+        if received.0 != history_id {
+            *received = (history_id, WitnessTable::default());
+        }
+        RefMut::map(received, |(_, witnesses)| witnesses)
+    }
+
     pub fn record_witness(&self, witness: Witness) {
         if self.borrow_machine().get_current_node(witness.member).is_some() {
-            self.witnesses.borrow_mut().insert(witness);
+            self.borrow_witnesses().insert(witness);
         }
     }
 
     pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
-        let (machine, received) = (self.borrow_machine(), self.witnesses.borrow());
+        let (machine, received) = (self.borrow_machine(), self.borrow_witnesses());
         let committed = machine.witnesses().iter_member(member);
         // A disk can be rolled back to an incarnation that has since been replaced.
         let successor = (machine.cluster().get_node(member.node_id))

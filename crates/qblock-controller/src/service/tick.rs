@@ -25,6 +25,9 @@ impl Leader {
             Self::plan_record_expiry,
         ] {
             if let Some(command) = plan_command(self) {
+                if matches!(command, Command::PlaceGroups(_)) {
+                    self.check_for_earlier_map().await?;
+                }
                 self.commit(command).await?;
             }
         }
@@ -65,7 +68,7 @@ impl Leader {
     }
 
     fn plan_witnesses(&self) -> Option<Command> {
-        let (machine, received) = (self.borrow_machine(), self.replica.witnesses.borrow());
+        let (machine, received) = (self.borrow_machine(), self.replica.borrow_witnesses());
         let witnesses: Vec<_> =
             received.iter().filter(|&witness| machine.witnesses().admits(witness)).collect();
         (!witnesses.is_empty()).then_some(Command::RecordWitnesses(witnesses))

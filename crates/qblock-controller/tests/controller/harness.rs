@@ -1,5 +1,6 @@
 //! Controllers on an in-memory network, with nodes that only send heartbeats and keep the state.
 
+use std::cell::Cell;
 use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -10,14 +11,14 @@ use qblock_controller::{MemoryLog, ServiceConfig};
 use qblock_protocol::message::control::{
     AdminCommand, Administer, Attach, ClusterStatus, ControlError, ControlReply, Detach,
     FetchLatestState, GetStatus, Heartbeat, HolderRequest, NodeCommand, NodeDescription,
-    NodeReport, PollSession, RegisterNode, VolumeCommand,
+    NodeReport, PollSession, RegisterNode, RegisterNodeReply, VolumeCommand,
 };
 use qblock_protocol::message::session::{
     FetchState, Hello, HelloReply, LogPosition, PushState, Witness,
 };
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupEntry, GroupId, Holder, Liveness, Member, Method, Revision,
-    Role, VolumeEntry, VolumeId,
+    AttachEpoch, ClusterState, GroupEntry, GroupId, HistoryId, Holder, Liveness, Member, Method,
+    Revision, Role, StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_quorum::{Cluster, ClusterConfig};
 use qblock_rpc::{MemoryNetwork, Network, Router};
@@ -26,6 +27,11 @@ use tokio::time::{Instant, sleep};
 
 pub const GIB: u64 = 1 << 30;
 pub const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
+
+thread_local! {
+    /// The value in the `cluster.toml` of the running test.
+    pub static GROUP_COUNT: Cell<u32> = const { Cell::new(16) };
+}
 
 pub async fn run_test(test: impl Future<Output = ()>) {
     LocalSet::new().run_until(test).await;
@@ -52,9 +58,30 @@ impl Peer {
         let config = ClusterConfig {
             controller_addresses: CONTROLLER_NAMES.map(String::from).into(),
             controller_timeout: Duration::from_secs(90),
+            is_relay: role != Role::Node,
             ..ClusterConfig::default()
         };
         Self { cluster: Cluster::new(network.clone(), config, rand::random()), network }
+    }
+
+    pub async fn register_node(
+        &self,
+        request_id: u64,
+        replaces: Option<Member>,
+        description: NodeDescription,
+    ) -> Result<Member, ControlError> {
+        let history = self.cluster.state().summarize_history().filter(|history| history.has_map);
+        let request = RegisterNode {
+            request_id,
+            replaces,
+            description,
+            history,
+            group_count: GROUP_COUNT.get(),
+        };
+        let RegisterNodeReply { member, history_id } = self.call_leader(&request).await?;
+        self.cluster
+            .merge_state(StateUpdate { history_id: Some(history_id), ..Default::default() });
+        Ok(member)
     }
 
     pub async fn call_leader<T, M>(&self, request: &M) -> Result<T, ControlError>
@@ -82,9 +109,8 @@ impl TestNode {
     /// Registers a node whose name is its address.
     pub async fn register(network: &MemoryNetwork, description: NodeDescription) -> Self {
         let peer = Peer::new(network, Role::Node, &description.address);
-        let request = RegisterNode { request_id: 1, replaces: None, description };
-        let member = peer.call_leader(&request).await.unwrap();
-        Self { peer, member, description: request.description, tasks: JoinSet::new() }
+        let member = peer.register_node(1, None, description.clone()).await.unwrap();
+        Self { peer, member, description, tasks: JoinSet::new() }
     }
 
     pub fn create_heartbeat(&self, position: LogPosition) -> Heartbeat {
@@ -93,6 +119,7 @@ impl TestNode {
             description: self.description.clone(),
             known_revision: Revision::ZERO,
             highest_revision: Revision::ZERO,
+            history: self.peer.cluster.state().summarize_history(),
             report: NodeReport::default(),
         }
     }
@@ -102,7 +129,11 @@ impl TestNode {
             (self.peer.clone(), self.create_heartbeat(LogPosition::default()));
         let (cluster, witness) = (peer.cluster.clone(), Some(heartbeat.witness));
         let router = Router::new(move |_| cluster.clone())
-            .route::<Hello>(async move |_, _| HelloReply { witness, boot_id: 0 })
+            .route::<Hello>(async move |cluster, _| HelloReply {
+                witness,
+                boot_id: 0,
+                history_id: cluster.state().history_id(),
+            })
             .route::<FetchState>(async |cluster, request| {
                 cluster.sign_update(&cluster.state().create_update(request.known_revision))
             })
@@ -113,6 +144,7 @@ impl TestNode {
             loop {
                 heartbeat.known_revision = peer.cluster.state().revision();
                 heartbeat.highest_revision = peer.cluster.state().highest_revision();
+                heartbeat.history = peer.cluster.state().summarize_history();
                 if let Ok(Ok(reply)) = peer.cluster.call_controller(&heartbeat).await {
                     peer.cluster.merge_state(reply.update);
                 }
@@ -285,7 +317,8 @@ impl TestCluster {
 
     pub async fn replace_with_empty_controllers(&mut self) {
         self.controllers.shutdown().await;
-        (self.log, self.controllers) = start_controllers(&self.network, self.nodes.len(), 1);
+        (self.log, self.controllers) =
+            start_controllers(&self.network, self.nodes.len(), GROUP_COUNT.get());
     }
 
     /// Restarts all controllers together, which is when their disks can have been rolled back.
@@ -333,7 +366,12 @@ fn start_controllers(
     node_count: usize,
     group_count: u32,
 ) -> (MemoryLog, JoinSet<()>) {
-    let log = MemoryLog::new(ServiceConfig::new(node_count, group_count), CONTROLLER_NAMES);
+    GROUP_COUNT.set(group_count);
+    let config = ServiceConfig {
+        new_history_id: HistoryId::new(rand::random()),
+        ..ServiceConfig::new(node_count, group_count)
+    };
+    let log = MemoryLog::new(config, CONTROLLER_NAMES);
     let tasks = serve_log(network, &log);
     (log, tasks)
 }

@@ -4,6 +4,7 @@ mod attachment;
 mod catalog;
 mod group;
 mod harness;
+mod history;
 mod node;
 mod placement;
 mod raft;

@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::LogPosition;
 use tokio::time::sleep;
 
-use crate::harness::{GIB, TestCluster, describe_node, run_test};
+use crate::harness::{GIB, GROUP_COUNT, TestCluster, describe_node, run_test};
 
 async fn start_with_short_grace_period() -> TestCluster {
     let cluster = TestCluster::start(3, 4).await;
@@ -29,9 +29,7 @@ async fn issues_one_incarnation_per_registration_despite_duplicates() {
         let cluster = TestCluster::start(3, 4).await;
         let node = &cluster.nodes[0];
         let register = async |request_id, replaces| {
-            node.peer
-                .call_leader(&RegisterNode { request_id, replaces, description: describe_node(0) })
-                .await
+            node.peer.register_node(request_id, replaces, describe_node(0)).await
         };
         let mismatch = |current| ControlError::IncarnationMismatch { current };
 
@@ -82,7 +80,10 @@ async fn keeps_witness_of_earlier_boot_on_every_controller() {
         sleep(Duration::from_secs(1)).await;
 
         for connection in node.peer.cluster.connect_controllers() {
-            let witnesses = connection.call(&FetchWitnesses { member: node.member }).await.unwrap();
+            let witnesses = connection
+                .call(&FetchWitnesses { member: node.member, history_id: None })
+                .await
+                .unwrap();
             let positions: Vec<_> = witnesses.iter().map(|witness| witness.position).collect();
             assert_eq!(positions[1..], [create_position(1, 100), create_position(2, 51)]);
         }
@@ -186,7 +187,13 @@ async fn removes_member_only_when_it_is_silent_and_its_partners_are_up() {
 
         cluster.change_node("node-0", removal).await.unwrap();
 
-        let request = RegisterNode { request_id: 2, replaces: None, description: describe_node(0) };
+        let request = RegisterNode {
+            request_id: 2,
+            replaces: None,
+            description: describe_node(0),
+            history: None,
+            group_count: GROUP_COUNT.get(),
+        };
         let result = cluster.nodes[0].peer.cluster.call_controller(&request).await;
         let expected = qblock_rpc::Refusal::CertificateRevoked { name: "node-0".into() };
         assert_eq!(result.unwrap_err().refusal, Some(expected));

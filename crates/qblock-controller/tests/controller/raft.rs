@@ -19,7 +19,9 @@ use tempfile::TempDir;
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tokio::time::timeout;
 
-use crate::harness::{CONTROLLER_NAMES, TestAdmin, TestNode, describe_node, run_test, wait_until};
+use crate::harness::{
+    CONTROLLER_NAMES, GROUP_COUNT, TestAdmin, TestNode, describe_node, run_test, wait_until,
+};
 
 struct RaftCluster {
     network: MemoryNetwork,
@@ -74,7 +76,8 @@ impl RaftCluster {
             data_directory: self.directory.path().join(address),
             initial_controllers: CONTROLLER_NAMES.map(|name| (name.into(), name.into())).into(),
             expected_node_count: 3,
-            group_count: 16,
+            group_count: GROUP_COUNT.get(),
+            node_addresses: Vec::new(),
         };
         fs::create_dir_all(&config.data_directory).unwrap();
         let network = self.network.create_endpoint(Role::Controller, name);

@@ -6,7 +6,7 @@ use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
 use qblock_protocol::message::control::{
-    ControlError, NodeCommand, RegisterNode, RestoreState, VolumeCommand,
+    BeginRebuild, ControlError, NodeCommand, RestoreState, VolumeCommand,
 };
 use qblock_protocol::{
     ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
@@ -68,9 +68,7 @@ async fn refuses_all_commands_when_empty_controllers_meet_nodes_with_state() {
         cluster.replace_with_empty_controllers().await;
 
         let TestNode { peer, member, .. } = &cluster.nodes[0];
-        let request =
-            RegisterNode { request_id: 2, replaces: Some(*member), description: describe_node(0) };
-        let result = peer.call_leader(&request).await;
+        let result = peer.register_node(2, Some(*member), describe_node(0)).await;
         assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
         let result = cluster.run_command(build_creation("disk", false)).await;
         assert!(matches!(result, Err(ControlError::StateLost { .. })), "result={result:?}");
@@ -324,6 +322,8 @@ async fn refuses_rebuilt_state_whose_next_identifier_would_overflow() {
         let mut update = StateUpdate::from(cluster.fetch_state().await);
         update.nodes[0].node_id = NodeId::MAX;
         cluster.replace_with_empty_controllers().await;
+        let request = BeginRebuild { request_id: 1, highest_revision: update.revision };
+        update.revision = cluster.0.call_leader(&request).await.unwrap().next();
 
         let result = cluster.0.call_leader(&RestoreState { state: update.into() }).await;
 

@@ -207,7 +207,7 @@ impl<'a> Join<'a> {
         let probe_member = async |Member { node_id, .. }| {
             let start_time = Instant::now();
             for _ in 0..PROBE_CALL_COUNT {
-                self.replica.cluster.call_node(node_id, &Hello { witness: None }).await?;
+                self.replica.cluster.call_node(node_id, &Hello::default()).await?;
             }
             Ok::<_, CallError>((start_time.elapsed(), node_id))
         };

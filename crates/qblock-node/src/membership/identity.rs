@@ -2,6 +2,7 @@
 
 use qblock_protocol::Member;
 use qblock_protocol::message::session::{Hello, HelloReply, LogPosition, Witness};
+use qblock_rpc::ServerConnection;
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::WitnessFile;
@@ -139,9 +140,19 @@ pub(crate) async fn check_witness_durably(replica: &Replica, witness: Option<Wit
     }
 }
 
-pub(crate) async fn handle_hello(replica: &Replica, request: Hello) -> HelloReply {
-    check_witness_durably(replica, request.witness).await;
+pub(crate) async fn handle_hello(
+    replica: &Replica,
+    connection: &ServerConnection,
+    request: Hello,
+) -> HelloReply {
+    if let Some(history_id) = request.history_id.filter(|_| replica.cluster.state().is_unused()) {
+        replica.identity.early_callers.insert(history_id, connection);
+    }
+    if !replica.cluster.state().is_other_history(request.history_id) {
+        check_witness_durably(replica, request.witness).await;
+    }
     HelloReply {
+        history_id: replica.cluster.state().history_id(),
         witness: replica.identity.get_witness(),
         boot_id: replica.identity.boot.get().boot_id,
     }

@@ -1,6 +1,7 @@
 //! The node's incarnation, and the detection of a rolled-back or duplicated disk (R9).
 
 mod config;
+mod history;
 mod identity;
 mod metadata;
 mod probe;
@@ -15,6 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 pub use self::config::MembershipConfig;
+pub(crate) use self::history::EarlyCallers;
 pub(crate) use self::identity::{
     check_first_map, check_group_count, check_incarnation, check_store_owner, check_witness,
     check_witness_file, record_boot, request_incarnation,
@@ -30,6 +32,7 @@ pub(crate) use self::witness_file::WitnessFile;
 use crate::partners::list_partners;
 use crate::replica::Replica;
 use crate::route::bind_handler;
+use crate::service::Session;
 
 /// Number of times that [`retry_on_timeout`] sends a request.
 const CALL_ATTEMPT_COUNT: usize = 3;
@@ -43,8 +46,12 @@ pub(crate) fn spawn_tasks(replica: &Rc<Replica>, tasks: &mut JoinSet<()>) {
     });
 }
 
-pub(crate) fn add_routes<S: 'static>(router: Router<S>, replica: &Rc<Replica>) -> Router<S> {
-    (router.route(bind_handler(replica, identity::handle_hello)))
+pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
+    let owner = Rc::clone(replica);
+    router
+        .route(async move |session: Rc<Session>, request| {
+            identity::handle_hello(&owner, &session.connection, request).await
+        })
         .route(bind_handler(replica, witness::handle_compare_witnesses))
 }
 

@@ -20,7 +20,7 @@ pub(crate) async fn check_for_duplicate(
     let connection = replica.cluster.connect_node_address(&entry.address);
     let probe = async {
         connection.wait_until_connected().await.ok().filter(|peer| peer.name == entry.name)?;
-        connection.call(&Hello { witness: None }).await.ok()
+        connection.call(&Hello::default()).await.ok()
     };
     match timeout(replica.config.membership.reply_timeout, probe).await {
         Ok(Some(reply)) if reply.boot_id != replica.identity.boot.get().boot_id => {
@@ -39,7 +39,7 @@ pub(crate) async fn run_partner_probes(
     loop {
         replica.events.relay_offered.notified().await;
         let calls = list_partners().into_iter().map(async |partner| {
-            replica.cluster.call_node(partner.node_id, &Hello { witness: None }).await
+            replica.cluster.call_node(partner.node_id, &Hello::default()).await
         });
         join_all(calls).await;
         sleep(replica.config.retry_delay).await;

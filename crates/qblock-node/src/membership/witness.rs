@@ -74,8 +74,9 @@ async fn wait_for_witnesses(replica: &Replica, member: Member) {
 
 async fn compare_with_controllers(replica: &Replica, member: Member) {
     let controllers = replica.cluster.connect_controllers();
+    let request = FetchWitnesses { member, history_id: replica.cluster.state().history_id() };
     join_all(controllers.iter().map(async |controller| {
-        let call = async || Ok::<_, Infallible>(controller.call(&FetchWitnesses { member }).await);
+        let call = async || Ok::<_, Infallible>(controller.call(&request).await);
         match retry_on_timeout(replica, call).await {
             Some(Ok(witnesses)) => witnesses.into_iter().for_each(|it| check_witness(replica, it)),
             // The node was removed. It abstains until the refusal of a heartbeat stops it.

@@ -18,7 +18,7 @@ use crate::rows::RowClaim;
 /// State of one accepted connection.
 pub(crate) struct Session {
     pub(super) acceptor: Rc<Acceptor>,
-    pub(super) connection: ServerConnection,
+    pub(crate) connection: ServerConnection,
     pub(super) space: Rc<RefCell<SessionSpace>>,
 }
 

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId, define_methods,
+    GroupId, HistoryId, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId,
+    define_methods,
 };
 
 define_methods! {
@@ -34,10 +35,12 @@ pub struct Witness {
 
 /// First call on every connection to a node. The node compares `witness` with its own history
 /// before it replies, and stops voting if its disk was rolled back (R9).
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Hello {
     /// The caller's latest witness of this node.
     pub witness: Option<Witness>,
+    /// The caller's history. A node of another one ignores `witness`.
+    pub history_id: Option<HistoryId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +49,8 @@ pub struct HelloReply {
     pub witness: Option<Witness>,
     /// Distinguishes two processes that run as the same node.
     pub boot_id: u32,
+    /// A caller of another history must send no further request.
+    pub history_id: Option<HistoryId>,
 }
 
 /// Asks a node or any controller for the entries changed after `known_revision`.
@@ -81,6 +86,7 @@ pub struct PushSignedState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportWitnesses {
     pub witnesses: Vec<Witness>,
+    pub history_id: Option<HistoryId>,
 }
 
 /// Reply of a method that only the controllers' leader serves.

@@ -7,6 +7,7 @@ mod deleted;
 mod entry;
 mod failure_domain;
 mod group;
+mod history;
 mod layers;
 mod node;
 mod pool;
@@ -30,6 +31,7 @@ pub use self::failure_domain::FailureDomains;
 pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };
+pub use self::history::HistorySummary;
 pub use self::node::{Liveness, NodeEntry, NodeMode};
 pub use self::pool::{Pool, Pools};
 pub use self::revocations::Revocations;
@@ -39,7 +41,7 @@ pub use self::update::{Revised, StateUpdate};
 pub use self::version_1::StateUpdateV1;
 pub use self::version_2::StateUpdateV2;
 pub use self::volume::{Holder, Parent, Snapshot, VolumeEntry, VolumeLimits, compute_device_bytes};
-use crate::{GroupId, NodeId, Revision, VolumeId};
+use crate::{GroupId, HistoryId, NodeId, Revision, VolumeId};
 
 /// Number of consecutive groups that share one entry of `ClusterState::chunk_revisions`.
 const GROUPS_PER_CHUNK: usize = 64;
@@ -48,6 +50,7 @@ const GROUPS_PER_CHUNK: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StateUpdate", into = "StateUpdate")]
 pub struct ClusterState {
+    history_id: Option<HistoryId>,
     revision: Revision,
     highest_revision: Revision,
     settings: Revised<Settings>,
@@ -171,6 +174,7 @@ impl ClusterState {
                 .then(|| self.deleted_volumes.clone()),
             revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
             pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
+            history_id: self.history_id,
         }
     }
 
@@ -181,7 +185,7 @@ impl ClusterState {
         group_ids: impl IntoIterator<Item = GroupId>,
         volume_ids: impl IntoIterator<Item = VolumeId>,
     ) -> StateUpdate {
-        let mut update = StateUpdate::default();
+        let mut update = StateUpdate { history_id: self.history_id, ..StateUpdate::default() };
         let mut nodes = BTreeMap::new();
         for group_id in group_ids {
             let Some(&group) = self.get_group(group_id) else { continue };
@@ -205,7 +209,12 @@ impl ClusterState {
 
     /// Applies the entries of `update` that are newer than this copy's, and returns exactly those.
     /// Merging the result into the previous state gives the same state.
+    ///
+    /// An update of another history has no effect.
     pub fn merge(&mut self, mut update: StateUpdate) -> StateUpdate {
+        if self.is_other_history(update.history_id) {
+            return StateUpdate::default();
+        }
         update.settings.take_if(|settings| settings.revision <= self.settings.revision);
         if let Some(settings) = &update.settings {
             self.settings = settings.clone();
@@ -229,9 +238,12 @@ impl ClusterState {
         if update.base_revision <= self.revision {
             self.revision = self.revision.max(update.revision);
         }
-        let applied =
+        let mut applied =
             StateUpdate { base_revision: previous_revision, revision: self.revision, ..update };
         self.highest_revision = self.highest_revision.max(applied.find_highest_revision());
+        let implied_id = (self.highest_revision > Revision::ZERO).then_some(HistoryId::ZERO);
+        self.history_id = self.history_id.or(applied.history_id).or(implied_id);
+        applied.history_id = self.history_id;
         applied
     }
 

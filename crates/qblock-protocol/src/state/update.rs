@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{DeletedVolumes, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry};
-use crate::{GroupId, Revision};
+use crate::{GroupId, HistoryId, Revision};
 
 /// A value with the revision at which the controllers last changed it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct StateUpdate {
     pub deleted_volumes: Option<Revised<DeletedVolumes>>,
     pub revocations: Option<Revised<Revocations>>,
     pub pools: Option<Revised<Pools>>,
+    /// `None` if the sender's state is empty, in entries of the receiver's own history, and in
+    /// formats before version 3.
+    pub history_id: Option<HistoryId>,
 }
 
 impl StateUpdate {

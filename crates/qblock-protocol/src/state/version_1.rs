@@ -61,6 +61,7 @@ impl From<StateUpdateV1> for StateUpdate {
             deleted_volumes: update.deleted_volumes,
             revocations: update.revocations,
             pools: None,
+            history_id: None,
         }
     }
 }

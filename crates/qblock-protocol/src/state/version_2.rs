@@ -65,6 +65,7 @@ impl From<StateUpdateV2> for StateUpdate {
             deleted_volumes: update.deleted_volumes,
             revocations: update.revocations,
             pools: update.pools,
+            history_id: None,
         }
     }
 }

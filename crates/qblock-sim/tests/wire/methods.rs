@@ -59,7 +59,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
-        PrepareRebuild, RestoreState, RemoveController;
+        PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode;

@@ -113,6 +113,7 @@ async fn run_until_terminated(run_options: RunOptions, options: &GlobalOptions) 
         initial_controllers: description.controllers.clone().into_iter().collect(),
         expected_node_count: description.initial_node_count as usize,
         group_count: description.group_count,
+        node_addresses: directory.read_node_addresses(),
     };
     let reporter = ProcessReporter::new(&directory, directory.connect(rack)?).with_host(host);
     tokio::select! {
@@ -212,12 +213,19 @@ async fn rebuild_state(
     let report = rebuild_controllers(&cluster, &network, rebuild_options).await?;
     drop(spinner);
     options.output.print_report(&report, |report| {
-        format!(
+        let summary = format!(
             "Rebuilt {} volume(s) from {} node(s) as revision {}. Groups without a majority: {}.",
             report.volume_count,
             report.reachable_node_count,
             report.revision,
             report.unconfirmed_group_count
-        )
+        );
+        match &report.other_history_node_names[..] {
+            [] => summary,
+            names => format!(
+                "{summary}\nThe nodes {names:?} were given a second cluster map, without volumes. \
+                 Empty their data directories and start them again."
+            ),
+        }
     })
 }

@@ -22,6 +22,7 @@ mod monitoring;
 mod node_failures;
 mod qemu_guest;
 mod real_clients;
+mod recovery_procedures;
 mod relocation;
 mod rolling_restart;
 mod scale;

@@ -79,6 +79,11 @@ pub enum ControlError {
          the nodes that do not answer it, {node_names:?}, and run the command again"
     )]
     WritesStalled { holder_name: String, node_names: Vec<String> },
+    #[error(
+        "node {name:?} has the state of other controllers than these, which started empty at another \
+         time; see \"Two histories\" in recover.md"
+    )]
+    OtherHistory { name: String },
 }
 
 /// Why one replica set change did not start.

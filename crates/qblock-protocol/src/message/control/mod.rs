@@ -32,19 +32,19 @@ pub use self::group::{
 };
 pub use self::node::{
     FetchWitnesses, FilesystemReport, Heartbeat, HeartbeatReply, NodeDescription, NodeReport,
-    RegisterNode, SpaceReport, SpaceSummary,
+    RegisterNode, RegisterNodeReply, SpaceReport, SpaceSummary,
 };
 pub use self::pool::{ListPools, PoolStatus};
 pub use self::process::{
     GatewayReport, ListProcesses, ProcessReport, ProcessStatus, ReportProcess, VolumeTraffic,
 };
-pub use self::recovery::{PrepareRebuild, RemoveController, RestoreState};
+pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
     SpaceRates,
 };
 use super::session::{LeaderReply, Witness};
-use crate::{Member, Revision, SignedUpdate, StateUpdate, define_methods};
+use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
 
 define_methods! {
     100: FetchLatestState => ControlReply<SignedUpdate>, [Admin, Node, Gateway, Monitor];
@@ -55,7 +55,7 @@ define_methods! {
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
     106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
 
-    110: RegisterNode => ControlReply<Member>, [Node];
+    110: RegisterNode => ControlReply<RegisterNodeReply>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];
     112: FetchWitnesses => Vec<Witness>, [Node];
 
@@ -77,6 +77,7 @@ define_methods! {
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
     141: RestoreState => ControlReply<()>, [Admin];
     142: RemoveController => ControlReply<()>, [Admin];
+    143: BeginRebuild => ControlReply<Revision>, [Admin];
 }
 
 /// Longest time for which the leader lets a request wait for another process, excluding the time

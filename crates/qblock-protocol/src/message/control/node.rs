@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::message::session::Witness;
-use crate::{Member, NodeId, Revision, StateUpdate};
+use crate::{HistoryId, HistorySummary, Member, NodeId, Revision, StateUpdate};
 
 /// A node's own configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,17 @@ pub struct RegisterNode {
     /// `None` if the node knows of no earlier incarnation.
     pub replaces: Option<Member>,
     pub description: NodeDescription,
+    /// `None` if the node has neither a map nor volumes, and so can join any history.
+    pub history: Option<HistorySummary>,
+    /// The number of groups to which the node's store assigns blocks.
+    pub group_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RegisterNodeReply {
+    pub member: Member,
+    /// The only history in which `member` is valid.
+    pub history_id: HistoryId,
 }
 
 /// Sent about once a second. Until the groups are placed, the reply waits for their placement.
@@ -45,6 +56,7 @@ pub struct Heartbeat {
     pub known_revision: Revision,
     /// Includes the entries that clients have pushed. Controllers below it have lost state.
     pub highest_revision: Revision,
+    pub history: Option<HistorySummary>,
     pub report: NodeReport,
 }
 
@@ -65,6 +77,7 @@ pub struct HeartbeatReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchWitnesses {
     pub member: Member,
+    pub history_id: Option<HistoryId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterState;
+use crate::{ClusterState, Revision};
 
 /// Removes a controller from the Raft group, if it is a member. A new controller needs no message:
 /// it joins when it starts with an empty data directory.
@@ -16,7 +16,16 @@ pub struct RemoveController {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareRebuild;
 
-/// Gives controllers that are empty or have lost state the result of a rebuild.
+/// Stops all service until a `RestoreState`, and returns the first revision of the caller's rebuild.
+/// It lies above `highest_revision` and those of all earlier rebuilds, which can no longer finish.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginRebuild {
+    /// Random value, the same in each repetition.
+    pub request_id: u64,
+    pub highest_revision: Revision,
+}
+
+/// Gives controllers that are empty or have lost state the result of the latest rebuild.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreState {
     pub state: ClusterState,
