@@ -92,7 +92,7 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
                     return Ok(());
                 }
                 replica.cluster.discard_other_history(history_id);
-                replica.identity.early_witness.take();
+                replica.identity.early_witness.set(None);
             }
             replica.cluster.merge_state(StateUpdate { history_id, ..StateUpdate::default() });
             replica
