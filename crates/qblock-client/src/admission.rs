@@ -4,14 +4,19 @@
 //! writes wait separately, each in the order of their arrival.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::demand::MESSAGE_COST_BYTES;
-use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, VolumeLimits};
+use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, STRIPE_BYTES, StripeIndex, VolumeLimits};
+use qblock_quorum::ReadTarget;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 
+use crate::block_range::get_touched_indexes;
+use crate::read::Reader;
+use crate::started_requests::StartedRequests;
 use crate::volume_state::VolumeState;
 
 /// Cost of the started reads of one volume, and that of its started writes.
@@ -95,7 +100,7 @@ pub(crate) struct VolumeAdmission {
 
 #[derive(Default)]
 struct Lane {
-    started_bytes: Cell<usize>,
+    started: RefCell<StartedRequests>,
     request_ended: Notify,
     waiting_count: Cell<usize>,
     /// Held by the first waiting request.
@@ -105,17 +110,12 @@ struct Lane {
 /// Counts a started request until it is dropped.
 pub(crate) struct AdmissionPermit<'a> {
     lane: &'a Lane,
-    work_bytes: usize,
+    request_id: u64,
 }
 
 impl Drop for AdmissionPermit<'_> {
     fn drop(&mut self) {
-        let (started_bytes, work_bytes) = (self.lane.started_bytes.get(), self.work_bytes);
-        assert!(
-            work_bytes <= started_bytes,
-            "work_bytes={work_bytes} exceeds started_bytes={started_bytes}"
-        );
-        self.lane.started_bytes.set(started_bytes - work_bytes);
+        self.lane.started.borrow_mut().remove_request(self.request_id);
         if self.lane.waiting_count.get() > 0 {
             self.lane.request_ended.notify_one();
         }
@@ -126,6 +126,7 @@ impl Drop for AdmissionPermit<'_> {
 pub(crate) struct QueuePosition {
     volume: Rc<VolumeState>,
     cost: RequestCost,
+    range: Range<u64>,
 }
 
 impl Drop for QueuePosition {
@@ -144,17 +145,18 @@ impl VolumeAdmission {
 
 impl Lane {
     fn has_capacity(&self) -> bool {
-        self.started_bytes.get() < MAX_STARTED_BYTES
+        self.started.borrow().counted_bytes() < MAX_STARTED_BYTES
     }
 
-    fn start_request(&self, work_bytes: usize) -> AdmissionPermit<'_> {
-        let started_bytes = self.started_bytes.get();
+    fn start_request(&self, work_bytes: usize, range: &Range<u64>) -> AdmissionPermit<'_> {
+        let started_bytes = self.started.borrow().counted_bytes();
         assert!(
             self.has_capacity(),
             "started_bytes={started_bytes} is not below {MAX_STARTED_BYTES}"
         );
-        self.started_bytes.set(started_bytes + work_bytes);
-        AdmissionPermit { lane: self, work_bytes }
+        let stripe_indexes = get_touched_indexes(range, STRIPE_BYTES);
+        let request_id = self.started.borrow_mut().add_request(stripe_indexes, work_bytes);
+        AdmissionPermit { lane: self, request_id }
     }
 }
 
@@ -163,6 +165,7 @@ impl VolumeState {
     pub fn try_admit_request(
         self: &Rc<Self>,
         cost: RequestCost,
+        range: &Range<u64>,
     ) -> Result<AdmissionPermit<'_>, QueuePosition> {
         let (admission, limits) = (&self.admission, self.get_limits());
         let lane = admission.get_lane(cost);
@@ -176,10 +179,10 @@ impl VolumeState {
                         .is_ok())
         };
         if lane.waiting_count.get() == 0 && lane.has_capacity() && is_within_limits() {
-            return Ok(lane.start_request(cost.work_bytes));
+            return Ok(lane.start_request(cost.work_bytes, range));
         }
         lane.waiting_count.update(|count| count + 1);
-        Err(QueuePosition { volume: self.clone(), cost })
+        Err(QueuePosition { volume: self.clone(), cost, range: range.clone() })
     }
 
     /// Requests start in the order in which these futures are first polled.
@@ -187,9 +190,7 @@ impl VolumeState {
         let (admission, cost, start_time) = (&self.admission, position.cost, Instant::now());
         let lane = admission.get_lane(cost);
         let _order_guard = lane.order_lock.lock().await;
-        while !lane.has_capacity() {
-            lane.request_ended.notified().await;
-        }
+        self.wait_for_capacity(lane).await;
         let _limiter_guard = admission.limiter_lock.lock().await;
         loop {
             let (limits, now) = (self.get_limits(), Instant::now());
@@ -199,11 +200,40 @@ impl VolumeState {
             timeout_at(time, self.context.cluster.wait_for_state_change()).await.ok();
         }
         self.record_queue_time(start_time.elapsed());
-        lane.start_request(cost.work_bytes)
+        lane.start_request(cost.work_bytes, &position.range)
     }
 
-    pub async fn admit_request(self: &Rc<Self>, cost: RequestCost) -> AdmissionPermit<'_> {
-        match self.try_admit_request(cost) {
+    async fn wait_for_capacity(&self, lane: &Lane) {
+        let cluster = &self.context.cluster;
+        // Reads, and the plans of writes, can fall through to each ancestor.
+        let is_unavailable = |index| {
+            let mut readers =
+                Reader::new(&self.context, self.volume_id, ReadTarget::Head).iter_chain();
+            readers.any(|reader| {
+                cluster.is_stripe_unavailable(reader.volume_id, StripeIndex::new(index))
+            })
+        };
+        loop {
+            if !lane.has_capacity() && cluster.has_outage() {
+                lane.started.borrow_mut().discount_blocked_requests(is_unavailable);
+            }
+            if lane.has_capacity() {
+                return;
+            }
+            tokio::select! {
+                biased;
+                () = lane.request_ended.notified() => {}
+                () = cluster.wait_for_outage() => {}
+            }
+        }
+    }
+
+    pub async fn admit_request(
+        self: &Rc<Self>,
+        cost: RequestCost,
+        range: &Range<u64>,
+    ) -> AdmissionPermit<'_> {
+        match self.try_admit_request(cost, range) {
             Ok(permit) => permit,
             // Boxed to keep the future of the common case small.
             Err(position) => Box::pin(self.wait_for_admission(position)).await,

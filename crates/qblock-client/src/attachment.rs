@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
 use qblock_protocol::{AttachEpoch, LayerId, Version};
+use qblock_quorum::{FailurePeriod, RetryDeadline};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::session::fetch_latest_state;
 use crate::volume_state::VolumeState;
@@ -58,6 +59,8 @@ pub(crate) struct AttachmentState {
     drain_deadline: Cell<Option<Instant>>,
     /// Held by the one write that calls the controllers.
     attach_lock: Mutex<()>,
+    /// The attempts to attach since the controllers last answered one.
+    unanswered_period: Cell<Option<FailurePeriod>>,
 }
 
 /// What follows the end of an attachment.
@@ -113,7 +116,6 @@ impl VolumeState {
     pub async fn acquire_attachment(
         &self,
         stamps: &[&RequestStamp],
-        deadline: Instant,
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         self.refresh_lock().await;
         let guard = self.attachment.drain_lock.read().await;
@@ -122,36 +124,51 @@ impl VolumeState {
             return Ok((attachment, guard));
         }
         // Boxed to keep the future of the common case small.
-        match Box::pin(timeout_at(deadline, self.request_attachment(stamps, deadline))).await {
-            Ok(Some(result)) => Ok((result?, guard)),
-            Ok(None) | Err(_) => {
-                let timeout = self.context.cluster.config().quorum_timeout;
+        Ok((Box::pin(self.attach_within_timeout(stamps)).await?, guard))
+    }
+
+    /// The timeout includes the time for which the requests have waited behind failing attempts.
+    async fn attach_within_timeout(
+        &self,
+        stamps: &[&RequestStamp],
+    ) -> Result<Rc<Attachment>, VolumeError> {
+        let timeout = self.context.cluster.config().quorum_timeout;
+        let period = self.attachment.unanswered_period.get().filter(FailurePeriod::is_current);
+        let deadline = match period.zip(stamps.iter().map(|stamp| stamp.arrival_time).max()) {
+            Some((period, arrival_time)) => period.compute_deadline(arrival_time, timeout),
+            None => self.context.compute_deadline(),
+        };
+        tokio::select! {
+            biased;
+            result = self.request_attachment(stamps) => result,
+            () = RetryDeadline::new(deadline).wait_for_expiry() => {
                 Err(VolumeError::AttachTimedOut { timeout })
             }
         }
     }
 
-    /// Returns `None` if `deadline` passes.
     async fn request_attachment(
         &self,
         stamps: &[&RequestStamp],
-        deadline: Instant,
-    ) -> Option<Result<Rc<Attachment>, VolumeError>> {
+    ) -> Result<Rc<Attachment>, VolumeError> {
         let _guard = self.attachment.attach_lock.lock().await;
-        let mut backoff = self.context.create_backoff(deadline);
+        let mut backoff = self.context.create_backoff(self.context.compute_deadline());
+        let period = &self.attachment.unanswered_period;
         loop {
-            if let Err(error) = self.check_stamps(stamps) {
-                return Some(Err(error));
-            }
+            self.check_stamps(stamps)?;
             if let Some(attachment) = self.get_attachment() {
-                return Some(Ok(attachment));
+                return Ok(attachment);
             }
+            period.set(Some(FailurePeriod::add_attempt(period.get())));
             match self.send_attach().await {
-                Ok(()) | Err(VolumeError::ControllersUnavailable(_)) => {}
-                Err(error) => return Some(Err(error)),
+                Err(VolumeError::ControllersUnavailable(_)) => {}
+                result => {
+                    period.take();
+                    result?;
+                }
             }
-            if self.get_attachment().is_none() && !backoff.wait_for_retry().await {
-                return None;
+            if self.get_attachment().is_none() {
+                sleep(backoff.next_delay()).await;
             }
         }
     }

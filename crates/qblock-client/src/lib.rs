@@ -35,6 +35,7 @@ mod read;
 mod request_stamp;
 mod session;
 mod shared_call;
+mod started_requests;
 mod volume;
 mod volume_state;
 mod write;

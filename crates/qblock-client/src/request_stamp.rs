@@ -7,6 +7,7 @@ use std::sync::Arc;
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{AttachEpoch, VolumeEntry};
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 
 use crate::VolumeError;
 use crate::session::fetch_latest_state;
@@ -52,6 +53,7 @@ pub struct RequestStamp {
     open_epoch: AttachEpoch,
     /// The cached attach epoch. It can lag, which refuses a request but never admits one.
     arrival_epoch: AttachEpoch,
+    pub(crate) arrival_time: Instant,
     /// Numbers the stamps of one volume.
     sequence: u64,
 }
@@ -142,6 +144,7 @@ impl VolumeState {
             handle: Rc::clone(handle),
             open_epoch: handle.open_epoch.max(history.refused_epoch.get()),
             arrival_epoch: entry.map(|entry| entry.attach_epoch).unwrap_or_default(),
+            arrival_time: Instant::now(),
             sequence: history.last_sequence.get(),
         }
     }

@@ -118,7 +118,8 @@ impl Volume {
             let Some(range) = self.check_range(offset, length as u64)? else {
                 return Ok(Vec::new());
             };
-            let _permit = self.state.admit_request(RequestCost::from_transfer(false, length)).await;
+            let _permit =
+                self.state.admit_request(RequestCost::from_transfer(false, length), &range).await;
             self.run_read(&range, async |reader| reader.read_segments(range.clone()).await).await
         }
         .await;
@@ -228,8 +229,7 @@ impl Volume {
     /// Takes the attachment now instead of at the first write.
     pub async fn attach(&self) -> Result<(), VolumeError> {
         self.check_writable()?;
-        let deadline = self.state.context.compute_deadline();
-        self.state.acquire_attachment(&[&self.create_stamp()], deadline).await.map(drop)
+        self.state.acquire_attachment(&[&self.create_stamp()]).await.map(drop)
     }
 
     /// Waits for the writes and discards that any handle of this client has started on the volume.

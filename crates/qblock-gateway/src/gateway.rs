@@ -26,8 +26,9 @@ const NEGOTIATION_TIMEOUT: Duration = Duration::from_secs(60);
 /// Further connections to a listener wait in its backlog.
 const MAX_CONCURRENT_NEGOTIATIONS: usize = 1024;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Leaves the workers as much time to detach as to drain.
-const SHUTDOWN_TIMEOUT: Duration = SESSION_DRAIN_TIMEOUT.saturating_mul(2);
+const DETACH_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The process exits within 8 s, which also covers 1 s for reporting the shutdown after this.
+const SHUTDOWN_TIMEOUT: Duration = SESSION_DRAIN_TIMEOUT.saturating_add(DETACH_TIMEOUT);
 
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {

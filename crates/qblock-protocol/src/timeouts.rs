@@ -34,6 +34,8 @@ pub const STAGE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const DEAD_PEER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Time for which a write waits for space that a node expects to free.
 pub const SPACE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Longest time that one attempt counts towards a timeout. The process may have been paused in it.
+pub const MAX_ATTEMPT_DURATION: Duration = Duration::from_secs(20);
 /// Time for which a request is retried while it has no quorum.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -79,6 +81,8 @@ const _: () = assert!(is_ascending(&[
 // A request outlasts a dead connection, and a lack of space is not reported as an I/O error.
 const _: () =
     assert!(is_ascending(&[CALL_TIMEOUT, DEAD_PEER_TIMEOUT, SPACE_TIMEOUT, QUORUM_TIMEOUT]));
+// An attempt that ends with a dead connection counts in full, and a pause alone causes no timeout.
+const _: () = assert!(is_ascending(&[DEAD_PEER_TIMEOUT, MAX_ATTEMPT_DURATION, QUORUM_TIMEOUT]));
 // A write that waits for space keeps its precedence between its attempts.
 const _: () = assert!(is_ascending(&[SPACE_POLL_INTERVAL, MAX_RETRY_DELAY, REPETITION_TIMEOUT]));
 // A discard whose marks were lost frees its slots, and the status shows a full node, before `ENOSPC`.

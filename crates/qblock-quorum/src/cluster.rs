@@ -17,6 +17,7 @@ use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
+use crate::outage::Outages;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
 
@@ -73,6 +74,7 @@ pub struct Cluster {
     pub(crate) read_latency: Cell<Duration>,
     /// The running requests for a group's entry.
     pub(crate) group_refreshes: RefCell<BTreeSet<(GroupId, NodeId)>>,
+    pub(crate) outages: Outages,
     pub(crate) proofs: RefCell<Proofs>,
     pub(crate) relay: RefCell<Relay>,
     state: RefCell<ClusterState>,
@@ -91,6 +93,7 @@ impl Cluster {
             commits: RefCell::default(),
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
+            outages: Outages::default(),
             proofs: RefCell::default(),
             relay: RefCell::default(),
             config,

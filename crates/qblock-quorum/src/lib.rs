@@ -12,6 +12,7 @@ mod exchange;
 mod lost_version;
 mod node_connection;
 mod node_pool;
+mod outage;
 mod proofs;
 mod read;
 mod refresh;
@@ -21,7 +22,7 @@ mod resolve;
 mod successor;
 mod vote;
 
-pub use backoff::{Backoff, RetryDelay};
+pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};
 pub use cluster::{Cluster, ClusterConfig};
 pub use collector::{VoteCondition, VoteSubscription, Votes};
 pub use error::{CallError, ControllersUnavailable, QuorumError};

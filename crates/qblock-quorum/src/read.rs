@@ -121,7 +121,7 @@ impl Cluster {
             .max(self.config.min_hedge_delay)
     }
 
-    async fn read_in_context(
+    pub(crate) async fn read_in_context(
         self: &Rc<Self>,
         context: &VoteContext,
         top_layer_id: LayerId,
@@ -135,7 +135,9 @@ impl Cluster {
             replies: SmallVec::new(),
             page_sources: SmallVec::new(),
         };
-        round.collect_replies().await?;
+        let result = round.collect_replies().await;
+        self.record_attempt(context.group_id, &result);
+        result?;
         let indexes = 0..queries.len();
         match indexes.clone().map(|index| round.get_value(index)).collect() {
             Some(values) => Ok(values),

@@ -74,7 +74,9 @@ impl Cluster {
         for voter in context.group.iter_voters() {
             votes.add_request(voter, Prepare { header, key, ballot, stored_epoch });
         }
-        let mut states = votes.collect_majority(key, |result| result).await?;
+        let states = votes.collect_majority(key, |result| result).await;
+        self.record_attempt(context.group_id, &states);
+        let mut states = states?;
         let result = self.commit_highest_record(context, key, ballot, &states).await;
         // A pending record whose only payload is damaged would block the register forever. The
         // other two members are also a majority, and they hold any record that was committed.

@@ -70,7 +70,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Iterates over this reader and those of its ancestors, up to the first that is unknown.
-    pub(super) fn iter_chain(self) -> impl Iterator<Item = Self> {
+    pub fn iter_chain(self) -> impl Iterator<Item = Self> {
         iter::successors(Some(self), |reader| reader.get_parent_reader().ok()?)
     }
 

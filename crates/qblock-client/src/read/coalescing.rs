@@ -3,6 +3,7 @@
 //! Clones that boot together ask for the same block before the first reply has filled any cache.
 //! Without coalescing, all those reads reach the three members of one group.
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use tokio::sync::Notify;
@@ -26,7 +27,19 @@ impl<'a> Reader<'a> {
         for _ in 0..MAX_WAIT_COUNT {
             let find_read = |key| self.context.read_cache.borrow().running_reads.get(&key).cloned();
             let Some(ended) = self.iter_keys(requests).find_map(find_read) else { return };
-            ended.notified().await;
+            // That read may take a whole timeout, which would precede this one's.
+            let (cluster, stripe_index) = (&self.context.cluster, requests[0].0.to_stripe_index());
+            let mut end = pin!(ended.notified());
+            loop {
+                if cluster.is_stripe_unavailable(self.volume_id, stripe_index) {
+                    return;
+                }
+                tokio::select! {
+                    biased;
+                    () = &mut end => break,
+                    () = cluster.wait_for_outage() => {}
+                }
+            }
             self.iter_keys(requests)
                 .for_each(|key| self.context.read_cache.borrow_mut().mark_hot(key));
         }

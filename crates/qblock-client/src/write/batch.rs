@@ -61,7 +61,7 @@ impl VolumeState {
         request: WriteRequest,
     ) -> Result<(), VolumeError> {
         let pending_id = self.pending_requests.begin_operation();
-        let position = match self.try_admit_request(cost) {
+        let position = match self.try_admit_request(cost, &request.range) {
             Ok(_permit) => return self.run_admitted_request(request, pending_id).await,
             Err(position) => position,
         };
@@ -122,6 +122,9 @@ impl VolumeState {
 
     /// Runs requests that have waited for their blocks.
     async fn run_batch(self: Rc<Self>, batch: Batch<WriteRequest>) {
+        if batch.requests.iter().any(|request| self.is_range_unavailable(&request.range)) {
+            return self.run_separately(batch, false).await;
+        }
         let result = self.apply_requests(&batch.requests, false).await;
         // Some of the merged requests may fit by themselves, or have a later stamp.
         let needs_separate_attempts = batch.requests.len() > 1
@@ -133,16 +136,25 @@ impl VolumeState {
                     | VolumeError::StaleRequest { .. })
             );
         if needs_separate_attempts {
-            for request in batch.requests {
-                let result = self.apply_requests(slice::from_ref(&request), true).await;
-                request.send_result(self.finish_attempt(result).await);
-            }
-            return self.release_blocks(batch.block_indexes);
+            return self.run_separately(batch, true).await;
         }
         self.context.counters.borrow_mut().merged_request_count += batch.requests.len() as u64 - 1;
         self.release_blocks(batch.block_indexes);
         let result = self.finish_attempt(result).await;
         batch.requests.into_iter().for_each(|request| request.send_result(result.clone()));
+    }
+
+    /// Gives each request its own result, within its own timeout.
+    async fn run_separately(self: &Rc<Self>, batch: Batch<WriteRequest>, has_waited: bool) {
+        for request in batch.requests {
+            let result =
+                match self.wait_for_quorums(&request.range, request.stamp.arrival_time).await {
+                    Ok(()) => self.apply_requests(slice::from_ref(&request), has_waited).await,
+                    Err(error) => Err(error.into()),
+                };
+            request.send_result(self.finish_attempt(result).await);
+        }
+        self.release_blocks(batch.block_indexes);
     }
 
     async fn finish_attempt(
@@ -194,8 +206,7 @@ impl VolumeState {
         parts: &RefCell<DiscardParts>,
     ) -> Result<CommittedWrite, VolumeError> {
         let plan_write = async |needs_all_bases| {
-            let (attachment, drain_guard) =
-                self.acquire_attachment(stamps, self.context.compute_deadline()).await?;
+            let (attachment, drain_guard) = self.acquire_attachment(stamps).await?;
             let mut stripes = self.plan_stripes(&attachment, edits, needs_all_bases).await?;
             if stripes.iter().flat_map(|blocks| blocks.iter()).any(BlockWrite::adds_payload) {
                 self.check_pool_quota(&stripes).await?;

@@ -44,11 +44,14 @@ impl VolumeState {
         let (volume, is_changed) = (Rc::clone(self), Cell::new(false));
         let discard =
             Rc::new(LargeDiscard { volume, pending_id, stamp: stamp.clone(), is_changed });
-        drop(self.admit_request(RequestCost::from_discard(1, 0)).await);
+        drop(
+            self.admit_request(RequestCost::from_discard(1, 0), &(range.start..range.start + 1))
+                .await,
+        );
         // These include the earlier large discards, so only one lists stored blocks at a time.
         earlier_requests.await;
         // Only the holder may discard, even if the range is empty.
-        drop(self.acquire_attachment(&[stamp], self.context.compute_deadline()).await?);
+        drop(self.acquire_attachment(&[stamp]).await?);
         self.resolve_indeterminate_writes(&range).await?;
         let result = discard.discard_range(range).await;
         result.map_err(

@@ -1,5 +1,5 @@
 //! The write path: ordering (`queue`, `batch`), building records (`edit`, `plan`), the retry loop
-//! (`retry_loop`, `space_wait`), reserving space (`credits`, `node_space`, `reserve`) and committing
+//! (`retry_loop`, `space_wait`, `outage`), reserving space (`credits`, `node_space`, `reserve`) and committing
 //! (`flow`, `round`, `voter_call`, `commit`, `third_member`).
 
 mod batch;
@@ -12,6 +12,7 @@ mod flatten;
 mod flow;
 mod indeterminate;
 mod node_space;
+mod outage;
 mod plan;
 mod pool_quota;
 mod queue;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
 use qblock_protocol::{Member, NodeId};
-use qblock_quorum::{Backoff, QuorumError};
+use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
@@ -52,7 +52,7 @@ struct Write<'a> {
 struct Retries {
     backoff: Backoff,
     /// The first failure since the latest refusal for space, plus the quorum timeout.
-    deadline: Option<Instant>,
+    deadline: Option<RetryDeadline>,
     space_wait: SpaceWait,
     /// The first refusal for space.
     wait_start_time: Option<Instant>,
@@ -96,6 +96,7 @@ impl VolumeState {
             Write { volume: self, space_timeout, attachment, rounds, is_admitted: false, retries };
         loop {
             let Err(failure) = write.advance(&plan_write).await else {
+                write.rounds.iter().for_each(Round::report_availability);
                 return Ok(CommittedWrite { rounds: write.rounds });
             };
             // Boxed to keep the future of the common case small.
@@ -233,8 +234,8 @@ impl<'a> Write<'a> {
             return retries.wait_for_space(context, refusal).await;
         }
         retries.poll_lock = None;
-        let is_expired =
-            Instant::now() >= *retries.deadline.get_or_insert_with(|| context.compute_deadline());
+        let create_deadline = || RetryDeadline::new(context.compute_deadline());
+        let is_expired = retries.deadline.get_or_insert_with(create_deadline).check_expiry();
         match failure {
             Failure::Outdated(_) if !is_expired => Ok(()),
             Failure::NoQuorum(_) if !is_expired => {
@@ -291,6 +292,7 @@ impl<'a> Write<'a> {
 
     /// Returns the error of the worst round, and looks for newer epochs of those without a quorum.
     fn report_error(&self) -> QuorumError {
+        self.rounds.iter().for_each(Round::report_availability);
         let errors = self.rounds.iter().filter_map(Round::find_error).inspect(|error| {
             if let (QuorumError::NoQuorum { group_id, .. }, true) = error {
                 self.volume.context.cluster.start_group_refresh(*group_id);

@@ -1,0 +1,121 @@
+//! The groups that lack a quorum at present, as far as this process has seen.
+//!
+//! Requests that wait behind others use this, so that they neither take the capacity of requests
+//! for other groups nor start a timeout of their own.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use qblock_protocol::message::block::BlockQuery;
+use qblock_protocol::{GroupId, PageMask, QUORUM_SIZE, StripeIndex, VolumeId};
+use tokio::sync::Notify;
+use tokio::sync::futures::Notified;
+use tokio::time::{Instant, sleep};
+
+use crate::{CallError, Cluster, FailurePeriod, QuorumError};
+
+#[derive(Default)]
+pub(crate) struct Outages {
+    groups: RefCell<BTreeMap<GroupId, Outage>>,
+    started: Notify,
+}
+
+/// Consecutive attempts that found no quorum of one group.
+#[derive(Clone)]
+struct Outage {
+    period: FailurePeriod,
+    source: CallError,
+}
+
+impl Cluster {
+    /// Records that so many members of `group_id` failed that the others are no majority.
+    pub fn record_missing_quorum(&self, group_id: GroupId, source: &CallError) {
+        let previous = self.get_outage(group_id).map(|outage| outage.period);
+        if previous.is_none() {
+            self.outages.started.notify_waiters();
+        }
+        let outage =
+            Outage { period: FailurePeriod::add_attempt(previous), source: source.clone() };
+        self.outages.groups.borrow_mut().insert(group_id, outage);
+    }
+
+    /// Records that a majority of `group_id` has replied.
+    pub fn record_quorum(&self, group_id: GroupId) {
+        self.outages.groups.borrow_mut().remove(&group_id);
+    }
+
+    pub(crate) fn record_attempt<T>(&self, group_id: GroupId, result: &Result<T, QuorumError>) {
+        match result {
+            Err(QuorumError::NoQuorum { source, .. }) => {
+                self.record_missing_quorum(group_id, source)
+            }
+            Err(QuorumError::StateChanged) => {}
+            _ => self.record_quorum(group_id),
+        }
+    }
+
+    fn get_outage(&self, group_id: GroupId) -> Option<Outage> {
+        self.outages
+            .groups
+            .borrow()
+            .get(&group_id)
+            .filter(|outage| outage.period.is_current())
+            .cloned()
+    }
+
+    pub fn has_outage(&self) -> bool {
+        let groups = &mut *self.outages.groups.borrow_mut();
+        while let Some(entry) =
+            groups.first_entry().filter(|entry| !entry.get().period.is_current())
+        {
+            entry.remove();
+        }
+        !groups.is_empty()
+    }
+
+    /// Completes when a group next loses its quorum, even if it is polled later.
+    pub fn wait_for_outage(&self) -> Notified<'_> {
+        self.outages.started.notified()
+    }
+
+    /// Returns whether a request for the stripe is expected to find no quorum. One group's outage
+    /// predicts that of the others, each of which could take a call timeout to show it.
+    pub fn is_stripe_unavailable(&self, volume_id: VolumeId, stripe_index: StripeIndex) -> bool {
+        self.has_outage()
+            && self.create_vote_context(volume_id, stripe_index).is_ok_and(|context| {
+                let voters = context.group.iter_voters();
+                self.get_outage(context.group_id).is_some()
+                    || voters.filter(|voter| !self.is_node_suspected(voter.node_id)).count()
+                        < QUORUM_SIZE
+            })
+    }
+
+    /// Waits while the stripe's group has an outage. Fails once it has lasted for `quorum_timeout`
+    /// after `arrival_time`, so that the timeouts of consecutive requests do not add up.
+    pub async fn wait_for_quorum(
+        self: &Rc<Self>,
+        volume_id: VolumeId,
+        stripe_index: StripeIndex,
+        arrival_time: Instant,
+    ) -> Result<(), QuorumError> {
+        let block_index = stripe_index.to_block_index(0);
+        let query = BlockQuery { block_index, pages: PageMask::EMPTY, cached_version: None };
+        let mut backoff = None;
+        loop {
+            let context = self.create_vote_context(volume_id, stripe_index)?;
+            let group_id = context.group_id;
+            let Some(Outage { period, source }) = self.get_outage(group_id) else { return Ok(()) };
+            let timeout = self.config.quorum_timeout;
+            if period.last_attempt_time >= period.compute_deadline(arrival_time, timeout) {
+                return Err(QuorumError::NoQuorum { group_id, source });
+            }
+            let result =
+                self.read_in_context(&context, context.volume.head_layer_id, &[query]).await;
+            if let Err(QuorumError::NoQuorum { .. }) = result {
+                sleep(backoff.get_or_insert_with(|| self.create_backoff(timeout)).next_delay())
+                    .await;
+            }
+        }
+    }
+}
