@@ -16,8 +16,8 @@ use crate::support::{
 const FAILED_NODES: [&str; 2] = ["node-0", "node-1"];
 /// Requests of one stripe each, for several times the limit on started requests.
 const REQUEST_COUNT: usize = 40;
-/// Two call timeouts: one until a silent member is noticed, and one for the last attempt.
-const TIMEOUT_MARGIN: Duration = Duration::from_secs(11);
+/// With silent members, one call timeout each in the queue, the first attempt and the last one.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(15);
 
 fn create_outage_options() -> ClusterOptions {
     ClusterOptions { request_timeout: TIMEOUT, group_count: 64, ..create_options(&[1200; 5]) }
