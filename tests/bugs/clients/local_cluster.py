@@ -213,7 +213,7 @@ class QemuIo:
 
     def __init__(self, socket_path, export):
         options = (
-            f"driver=nbd,server.type=unix,server.path={socket_path},export={export},discard=unmap,reconnect-delay=120"
+            f"driver=nbd,server.type=unix,server.path={socket_path},export={export},discard=unmap,reconnect-delay=130"
         )
         self.process = subprocess.Popen(
             ["qemu-io", "--image-opts", options],
