@@ -44,6 +44,12 @@ struct ServerState {
     silent_count: Cell<u32>,
 }
 
+impl PartialEq for ServerConnection {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 impl ServerConnection {
     pub(crate) fn new(link: Rc<dyn Link>, grantor: Rc<RefCell<WindowGrantor>>) -> Self {
         Self(Rc::new(ServerState {

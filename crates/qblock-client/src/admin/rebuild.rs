@@ -2,17 +2,20 @@
 //!
 //! Their members cannot decide a replica set change, so the operator's command does.
 
+use std::collections::BTreeSet;
+use std::iter::successors;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::{
-    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, ListCandidates, RecordOutcomes,
+    BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, FenceHolder, ListCandidates,
+    RecordOutcomes,
 };
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    ChangeOutcome, FailureDomains, GroupEntry, GroupId, ReplicaSetChange, Revision, STRIPE_BYTES,
-    StripeIndex, compute_group_id,
+    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, ReplicaSetChange, Revision,
+    STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
@@ -57,15 +60,9 @@ impl Admin {
             let survivor = survivor.map(|member| self.get_node_name(member.node_id));
             report.groups.push(LostGroup { group_id, survivor });
         }
-        for volume in state.iter_volumes().filter(|_| !report.groups.is_empty()) {
-            let stripe_count = volume.size_bytes.div_ceil(STRIPE_BYTES as u64) as u32;
-            let stripe_indexes: Vec<_> = ((0..stripe_count).map(StripeIndex::new))
-                .filter(|&stripe_index| {
-                    let group_id =
-                        compute_group_id(volume.volume_id, stripe_index, state.group_count());
-                    report.groups.binary_search_by_key(&group_id, |group| group.group_id).is_ok()
-                })
-                .collect();
+        let group_ids = BTreeSet::from_iter(report.groups.iter().map(|group| group.group_id));
+        for volume in state.iter_volumes().filter(|_| !group_ids.is_empty()) {
+            let stripe_indexes = list_affected_stripes(&state, volume, &group_ids);
             if !stripe_indexes.is_empty() {
                 report.volumes.push(AffectedVolume { name: volume.name.clone(), stripe_indexes });
             }
@@ -78,6 +75,7 @@ impl Admin {
     /// A block whose latest write reached only lost disks returns to an earlier content. Every node
     /// of the groups must be running or removed. Repeat the call after a failure.
     pub async fn rebuild_groups(&self, report: &RebuildReport) -> Result<(), AdminError> {
+        self.fence_holders(report).await?;
         let rebuilds = stream::iter(&report.groups).map(async |&LostGroup { group_id, .. }| {
             let result = self.rebuild_group(group_id).await;
             result
@@ -85,6 +83,15 @@ impl Admin {
         });
         let results: Vec<_> = rebuilds.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
         results.into_iter().collect()
+    }
+
+    /// A holder patches the versions that it has cached, which the rebuild can replace.
+    async fn fence_holders(&self, report: &RebuildReport) -> Result<(), AdminError> {
+        let volume_ids = list_dependent_volumes(&*self.fetch_state().await?, report);
+        for volume_id in volume_ids {
+            self.call_leader(&FenceHolder { volume_id }).await?;
+        }
+        Ok(())
     }
 
     async fn rebuild_group(&self, group_id: GroupId) -> Result<(), RebuildError> {
@@ -161,6 +168,39 @@ impl Admin {
             .min_by_key(|change| change.leaving.node_id != change.joining.node_id)
             .ok_or(RebuildError::NoReceiver)
     }
+}
+
+/// Lists the volumes with a stripe in the groups of `report`, and their clones.
+fn list_dependent_volumes(state: &ClusterState, report: &RebuildReport) -> Vec<VolumeId> {
+    let group_ids = BTreeSet::from_iter(report.groups.iter().map(|group| group.group_id));
+    let affected_ids: BTreeSet<_> = (state.iter_volumes())
+        .filter(|volume| {
+            !group_ids.is_empty() && !list_affected_stripes(state, volume, &group_ids).is_empty()
+        })
+        .map(|volume| volume.volume_id)
+        .collect();
+    let get_parent_id =
+        |&volume_id: &VolumeId| Some(state.get_volume(volume_id)?.parent?.volume_id);
+    (state.iter_volumes().map(|volume| volume.volume_id))
+        .filter(|&id| successors(Some(id), get_parent_id).any(|id| affected_ids.contains(&id)))
+        .collect()
+}
+
+fn list_affected_stripes(
+    state: &ClusterState,
+    volume: &VolumeEntry,
+    group_ids: &BTreeSet<GroupId>,
+) -> Vec<StripeIndex> {
+    let stripe_count = volume.size_bytes.div_ceil(STRIPE_BYTES as u64) as u32;
+    ((0..stripe_count).map(StripeIndex::new))
+        .filter(|&stripe_index| {
+            group_ids.contains(&compute_group_id(
+                volume.volume_id,
+                stripe_index,
+                state.group_count(),
+            ))
+        })
+        .collect()
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -9,6 +9,7 @@ use qblock_protocol::{Liveness, Member, NodeEntry, NodeId, NodeMode, STRIPE_BYTE
 use tokio::time::Instant;
 
 use super::leader::Leader;
+use super::node_processes::NodeProcesses;
 use super::rates::RateEstimator;
 use crate::missing_copies::assign_missing_copies;
 use crate::replacement_budget::ReplacementBudget;
@@ -25,6 +26,7 @@ pub(super) struct NodeMonitor {
     missing_copy_bytes: BTreeMap<NodeId, u64>,
     /// The failure domains for whose nodes, which are down, the others keep space (R18).
     covered_domains: BTreeSet<String>,
+    pub processes: NodeProcesses,
     pub rates: RateEstimator,
     pub replacement_budget: ReplacementBudget,
 }
@@ -183,6 +185,10 @@ impl Leader {
         {
             return true;
         }
+        let grace_period = self.borrow_machine().cluster().settings().replacement_grace_period;
+        if monitor.processes.is_in_crash_loop(node.node_id, grace_period) {
+            return true;
+        }
         if node.liveness == Liveness::Up {
             return self.measure_node_silence(node.node_id) >= node_timeout;
         }
@@ -194,7 +200,8 @@ impl Leader {
 
     fn is_grace_period_expired(&self, node_id: NodeId, grace_period: Duration) -> bool {
         let hold_time = self.nodes.borrow().hold_times.get(&node_id).copied();
-        self.measure_node_silence(node_id) >= grace_period
+        (self.measure_node_silence(node_id) >= grace_period
+            || self.nodes.borrow().processes.is_in_crash_loop(node_id, grace_period))
             && hold_time.is_none_or(|hold_time| hold_time.elapsed() >= grace_period)
     }
 }

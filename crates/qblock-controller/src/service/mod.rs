@@ -8,6 +8,7 @@ mod history;
 mod leader;
 mod liveness;
 mod node;
+mod node_processes;
 mod open_volumes;
 mod pool;
 mod process;
@@ -140,6 +141,7 @@ impl Service {
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)
             .add_leader_route(Leader::handle_decline_release)
+            .add_leader_route(Leader::handle_fence_holder)
             .add_leader_route(Leader::handle_fence_silent_holder);
         join3(router.serve(listener), self.run_ticks(), self.run_majority_checks()).await;
     }

@@ -8,6 +8,7 @@ use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
 use super::leader::Leader;
+use super::node_processes::{PROCESS_TIMEOUT, Succession};
 use super::{HandlerError, HandlerResult};
 use crate::machine::{Command, NodeRegistration, Output};
 use crate::validation::ensure_argument;
@@ -22,6 +23,7 @@ impl Leader {
         let name = connection.peer().name.clone();
         self.check_node_state(&name, &description.address, history, Revision::ZERO).await?;
         self.check_group_count(group_count)?;
+        self.check_single_process(connection, None)?;
         self.start_history().await?;
         let get_history_id = || self.borrow_machine().cluster().history_id().unwrap_or_default();
         let history_id = get_history_id();
@@ -63,6 +65,7 @@ impl Leader {
             request;
         let name = &connection.peer().name;
         self.check_node_state(name, &description.address, history, highest_revision).await?;
+        self.check_single_process(connection, Some(witness.position.boot_id))?;
         let refusal = self.borrow_machine().authenticate_member(name, witness.member).err();
         if let Some(refusal) = refusal {
             if matches!(refusal, ControlError::NodeNotFound { .. }) {
@@ -78,6 +81,8 @@ impl Leader {
         }
         let needs_map = report.needs_map;
         self.nodes.borrow_mut().record_report(witness.member.node_id, report);
+        let (node_id, boot_id) = (witness.member.node_id, witness.position.boot_id);
+        self.nodes.borrow_mut().processes.record_heartbeat(node_id, connection, boot_id);
         self.replica.record_witness(witness);
         self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();
@@ -106,6 +111,36 @@ impl Leader {
                 .replacement_budget
                 .get_receiver_rate(),
         })
+    }
+
+    /// Fails while another process of the caller's node may run. `boot_id` is `None` for a
+    /// registration, which would end that process's incarnation.
+    fn check_single_process(
+        &self,
+        connection: &ServerConnection,
+        boot_id: Option<u32>,
+    ) -> HandlerResult<()> {
+        let machine = self.borrow_machine();
+        let Some(node) = machine.cluster().find_node(&connection.peer().name) else {
+            return Ok(());
+        };
+        let processes = &mut self.nodes.borrow_mut().processes;
+        // A new leader has yet to hear the running processes.
+        let is_unknown = boot_id.is_none()
+            && machine.are_groups_placed()
+            && node.liveness == Liveness::Up
+            && !processes.has_process(node.node_id)
+            && self.get_silence_start(None).elapsed() < PROCESS_TIMEOUT;
+        match processes.check_succession(node.node_id, connection, boot_id) {
+            Succession::Permitted if !is_unknown => Ok(()),
+            Succession::Permitted | Succession::Undecided => Err(self.create_retry_error()),
+            Succession::Duplicate => Err(ControlError::InvalidArgument(format!(
+                "node {:?} is already running on host {:?}; stop one of the two, or enroll this one \
+                 under a new name with an empty data directory",
+                node.name, node.host
+            ))
+            .into()),
+        }
     }
 
     /// Fails if this or any earlier node has shown a history or revision that the log has not issued.

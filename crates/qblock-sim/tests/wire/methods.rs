@@ -56,7 +56,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
-        RegisterNode, Heartbeat, FetchWitnesses, ListCandidates, BeginChanges, RecordOutcomes,
+        RegisterNode, Heartbeat, FetchWitnesses, FenceHolder,
+        ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
         PrepareRebuild, RestoreState, RemoveController, BeginRebuild;

@@ -131,6 +131,13 @@ pub struct FenceSilentHolder {
     pub attach_epoch: AttachEpoch,
 }
 
+/// Ends the volume's present attachment uncleanly, also if its holder is live. The holder attaches
+/// again, without the versions that it has cached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceHolder {
+    pub volume_id: VolumeId,
+}
+
 /// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open, or `HolderAction::Seal` for
 /// one whose writes do not end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

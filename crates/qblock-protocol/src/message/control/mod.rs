@@ -21,9 +21,9 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, DeclineRelease, Detach, FenceSilentHolder, HolderAction, HolderRequest,
-    ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply, PollSession, RenewAttachment,
-    ReportOpenVolumes,
+    Attach, AttachReply, DeclineRelease, Detach, FenceHolder, FenceSilentHolder, HolderAction,
+    HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply, PollSession,
+    RenewAttachment, ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -59,6 +59,7 @@ define_methods! {
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];
     112: FetchWitnesses => Vec<Witness>, [Node];
 
+    119: FenceHolder => ControlReply<()>, [Admin];
     120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
     121: BeginChanges => ControlReply<BeginChangesReply>, [Admin, Node];
     122: RecordOutcomes => ControlReply<StateUpdate>, [Admin, Node];
