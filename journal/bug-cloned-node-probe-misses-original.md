@@ -7,9 +7,19 @@ Found by an independent model-run test of the operator's tools.
 A copy of a running node's machine that resolves its host name to itself, or has no network at first, passes the duplicate probe.
 The two then retire each other.
 
-## State
+## Cause
 
-Open.
+The only check was a probe by the copy itself, which depends on the copy's name resolution and network at that moment.
+
+## Fix
+
+The leader remembers which process sends each node's heartbeats. It delays a heartbeat or registration of another process while
+the first has an open connection and was heard within 2.5 s, and refuses it once the first has sent three more heartbeats. A new
+leader delays the registration of a node that is up until it has listened for that long.
+
+Cost: after a crash that closes no connection, a node's first heartbeat can wait 2.5 s.
+
+A copy that starts while the leader cannot hear the original is indistinguishable from a moved disk, and succeeds it.
 
 ## Test
 

@@ -15,6 +15,8 @@ before the map exists, so a gateway's token is now refused until then.
 
 A revoked node token still enrolls in that state. The authority's files and the controllers then have exactly the content
 that they had during the installation, when the same token had to be accepted, and no node runs to report otherwise.
+An independent review refuted this as a proof: a connected gateway can know the old map, and an option that permits the first
+enrollment, and is never stored, would also close the case. Neither is built.
 
 ## Test
 

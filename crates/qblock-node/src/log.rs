@@ -64,6 +64,10 @@ impl DurableLog {
         LogPosition { sequence: position.sequence.min(limit.unwrap_or(u64::MAX)), ..position }
     }
 
+    pub fn has_witness_file_failed(&self) -> bool {
+        self.witness_output.get().is_some_and(|(file, _)| file.has_failed())
+    }
+
     pub fn get_witness_file_counts(&self) -> OperationCounts {
         self.witness_output.get().map(|(file, _)| file.get_counts()).unwrap_or_default()
     }

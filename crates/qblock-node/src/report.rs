@@ -42,6 +42,7 @@ impl Reporter {
         flatten_counters(String::new(), json!(replica.store.get_counters()), &mut counters);
         let mut report = NodeReport {
             member: replica.identity.get_member(),
+            has_witness_file_failed: replica.log.has_witness_file_failed(),
             may_have_missed_writes: replica.events.may_have_missed_writes.get(),
             abstaining_group_count: count_abstaining_groups(replica) as u64,
             disk_stall_seconds: replica.events.disk_stall.get().map(|duration| duration.as_secs()),

@@ -189,6 +189,10 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_node_names(status.nodes.iter().filter(|node| node.is_unreachable)),
     );
     add_reason(
+        "nodes that cannot write their witness file; free space for their credentials directory",
+        format_node_names(iter_running_nodes(status).filter(|node| node.has_witness_file_failed)),
+    );
+    add_reason(
         "restarted nodes that have yet to compare their copies",
         format_node_names(
             iter_running_nodes(status)

@@ -5,7 +5,8 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use qblock_disk::OperationCounts;
@@ -23,6 +24,7 @@ pub(crate) struct WitnessFile {
     requests: mpsc::Sender<Witness>,
     requested_sequence: Cell<u64>,
     stored_sequence: watch::Receiver<u64>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl WitnessFile {
@@ -41,9 +43,19 @@ impl WitnessFile {
 
         let (requests, receiver) = mpsc::channel();
         let (sender, stored_sequence) = watch::channel(0);
-        let writer = Writer { path: path.into(), cluster_id, file: None };
+        let has_failed = Arc::<AtomicBool>::default();
+        let writer =
+            Writer { path: path.into(), cluster_id, file: None, has_failed: has_failed.clone() };
         thread::Builder::new().name("witness".into()).spawn(|| writer.run(receiver, sender))?;
-        Ok((Self { requests, requested_sequence: Cell::new(0), stored_sequence }, witness))
+        Ok((
+            Self { requests, requested_sequence: Cell::new(0), stored_sequence, has_failed },
+            witness,
+        ))
+    }
+
+    /// Returns whether the latest write failed, so that a restore could go undetected.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Ordering::Relaxed)
     }
 
     pub fn get_stored_sequence(&self) -> u64 {
@@ -73,19 +85,20 @@ struct Writer {
     path: PathBuf,
     cluster_id: ClusterId,
     file: Option<File>,
+    has_failed: Arc<AtomicBool>,
 }
 
 impl Writer {
     fn run(mut self, requests: mpsc::Receiver<Witness>, stored_sequence: watch::Sender<u64>) {
-        let mut has_failed = false;
         while let Ok(first) = requests.recv() {
             let witness = requests.try_iter().last().unwrap_or(first);
             // A full filesystem must not stop the node, and an outdated witness is still true.
             let result = self.write_witness(witness);
-            if let (Err(error), false) = (&result, has_failed) {
+            if let (Err(error), false) =
+                (&result, self.has_failed.swap(result.is_err(), Ordering::Relaxed))
+            {
                 tracing::warn!(path = ?self.path, %error, "cannot write the witness file");
             }
-            has_failed = result.is_err();
             stored_sequence.send_replace(witness.position.sequence);
         }
     }

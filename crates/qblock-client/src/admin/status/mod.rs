@@ -139,6 +139,8 @@ pub struct NodeSummary {
     pub is_unreachable: bool,
     /// Whether the node has yet to compare its copies with its partners after a restart.
     pub may_have_missed_writes: bool,
+    /// Whether the latest write of the file `witness` in its credentials directory failed.
+    pub has_witness_file_failed: bool,
     /// Whether the node runs under the incarnation that the map has for it.
     #[serde(skip)]
     has_incarnation: bool,
@@ -364,6 +366,7 @@ fn summarize_node(
         counters: report.counters,
         is_unreachable,
         may_have_missed_writes: report.may_have_missed_writes,
+        has_witness_file_failed: report.has_witness_file_failed,
         has_incarnation,
     }
 }

@@ -88,6 +88,7 @@ pub struct NodeReport {
     pub unreachable_partner_ids: Vec<NodeId>,
     /// Whether the node has yet to compare its copies with its partners after a restart.
     pub may_have_missed_writes: bool,
+    pub has_witness_file_failed: bool,
     pub space: SpaceReport,
     /// Blocks that the node has yet to repair.
     pub repair_backlog_count: u64,
