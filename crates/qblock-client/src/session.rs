@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures::future::join3;
 use qblock_protocol::message::control::{
     DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
-    OpenTargets, PollReply, PollSession, ReportOpenVolumes,
+    OpenTargets, PollReply, PollSession, RenewSession, ReportOpenVolumes,
 };
 use qblock_protocol::{NodeMode, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::VolumeError;
 use crate::attachment::DetachMode;
@@ -86,6 +86,7 @@ impl Session {
     pub async fn fetch_leader_state(&self) -> bool {
         self.lookup
             .run_call(async {
+                self.context.cluster.wait_for_transfers().await;
                 let pause_count = self.leader_contact.count_pauses();
                 let has_leader =
                     !self.is_leader_silent() && fetch_latest_state(&self.context.cluster).await;
@@ -192,6 +193,7 @@ impl Session {
                 Ok(reply) => {
                     self.leader_contact.record_reply();
                     self.context.cluster.merge_signed_state(reply.update);
+                    self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
@@ -209,11 +211,16 @@ impl Session {
         let ClientContext { cluster, holder, .. } = &*self.context;
         let request = PollSession {
             holder: holder.clone(),
-            known_revision: cluster.get_poll_revision(),
+            known_revision: cluster.state().revision(),
             known_request_ids: known_requests.iter().map(|request| request.request_id).collect(),
             confirmed_check_id: self.confirmed_check_id.get(),
         };
-        Ok(cluster.poll_controller(&request, MAX_CONTROL_WAIT).await??)
+        let renewal = RenewSession { holder: holder.clone() };
+        tokio::select! {
+            biased;
+            reply = cluster.poll_controller(&request, MAX_CONTROL_WAIT) => Ok(reply??),
+            never = cluster.notify_leader_during_transfers(&renewal, MAX_CONTROL_WAIT) => match never {},
+        }
     }
 
     /// A request that fails is started again by the next reply that lists it.
@@ -299,8 +306,9 @@ impl Session {
 /// Returns whether the leader has supplied its state.
 pub(crate) async fn fetch_latest_state(cluster: &Cluster) -> bool {
     let request = FetchLatestState { known_revision: cluster.state().revision() };
-    let reply = timeout(LEADER_LOOKUP_TIMEOUT, cluster.call_controller(&request)).await;
-    let Ok(Ok(Ok(update))) = reply else { return false };
+    let call = cluster.call_controller(&request);
+    let reply = cluster.timeout_without_transfer(LEADER_LOOKUP_TIMEOUT, call).await;
+    let Some(Ok(Ok(update))) = reply else { return false };
     // Controllers that have lost their disks reply with an empty state.
     let is_known_state = cluster.merge_signed_state(update) >= request.known_revision;
     is_known_state && cluster.state().group_count() > 0

@@ -2,12 +2,12 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeSet;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
 use qblock_protocol::{ClusterState, GroupId, HistoryId, NodeId, StateUpdate};
-use qblock_rpc::Network;
+use qblock_rpc::{Connection, Network};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
@@ -75,6 +75,8 @@ pub struct Cluster {
     /// The running requests for a group's entry.
     pub(crate) group_refreshes: RefCell<BTreeSet<(GroupId, NodeId)>>,
     pub(crate) outages: Outages,
+    /// The connections of the running requests for the state, oldest first.
+    pub(crate) state_connections: RefCell<Vec<Weak<Connection>>>,
     pub(crate) proofs: RefCell<Proofs>,
     pub(crate) relay: RefCell<Relay>,
     state: RefCell<ClusterState>,
@@ -94,6 +96,7 @@ impl Cluster {
             read_latency: Cell::default(),
             group_refreshes: RefCell::default(),
             outages: Outages::default(),
+            state_connections: RefCell::default(),
             proofs: RefCell::default(),
             relay: RefCell::default(),
             config,

@@ -1,5 +1,6 @@
 //! Connections to the controllers, and calls that follow their leader.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -28,8 +29,22 @@ impl ControllerPool {
         Self { controllers, leader_index: 0 }
     }
 
+    /// Starts with the leader's.
+    pub(crate) fn iter_connections(&self) -> impl Iterator<Item = Connection> {
+        let (before, from_leader) = self.controllers.split_at(self.leader_index);
+        from_leader.iter().chain(before).filter_map(|(_, connection)| connection.clone())
+    }
+
+    pub(crate) fn list_addresses(&self) -> Vec<String> {
+        self.controllers.iter().map(|(address, _)| address.clone()).collect()
+    }
+
+    fn find_index(&self, address: &str) -> Option<usize> {
+        self.controllers.iter().position(|(known, _)| known == address)
+    }
+
     fn add_address(&mut self, address: &str) -> usize {
-        self.controllers.iter().position(|(known, _)| known == address).unwrap_or_else(|| {
+        self.find_index(address).unwrap_or_else(|| {
             self.controllers.push((address.to_owned(), None));
             self.controllers.len() - 1
         })
@@ -77,7 +92,7 @@ impl Cluster {
             let address = self.controllers.borrow().controllers[index].0.clone();
             let result = tokio::select! {
                 biased;
-                result = call_once(&connection, request, call_timeout) => result,
+                result = self.call_once(&connection, request, call_timeout) => result,
                 address = self.find_other_leader(&address, hold_time), if !hold_time.is_zero() => {
                     // This also moves the other calls to the new leader.
                     connection.close();
@@ -113,9 +128,7 @@ impl Cluster {
         sleep(hold_time + LEADER_PROBE_INTERVAL).await;
         loop {
             let next_probe_time = Instant::now() + LEADER_PROBE_INTERVAL;
-            let addresses: Vec<_> = (self.controllers.borrow().controllers.iter())
-                .map(|(address, _)| address.clone())
-                .collect();
+            let addresses = self.controllers.borrow().list_addresses();
             let mut probes: FuturesUnordered<_> = (addresses.into_iter().enumerate())
                 .filter(|(_, address)| address != polled_address)
                 .map(|(index, address)| {
@@ -147,9 +160,45 @@ impl Cluster {
         (0..controller_count).map(|index| self.connect_controller(index)).collect()
     }
 
+    /// Sends `notification` to the leader each `interval` for which a reply from it is arriving. It
+    /// uses another connection, because a server reads no requests while it has much to send.
+    pub async fn notify_leader_during_transfers(
+        &self,
+        notification: &impl Method,
+        interval: Duration,
+    ) -> Infallible {
+        let mut connection: Option<Connection> = None;
+        loop {
+            sleep(interval).await;
+            let pool = self.controllers.borrow();
+            match pool.controllers.get(pool.leader_index) {
+                Some((address, Some(leader))) if self.is_receiving(leader) => {
+                    connection.take_if(|connection| connection.is_closed());
+                    let connect = || self.connect_controller_address(address);
+                    connection.get_or_insert_with(connect).notify(notification).ok();
+                }
+                _ => connection = None,
+            }
+        }
+    }
+
+    /// Opens a connection outside the pool.
+    pub(crate) fn connect_controller_address(&self, address: &str) -> Connection {
+        Connection::connect(&self.network, address, Role::Controller)
+    }
+
+    /// Returns the pool's connection, or a new one if `address` has left the pool.
+    pub(crate) fn get_controller_connection(&self, address: &str) -> Connection {
+        let index = self.controllers.borrow().find_index(address);
+        index.map_or_else(
+            || self.connect_controller_address(address),
+            |index| self.connect_controller(index),
+        )
+    }
+
     /// Returns whether a controller accepts a new connection at `address`.
     pub async fn probe_controller(&self, address: &str) -> bool {
-        let connection = Connection::connect(&self.network, address, Role::Controller);
+        let connection = self.connect_controller_address(address);
         let result = timeout(self.config.call_timeout, connection.wait_until_connected()).await;
         matches!(result, Ok(Ok(_)))
     }
@@ -157,9 +206,7 @@ impl Cluster {
     fn connect_controller(&self, index: usize) -> Connection {
         let (address, connection) = &mut self.controllers.borrow_mut().controllers[index];
         connection.take_if(|connection| connection.is_closed());
-        connection
-            .get_or_insert_with(|| Connection::connect(&self.network, address, Role::Controller))
-            .clone()
+        connection.get_or_insert_with(|| self.connect_controller_address(address)).clone()
     }
 
     /// Has no effect if a concurrent call has already moved past `failed_index`.
@@ -172,19 +219,20 @@ impl Cluster {
             };
         }
     }
-}
 
-async fn call_once<M: Method>(
-    connection: &Connection,
-    request: &M,
-    call_timeout: Duration,
-) -> Result<M::Reply, CallError> {
-    if timeout(CONNECT_TIMEOUT, connection.wait_until_connected()).await.is_err() {
-        return Err(CallError::TimedOut(CONNECT_TIMEOUT));
+    async fn call_once<M: Method>(
+        &self,
+        connection: &Connection,
+        request: &M,
+        call_timeout: Duration,
+    ) -> Result<M::Reply, CallError> {
+        if timeout(CONNECT_TIMEOUT, connection.wait_until_connected()).await.is_err() {
+            return Err(CallError::TimedOut(CONNECT_TIMEOUT));
+        }
+        let result = self.call_until_stalled(connection, request, call_timeout).await;
+        if let Err(CallError::TimedOut(_)) = result {
+            connection.close();
+        }
+        result
     }
-    let reply = timeout(call_timeout, connection.call(request)).await.map_err(|_| {
-        connection.close();
-        CallError::TimedOut(call_timeout)
-    })?;
-    Ok(reply?)
 }

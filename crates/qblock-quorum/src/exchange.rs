@@ -1,11 +1,21 @@
 //! Signed updates: receiving them, and passing them to a node that lacks their entries.
 
 use std::collections::BTreeMap;
+use std::mem;
+use std::rc::Rc;
+use std::time::Duration;
 
-use qblock_protocol::message::session::{FetchEntries, PushSignedState};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState};
 use qblock_protocol::{GroupId, Revision, Role, SignedUpdate, StateUpdate, VolumeId};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
 
 use crate::{CallError, Cluster, NodeConnection};
+
+/// Spreads 1,000 renewals of a state of 15 MB to 50 MB/s.
+const MAX_RENEWAL_DELAY_MILLISECONDS: u64 = 300_000;
 
 impl Cluster {
     pub fn sign_update(&self, update: &StateUpdate) -> SignedUpdate {
@@ -42,26 +52,79 @@ impl Cluster {
         revision
     }
 
-    /// Returns the revision after which a client's session requests the changes.
-    pub fn get_poll_revision(&self) -> Revision {
-        if self.proofs.borrow().needs_whole_state() {
-            return Revision::ZERO;
+    /// Fetches the whole state after a random delay, if the proofs take too much memory. All
+    /// clients receive the same updates, so they reach that point together.
+    pub fn schedule_proof_renewal(self: &Rc<Self>) {
+        let mut proofs = self.proofs.borrow_mut();
+        if !proofs.needs_whole_state() || mem::replace(&mut proofs.is_renewal_scheduled, true) {
+            return;
         }
-        self.state().revision()
+        let delay = Duration::from_millis(self.generate_random() % MAX_RENEWAL_DELAY_MILLISECONDS);
+        let cluster = Rc::downgrade(self);
+        spawn_local(async move {
+            sleep(delay).await;
+            if let Some(cluster) = cluster.upgrade() {
+                cluster.renew_proofs().await;
+                cluster.proofs.borrow_mut().is_renewal_scheduled = false;
+            }
+        });
+    }
+
+    /// Asks a random controller, on a connection that no other reply shares.
+    async fn renew_proofs(&self) {
+        let addresses = self.controllers.borrow().list_addresses();
+        let Some(index) = (self.generate_random() as usize).checked_rem(addresses.len()) else {
+            return;
+        };
+        let connection = self.connect_controller_address(&addresses[index]);
+        let request = FetchState { known_revision: Revision::ZERO };
+        match self.call_until_stalled(&connection, &request, self.config.call_timeout).await {
+            Ok(update) => _ = self.merge_signed_state(update),
+            Err(error) => tracing::debug!(%error, "cannot renew the proofs"),
+        }
     }
 
     /// Gives this process and the node the newer value of each entry that
     /// `ClusterState::select_entries` returns for `group_ids` and `volume_ids`.
+    ///
+    /// A proof becomes invalid when its signer's certificate expires or is revoked. The groups'
+    /// other members then sign the entries again.
     pub(crate) async fn exchange_entries(
-        &self,
+        self: &Rc<Self>,
         connection: &NodeConnection,
         group_ids: &[GroupId],
         volume_ids: &[VolumeId],
     ) -> Result<(), CallError> {
+        if self.push_missing_updates(connection, group_ids, volume_ids).await? {
+            return Ok(());
+        }
+        let own = self.select_own_entries(group_ids, volume_ids);
+        let request = create_entry_request(&own, group_ids);
+        let mut replies: FuturesUnordered<_> = (own.nodes.iter())
+            .filter(|node| node.node_id != connection.node_id())
+            .map(|node| self.call_node(node.node_id, &request))
+            .collect();
+        while let Some(reply) = replies.next().await {
+            let Ok(update) = reply else { continue };
+            self.merge_signed_state(update);
+            if self.push_missing_updates(connection, group_ids, volume_ids).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if the node has rejected a signature.
+    async fn push_missing_updates(
+        &self,
+        connection: &NodeConnection,
+        group_ids: &[GroupId],
+        volume_ids: &[VolumeId],
+    ) -> Result<bool, CallError> {
         loop {
             let updates = self.find_missing_updates(connection, group_ids, volume_ids).await?;
             if updates.is_empty() {
-                return Ok(());
+                return Ok(true);
             }
             // An update can be the whole state, which concurrent requests must not all send.
             if let Ok(_guard) = connection.push_lock().try_lock() {
@@ -79,13 +142,8 @@ impl Cluster {
         group_ids: &[GroupId],
         volume_ids: &[VolumeId],
     ) -> Result<Vec<SignedUpdate>, CallError> {
-        let own =
-            self.state().select_entries(group_ids.iter().copied(), volume_ids.iter().copied());
-        let request = FetchEntries {
-            node_ids: own.nodes.iter().map(|node| node.node_id).collect(),
-            group_ids: group_ids.to_vec(),
-            volume_ids: own.volumes.iter().map(|volume| volume.volume_id).collect(),
-        };
+        let own = self.select_own_entries(group_ids, volume_ids);
+        let request = create_entry_request(&own, group_ids);
         let reply = connection.call(&request, self.config.call_timeout).await?;
         let stored = BTreeMap::from_iter(reply.decode().iter_versions());
         self.merge_signed_state(reply);
@@ -93,5 +151,17 @@ impl Cluster {
         let missing_ids = (own.iter_versions().map(|(entry_id, _)| entry_id))
             .filter(|entry_id| stored.get(entry_id).copied() < state.get_version(*entry_id));
         Ok(self.proofs.borrow().select_updates(missing_ids))
+    }
+
+    fn select_own_entries(&self, group_ids: &[GroupId], volume_ids: &[VolumeId]) -> StateUpdate {
+        self.state().select_entries(group_ids.iter().copied(), volume_ids.iter().copied())
+    }
+}
+
+fn create_entry_request(own: &StateUpdate, group_ids: &[GroupId]) -> FetchEntries {
+    FetchEntries {
+        node_ids: own.nodes.iter().map(|node| node.node_id).collect(),
+        group_ids: group_ids.to_vec(),
+        volume_ids: own.volumes.iter().map(|volume| volume.volume_id).collect(),
     }
 }

@@ -20,6 +20,7 @@ mod relay;
 mod replica_lag;
 mod resolve;
 mod successor;
+mod transfer;
 mod vote;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};

@@ -5,16 +5,19 @@ use std::rc::Rc;
 use qblock_protocol::{ClusterState, EntryId, EntryVersion, SignedUpdate};
 use rustc_hash::FxHashMap;
 
-/// An update is kept while one of its entries is current. After this many bytes of updates, the
-/// whole state is fetched again, which replaces them all.
-const MAX_RECEIVED_BYTES: usize = 4 << 20;
+/// An update is kept while one of its entries is current. Once the kept updates exceed twice the
+/// whole state by this size, the whole state is fetched again, which replaces them all.
+const MAX_EXCESS_BYTES: usize = 4 << 20;
 
 /// Takes 24 bytes per entry, and the updates.
 #[derive(Default)]
 pub(crate) struct Proofs {
     updates: FxHashMap<EntryId, Rc<SignedUpdate>>,
-    /// Size of the updates that were kept since the last whole state.
-    received_bytes: usize,
+    /// Size of the distinct values of `updates`.
+    kept_bytes: usize,
+    /// Size of the latest whole state.
+    whole_bytes: usize,
+    pub is_renewal_scheduled: bool,
 }
 
 impl Proofs {
@@ -26,22 +29,28 @@ impl Proofs {
         is_whole: bool,
         state: &ClusterState,
     ) {
+        self.kept_bytes += update.count_bytes();
         let update = Rc::new(update);
+        let mut release_update = |update| {
+            self.kept_bytes -= Rc::into_inner(update).as_ref().map_or(0, SignedUpdate::count_bytes);
+        };
         for (entry_id, version) in versions {
-            if state.get_version(entry_id) == Some(version) {
-                self.updates.insert(entry_id, update.clone());
+            if state.get_version(entry_id) == Some(version)
+                && let Some(replaced) = self.updates.insert(entry_id, update.clone())
+            {
+                release_update(replaced);
             }
         }
         if is_whole {
-            self.updates.retain(|&entry_id, _| state.get_version(entry_id).is_some());
-            self.received_bytes = 0;
-        } else if Rc::strong_count(&update) > 1 {
-            self.received_bytes += update.count_bytes();
+            (self.updates.extract_if(|&entry_id, _| state.get_version(entry_id).is_none()))
+                .for_each(|(_, update)| release_update(update));
+            self.whole_bytes = update.count_bytes();
         }
+        release_update(update);
     }
 
     pub fn needs_whole_state(&self) -> bool {
-        self.received_bytes > MAX_RECEIVED_BYTES
+        self.kept_bytes > 2 * self.whole_bytes + MAX_EXCESS_BYTES
     }
 
     /// Returns the distinct proofs of `entry_ids`.
@@ -63,7 +72,7 @@ mod tests {
 
     use qblock_protocol::{Revision, StateUpdate, VolumeEntry, VolumeId};
 
-    use super::{ClusterState, EntryId, MAX_RECEIVED_BYTES, Proofs, SignedUpdate};
+    use super::{ClusterState, EntryId, MAX_EXCESS_BYTES, Proofs, SignedUpdate};
 
     #[derive(Default)]
     struct Client {
@@ -72,14 +81,14 @@ mod tests {
     }
 
     impl Client {
-        /// The signature takes half of `MAX_RECEIVED_BYTES`.
+        /// The signature takes half of `MAX_EXCESS_BYTES`.
         fn receive_volumes(&mut self, ids: Range<u32>, revision: u64, is_whole: bool) {
             let revision = Revision::new(revision);
             let create_volume =
                 |volume_id| Arc::new(VolumeEntry { volume_id, revision, ..Default::default() });
             let volumes = ids.map(VolumeId::new).map(create_volume).collect();
             let update = StateUpdate { volumes, ..Default::default() };
-            let signed = SignedUpdate::new(&update, |_| Some(vec![0; MAX_RECEIVED_BYTES / 2]));
+            let signed = SignedUpdate::new(&update, |_| Some(vec![0; MAX_EXCESS_BYTES / 2]));
             let versions = update.iter_versions().collect();
             self.state.merge(update);
             self.proofs.insert_update(signed, versions, is_whole, &self.state);
@@ -114,5 +123,26 @@ mod tests {
 
         assert!(!client.proofs.needs_whole_state());
         assert_eq!(client.list_proof_revisions(0..2), [5]);
+    }
+
+    #[test]
+    fn keeps_updates_that_are_smaller_than_twice_the_whole_state() {
+        let mut client = Client::default();
+        client.receive_volumes(0..9, 1, true);
+
+        (0..2).for_each(|index| client.receive_volumes(index..index + 1, 2, false));
+        assert!(!client.proofs.needs_whole_state());
+
+        (2..4).for_each(|index| client.receive_volumes(index..index + 1, 2, false));
+        assert!(client.proofs.needs_whole_state());
+    }
+
+    #[test]
+    fn does_not_count_replaced_updates() {
+        let mut client = Client::default();
+
+        (1..10).for_each(|revision| client.receive_volumes(0..1, revision, false));
+
+        assert!(!client.proofs.needs_whole_state());
     }
 }

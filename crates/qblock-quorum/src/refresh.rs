@@ -10,7 +10,6 @@ use qblock_protocol::message::session::{FetchEntries, FetchState};
 use qblock_protocol::{GroupId, NodeMode, QUORUM_SIZE, Role, SignedUpdate, StripeIndex, VolumeId};
 use qblock_rpc::{Connection, RpcError};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{CallError, Cluster, QuorumError, VoteContext};
 
@@ -25,24 +24,25 @@ impl Cluster {
     /// Merges the state of every reachable controller, or of every reachable node if no controller
     /// replies. A follower can lag, so the result can lack the latest changes.
     pub async fn refresh_state(self: &Rc<Self>) -> Result<(), CallError> {
-        let mut from_controllers = pin!(self.fetch_state(self.connect_controllers()));
-        match timeout(NODE_FALLBACK_DELAY, &mut from_controllers).await {
-            Ok(Ok(())) => Ok(()),
-            Ok(Err(error)) => self.refresh_state_from_nodes().await.or(Err(error)),
-            Err(_) if self.refresh_state_from_nodes().await.is_ok() => Ok(()),
-            Err(_) => from_controllers.await,
+        let mut from_controllers = pin!(self.fetch_state_from_controllers());
+        match self.timeout_without_transfer(NODE_FALLBACK_DELAY, &mut from_controllers).await {
+            Some(Ok(())) => Ok(()),
+            Some(Err(error)) => self.refresh_state_from_nodes().await.or(Err(error)),
+            None if self.refresh_state_from_nodes().await.is_ok() => Ok(()),
+            None => from_controllers.await,
         }
     }
 
     /// Merges the state of every reachable controller and node, for use without a leader. A follower
     /// can lag or be empty, and then lacks a volume or gives its name to another one.
     pub async fn refresh_state_from_all(self: &Rc<Self>) -> Result<(), CallError> {
-        let mut from_controllers = pin!(self.fetch_state(self.connect_controllers()));
-        let early_result = timeout(NODE_FALLBACK_DELAY, &mut from_controllers).await;
+        let mut from_controllers = pin!(self.fetch_state_from_controllers());
+        let early_result =
+            self.timeout_without_transfer(NODE_FALLBACK_DELAY, &mut from_controllers).await;
         let Err(node_error) = self.refresh_state_from_nodes().await else { return Ok(()) };
         match early_result {
-            Ok(result) => result?,
-            Err(_) => from_controllers.await?,
+            Some(result) => result?,
+            None => from_controllers.await?,
         }
         if self.state().group_count() > 0 { Ok(()) } else { Err(node_error) }
     }
@@ -54,8 +54,9 @@ impl Cluster {
             if self.state().group_count() > 0 {
                 break;
             }
-            let connect = |address: &String| self.connect_node_address(address);
-            if let Err(error) = self.fetch_state(addresses.iter().map(connect).collect()).await {
+            let calls = (addresses.iter())
+                .map(|address| self.fetch_changes(|| self.connect_node_address(address)));
+            if let Err(error) = self.merge_replies(calls.collect()).await {
                 tracing::debug!(?addresses, %error, "no state from these nodes");
             }
         }
@@ -126,32 +127,38 @@ impl Cluster {
         Connection::connect(&self.network, address, Role::Node)
     }
 
-    async fn fetch_state(&self, connections: Vec<Connection>) -> Result<(), CallError> {
-        let request = FetchState { known_revision: self.state().revision() };
-        self.merge_replies(connections.iter().map(|connection| connection.call(&request)).collect())
-            .await
+    /// The whole state gets connections of its own, which close if another transfer replaces it.
+    async fn fetch_state_from_controllers(&self) -> Result<(), CallError> {
+        let addresses = self.controllers.borrow().list_addresses();
+        let calls = addresses.iter().map(|address| {
+            self.fetch_changes(|| match self.state().group_count() {
+                0 => self.connect_controller_address(address),
+                _ => self.get_controller_connection(address),
+            })
+        });
+        self.merge_replies(calls.collect()).await
     }
 
-    /// Succeeds if at least one call does.
-    async fn merge_replies<E: Into<CallError>>(
+    /// Succeeds if at least one call does. Each call must have its own timeout.
+    async fn merge_replies(
         &self,
-        mut calls: FuturesUnordered<impl Future<Output = Result<SignedUpdate, E>>>,
+        mut calls: FuturesUnordered<impl Future<Output = Result<SignedUpdate, CallError>>>,
     ) -> Result<(), CallError> {
-        if calls.is_empty() {
-            return Err(RpcError::from_close_reason("no address is known").into());
-        }
-        let mut deadline = Instant::now() + self.config.call_timeout;
-        let mut result = Err(CallError::TimedOut(self.config.call_timeout));
-        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
-            match reply {
-                Ok(update) => {
-                    self.merge_signed_state(update);
-                    deadline = Instant::now() + REPLY_GAP_TIMEOUT;
-                    result = Ok(());
-                }
-                Err(error) => result = result.or(Err(error.into())),
+        let mut error = RpcError::from_close_reason("no address is known").into();
+        let mut update = loop {
+            match calls.next().await {
+                Some(Ok(update)) => break update,
+                Some(Err(call_error)) => error = call_error,
+                None => return Err(error),
+            }
+        };
+        let mut updates = pin!(calls.filter_map(async |reply| reply.ok()));
+        loop {
+            self.merge_signed_state(update);
+            match self.timeout_without_transfer(REPLY_GAP_TIMEOUT, updates.next()).await {
+                Some(Some(next_update)) => update = next_update,
+                _ => return Ok(()),
             }
         }
-        result
     }
 }

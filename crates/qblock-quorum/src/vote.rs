@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use std::rc::Rc;
+
 use qblock_protocol::message::block::{Vote, VoteError, VoteHeader, VoteRequest};
 use qblock_protocol::message::session::{PushState, Witness};
 use qblock_protocol::{
@@ -60,7 +62,7 @@ impl Cluster {
     /// If the node is behind, pushes those entries and repeats the request. If this process is
     /// behind, merges the node's entries and fails.
     pub async fn call_with_state<M, T>(
-        &self,
+        self: &Rc<Self>,
         connection: &NodeConnection,
         request: &M,
         group_ids: &[GroupId],
@@ -78,7 +80,7 @@ impl Cluster {
     }
 
     async fn handle_refusal<M, T>(
-        &self,
+        self: &Rc<Self>,
         connection: &NodeConnection,
         request: &M,
         refusal: VoteError,
@@ -108,7 +110,7 @@ impl Cluster {
 
     /// Asks `member` for its vote through [`Self::call_with_state`] and records its log position.
     pub async fn request_vote<M: VoteRequest>(
-        &self,
+        self: &Rc<Self>,
         connection: &NodeConnection,
         member: Member,
         request: &M,
@@ -121,7 +123,7 @@ impl Cluster {
 
     /// Continues [`Self::request_vote`] after the member's first reply.
     pub(crate) async fn handle_vote_refusal<M: VoteRequest>(
-        &self,
+        self: &Rc<Self>,
         connection: &NodeConnection,
         member: Member,
         request: &M,

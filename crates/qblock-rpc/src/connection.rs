@@ -37,6 +37,12 @@ pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 #[derive(Clone)]
 pub struct Connection(Rc<CloseOnDrop>);
 
+impl PartialEq for Connection {
+    fn eq(&self, other: &Self) -> bool {
+        Rc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 struct CloseOnDrop(Rc<Multiplexer>);
 
 struct Multiplexer {
@@ -93,8 +99,8 @@ impl Connection {
     ///
     /// A request with a demand waits for its windows, so later ones can overtake it. The call fails
     /// once it has made no progress for `timeout`. It makes progress while the server answers the
-    /// requests that precede it. A timeout closes the connection only if the server has answered
-    /// nothing for that long.
+    /// requests that precede it, and during a [transfer](Self::get_transfer_time). A timeout closes
+    /// the connection only if the server has answered nothing for that long.
     pub fn start_call<M: Method>(
         &self,
         request: &M,
@@ -131,6 +137,12 @@ impl Connection {
         let frame = state.encode_request(FrameKind::Notification, request)?;
         state.phase.send_frame(frame);
         Ok(())
+    }
+
+    /// Returns when bytes last arrived of an incomplete reply to a request without a demand. No
+    /// window limits the size of such a reply, and all later replies wait behind it.
+    pub fn get_transfer_time(&self) -> Option<Instant> {
+        self.borrow_state().get_transfer_time()
     }
 
     pub fn get_flow_status(&self) -> FlowStatus {
@@ -372,6 +384,12 @@ impl State {
         self.calls.remove(&call_id).map(|call| call.callback)
     }
 
+    fn get_transfer_time(&self) -> Option<Instant> {
+        let Phase::Connected(link) = &self.phase else { return None };
+        let frame = link.get_partial_frame()?;
+        (!self.scheduler.is_in_flight(frame.call_id)).then_some(frame.receive_time)
+    }
+
     fn get_timer_time(&self) -> Option<Instant> {
         self.timeout_check_time.into_iter().chain(self.scheduler_timer_time).min()
     }
@@ -389,6 +407,9 @@ impl State {
 
     fn fail_overdue_calls(&mut self, now: Instant) -> bool {
         let (mut is_silent, mut flow_timeout) = (false, Duration::MAX);
+        if let Some(time) = self.get_transfer_time() {
+            self.scheduler.last_progress_time = self.scheduler.last_progress_time.max(Some(time));
+        }
         for (&call_id, &PendingCall { flow, start_time, timeout, .. }) in &self.calls {
             let progress_time =
                 self.scheduler.get_progress_time(call_id, flow.is_some(), start_time);

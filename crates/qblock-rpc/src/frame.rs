@@ -96,6 +96,11 @@ pub struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    /// Returns the `call_id` of the frame whose header has arrived without its whole body.
+    pub(crate) fn get_partial_call_id(&self) -> Option<u64> {
+        (self.header_bytes == HEADER_BYTES).then(|| (&self.header[8..]).get_u64_le())
+    }
+
     /// Consumes `input` up to the end of the next frame. Returns `None` if `input` ends first.
     pub fn decode_frame(&mut self, input: &mut &[u8]) -> Result<Option<Frame>, FrameError> {
         let header_part = take_prefix(input, HEADER_BYTES - self.header_bytes);

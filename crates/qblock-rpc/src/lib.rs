@@ -26,7 +26,7 @@ pub use error::{Refusal, RpcError};
 pub use flow::{FlowStatus, FlowTotals, WindowGrantor};
 pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
 pub use memory::MemoryNetwork;
-pub use network::{Link, Listener, Network, PeerIdentity};
+pub use network::{Link, Listener, Network, PartialFrame, PeerIdentity};
 pub use relay::RelayNetwork;
 pub use responder::{Responder, ServerConnection};
 pub use router::Router;

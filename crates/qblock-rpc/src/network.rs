@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 
 use futures::future::LocalBoxFuture;
 use qblock_protocol::Role;
+use tokio::time::Instant;
 
 use crate::{Frame, RpcError, Segments};
 
@@ -47,6 +48,14 @@ pub trait Listener {
     fn poll_accept(&mut self, context: &mut Context<'_>) -> Poll<Rc<dyn Link>>;
 }
 
+/// A frame of which only a part has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PartialFrame {
+    pub call_id: u64,
+    /// When its latest bytes arrived.
+    pub receive_time: Instant,
+}
+
 /// One end of an authenticated connection. Dropping it closes the connection.
 ///
 /// A link may lose, duplicate, delay or reorder frames, but never alters one.
@@ -72,6 +81,11 @@ pub trait Link {
         context: &mut Context<'_>,
     ) -> Poll<Result<Frame<Segments>, RpcError>> {
         self.poll_receive(context).map_ok(Frame::into_segments)
+    }
+
+    /// Returns the frame that is arriving, if the link transfers frames in parts.
+    fn get_partial_frame(&self) -> Option<PartialFrame> {
+        None
     }
 
     /// Closes the link. Frames that are already queued may still arrive. Idempotent.

@@ -193,6 +193,23 @@ fn verifies_signature_only_for_unchanged_message_from_own_cluster() {
 }
 
 #[test]
+fn signs_with_renewed_certificate_without_new_connection() {
+    run_test(async |fixture| {
+        let signer = fixture.create_network(Role::Node, "signer");
+        let get_serial = || {
+            let signature = signer.sign_message(b"ping").unwrap();
+            signer.verify_signature(b"ping", &signature).unwrap().certificate_serial
+        };
+        let previous_serial = get_serial();
+
+        fixture.save_credentials(Role::Node, "signer", SystemTime::now() + HOUR);
+        sleep(Duration::from_millis(1100)).await;
+
+        assert_ne!(get_serial(), previous_serial);
+    });
+}
+
+#[test]
 fn relays_calls_only_between_nodes_and_not_to_restarted_one() {
     run_test(async |fixture| {
         let start_server = |seed| {

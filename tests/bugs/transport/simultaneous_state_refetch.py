@@ -2,7 +2,7 @@
 
 The catalog has 3,000 volumes with 30 snapshots each. Eight gateways with 8 threads each hold one open volume. Each
 controller sends at 1 Gbit/s. No process or link fails. One more snapshot of 1,500 idle volumes is the trigger.
---control takes 300 snapshots, which stay below the gateways' threshold of 4 MiB of updates.
+--control takes 300 snapshots, which cause less than 4 MiB of updates.
 --rate MBITS selects another rate. Requires root, tc, nftables and about 7 GB of memory.
 """
 
@@ -17,6 +17,8 @@ from isolated_cluster import NBD_PORT, IsolatedCluster, run_reproduction
 from large_catalog import encode_snapshot_creation, fill_catalog, run_commands
 
 GATEWAY_COUNT = 8
+# The 64 threads need 500 MB of updates, and up to ten commands 15 MB each. One more state per thread takes 900 MB.
+MAX_SENT_MEGABYTES = 900
 RATE = int(sys.argv[sys.argv.index("--rate") + 1]) if "--rate" in sys.argv else 1000
 
 
@@ -88,7 +90,7 @@ async def run_snapshots(cluster, names, snapshot_count):
         task.cancel()
     summary = f"{len(takeovers)} of {GATEWAY_COUNT - 1} volumes were taken from live holders, holder_errors={sorted(holder_errors)}"
     return not (
-        takeovers or holder_errors or command_errors
+        takeovers or holder_errors or command_errors or get_sent_megabytes() > MAX_SENT_MEGABYTES
     ), f"{summary}, {len(command_errors)} commands failed, the controllers sent {get_sent_megabytes()} MB"
 
 

@@ -31,7 +31,6 @@ use qblock_protocol::{
 };
 use qblock_quorum::{Cluster, ControllersUnavailable};
 use qblock_rpc::{Connection, Refusal, RpcError};
-use tokio::time::timeout;
 
 pub use self::availability::Availability;
 pub use self::capacity::Capacity;
@@ -229,7 +228,8 @@ impl Admin {
     where
         M: Method<Reply = ControlReply<T>>,
     {
-        timeout(QUERY_TIMEOUT, self.call_leader(request)).await.unwrap_or_else(|_| {
+        let call = self.call_leader(request);
+        self.cluster.timeout_without_transfer(QUERY_TIMEOUT, call).await.unwrap_or_else(|| {
             let reason = format!("no leader replied within {QUERY_TIMEOUT:?}");
             Err(AdminError::ControllersUnavailable { reason })
         })

@@ -10,7 +10,6 @@ use qblock_protocol::{
     ClusterState, GroupEntry, HistoryId, Member, Method, Revision, Role, StateUpdate,
 };
 use qblock_rpc::{Connection, Network};
-use tokio::time::timeout;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the number of whole cluster states in memory.
@@ -125,5 +124,5 @@ async fn read_node(
 }
 
 async fn call_node<M: Method>(connection: &Connection, request: &M) -> Option<M::Reply> {
-    timeout(CALL_TIMEOUT, connection.call(request)).await.ok()?.ok()
+    connection.call_with_timeout(request, CALL_TIMEOUT).await.ok()
 }

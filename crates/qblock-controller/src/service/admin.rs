@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::time::Duration;
 
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, MAX_CONTROL_WAIT,
@@ -19,6 +20,8 @@ use crate::validation::ensure_argument;
 
 /// The largest cluster state that any node reports as its limit.
 const MAX_STATE_BYTES: u64 = 64 << 20;
+/// Time for a node to receive the state, allocate more space for it and report its new limit.
+const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Logs a change that `peer` has made. A repeated request is logged again.
 pub(crate) fn log_change(peer: &PeerIdentity, change: fmt::Arguments) {
@@ -222,7 +225,7 @@ impl Leader {
     }
 
     /// Every node stores the whole state, and stops if that exceeds its journal.
-    fn check_state_size(&self) -> Result<(), ControlError> {
+    fn check_state_size(&self) -> HandlerResult<()> {
         let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
         let state_bytes = machine.state().estimate_encoded_bytes();
         // A node that cannot store the state stops before it has joined a group.
@@ -235,6 +238,9 @@ impl Leader {
             let default_bytes = (node.quota_bytes / 8).min(MAX_STATE_BYTES);
             let max_bytes =
                 report.and_then(|report| report.max_state_bytes).unwrap_or(default_bytes);
+            if state_bytes >= max_bytes && self.is_state_limit_recent(max_bytes) {
+                return Err(self.create_retry_error());
+            }
             ensure_argument!(
                 state_bytes < max_bytes,
                 "the cluster map and catalog have reached the {max_bytes} bytes that node {:?} can \
@@ -243,6 +249,15 @@ impl Leader {
             );
         }
         Ok(())
+    }
+
+    /// Records that the state has reached `max_bytes`, and returns whether the node may still be
+    /// allocating more.
+    fn is_state_limit_recent(&self, max_bytes: u64) -> bool {
+        let reached = self.reached_state_limit.get().filter(|&(bytes, _)| bytes == max_bytes);
+        let reached_time = reached.map_or_else(Instant::now, |(_, time)| time);
+        self.reached_state_limit.set(Some((max_bytes, reached_time)));
+        reached_time.elapsed() < STATE_ALLOCATION_TIMEOUT
     }
 
     fn create_admin_reply(&self, output: Output, is_revocation: bool) -> AdminReply {

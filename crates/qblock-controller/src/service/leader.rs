@@ -32,6 +32,8 @@ pub(super) struct Leader {
     pub resolution: RefCell<ResolutionTracker>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
+    /// The latest limit of a node that the state's size has reached, and when it first did.
+    pub reached_state_limit: Cell<Option<(u64, Instant)>>,
     /// Notified after each commit and each other event for which a request can wait.
     pub changed: Notify,
     /// Start of the period in which the leader would have received any heartbeat or poll.
@@ -56,6 +58,7 @@ impl Leader {
             processes: RefCell::default(),
             resolution: RefCell::default(),
             refused_addresses: RefCell::default(),
+            reached_state_limit: Cell::new(None),
             changed: Notify::new(),
             listening_since: Cell::new(now),
             majority_contact_time: Cell::new(now),

@@ -140,6 +140,7 @@ impl Service {
             .add_leader_route(Leader::handle_attach)
             .add_leader_route(Leader::handle_detach)
             .add_leader_route(Leader::handle_renew_attachment)
+            .add_leader_route(Leader::handle_renew_session)
             .add_leader_route(Leader::handle_decline_release)
             .add_leader_route(Leader::handle_fence_holder)
             .add_leader_route(Leader::handle_fence_silent_holder);

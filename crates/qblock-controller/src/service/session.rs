@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{
     ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
-    PollSession,
+    PollSession, RenewSession,
 };
 use qblock_protocol::{AttachEpoch, Holder, Role, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -187,6 +187,21 @@ impl Leader {
         Ok(PollReply { update, requests: self.list_requests(&holder), open_targets, check_id })
     }
 
+    /// The session keeps the connection of its poll, whose close is evidence of its end.
+    pub async fn handle_renew_session(
+        &self,
+        connection: &ServerConnection,
+        RenewSession { holder }: RenewSession,
+    ) -> HandlerResult<()> {
+        self.check_holder_name(connection, &holder)?;
+        if let Some(Session { contact: Some((contact_time, _)), .. }) =
+            self.sessions.borrow_mut().sessions.get_mut(&holder)
+        {
+            *contact_time = Instant::now();
+        }
+        Ok(())
+    }
+
     pub async fn handle_decline_release(
         &self,
         connection: &ServerConnection,
@@ -213,6 +228,17 @@ impl Leader {
         connection: &ServerConnection,
         holder: &Holder,
     ) -> Result<(), ControlError> {
+        self.check_holder_name(connection, holder)?;
+        let contact = (Instant::now(), connection.clone());
+        self.sessions.borrow_mut().get_session(holder).contact = Some(contact);
+        Ok(())
+    }
+
+    fn check_holder_name(
+        &self,
+        connection: &ServerConnection,
+        holder: &Holder,
+    ) -> Result<(), ControlError> {
         self.borrow_machine().check_not_lost()?;
         validate_label("holder name", &holder.name)?;
         let peer = connection.peer();
@@ -222,8 +248,6 @@ impl Leader {
                 subject: format!("gateway {:?}", holder.name),
             });
         }
-        let contact = (Instant::now(), connection.clone());
-        self.sessions.borrow_mut().get_session(holder).contact = Some(contact);
         Ok(())
     }
 

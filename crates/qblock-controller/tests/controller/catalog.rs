@@ -34,7 +34,9 @@ async fn ignores_delayed_duplicate_of_creation_after_deletion() {
 async fn refuses_new_volume_before_state_exceeds_journal_of_node() {
     run_test(async {
         const MAX_STATE_BYTES: u64 = 4096;
-        let cluster = TestCluster::start(3, 4).await;
+        let mut cluster = TestCluster::start(3, 4).await;
+        // Its own heartbeats report no limit.
+        cluster.nodes[0].stop_tasks().await;
         let node = &cluster.nodes[0];
         let mut heartbeat = node.create_heartbeat(Default::default());
         heartbeat.report.max_state_bytes = Some(MAX_STATE_BYTES);
@@ -72,6 +74,29 @@ async fn limits_state_by_quota_of_member_that_has_not_reported() {
         }
 
         assert!((1..100).contains(&volume_count), "volume_count={volume_count}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn waits_for_node_to_raise_its_state_limit() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        cluster.nodes[0].stop_tasks().await;
+        let report_limit = async |max_state_bytes| {
+            let mut heartbeat = cluster.nodes[0].create_heartbeat(Default::default());
+            heartbeat.report.max_state_bytes = Some(max_state_bytes);
+            cluster.nodes[0].peer.call_leader(&heartbeat).await.unwrap();
+        };
+        report_limit(1).await;
+
+        let (result, ()) =
+            tokio::join!(cluster.run_command(build_creation("disk", false)), async {
+                tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+                report_limit(1 << 20).await;
+            });
+
+        assert!(result.is_ok(), "result={result:?}");
     })
     .await;
 }

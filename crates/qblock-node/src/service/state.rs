@@ -40,20 +40,25 @@ pub(super) async fn handle_push_state(
     replica.log.wait_until_metadata_durable().await;
 }
 
-pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSignedState) {
+pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSignedState) -> bool {
     // A node without a map can have registered with empty controllers, under another node's identifier.
     if replica.cluster.state().group_count() == 0 {
-        return;
+        return true;
     }
+    let mut are_signatures_valid = true;
     for signed in &request.updates {
         match replica.cluster.verify_update(signed) {
             // The signer's role gives no more rights, because the signer did not send it here.
             Some(update) => merge_pushed_update(replica, Role::Node, update),
-            None => tracing::debug!("ignored entries with an invalid signature"),
+            None => {
+                tracing::debug!("ignored entries with an invalid signature");
+                are_signatures_valid = false;
+            }
         }
         yield_now().await;
     }
     replica.log.wait_until_metadata_durable().await;
+    are_signatures_valid
 }
 
 fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {

@@ -13,7 +13,7 @@ define_methods! {
     3: PushState => (), [Admin, Controller, Node, Gateway];
     4: ReportWitnesses => (), [Admin, Node, Gateway];
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
-    6: PushSignedState => (), [Admin, Gateway];
+    6: PushSignedState => bool, [Admin, Gateway];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -76,7 +76,7 @@ pub struct PushState {
 }
 
 /// Gives a node the node, group and volume entries of updates that a controller or node has signed.
-/// They are durable when it replies.
+/// They are durable when it replies. The reply is `false` if it has rejected a signature.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushSignedState {
     pub updates: Vec<SignedUpdate>,

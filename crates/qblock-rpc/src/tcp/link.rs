@@ -24,7 +24,7 @@ use super::receive_queue::ReceiveQueue;
 use super::record::{RecordDecrypter, RecordEncrypter};
 use super::send_queue::SendQueue;
 use super::stream::{TlsReader, TlsWriter};
-use crate::{Frame, FrameKind, RpcError, Segments};
+use crate::{Frame, FrameKind, PartialFrame, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -286,6 +286,10 @@ impl LocalLink {
             }
             self.resources.poller.set_poll_duration(self.resources.poll_duration);
         }
+    }
+
+    pub fn get_partial_frame(&self) -> Option<PartialFrame> {
+        self.state.borrow().receive_queue.partial_frame
     }
 
     pub fn close(&self) {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
 use crate::frame::HEADER_BYTES;
 use crate::segments::count_body_bytes;
-use crate::{Frame, RpcError, Segments};
+use crate::{Frame, PartialFrame, RpcError, Segments};
 
 /// The socket is not read while this much has been received and not taken.
 const MAX_RECEIVED_BYTES: usize = 512 << 10;
@@ -24,6 +24,7 @@ pub(super) struct SharedChannel(Arc<Mutex<Channel>>);
 pub(super) struct Channel {
     received_frames: VecDeque<Frame<Segments>>,
     received_bytes: usize,
+    pub partial_frame: Option<PartialFrame>,
     error: Option<RpcError>,
     unsent_frames: Vec<Frame<Segments>>,
     unsent_bytes: usize,
@@ -104,7 +105,9 @@ impl SharedChannel {
         }
         link.register_drain_waker(context);
         let (queued_bytes, is_detachable) = (link.count_queued_bytes(), link.is_detachable());
+        let partial_frame = link.get_partial_frame();
         self.update(|channel| {
+            channel.partial_frame = partial_frame;
             if received_bytes > 0 || error.is_some() {
                 channel.received_frames.extend(frames.drain(..));
                 channel.received_bytes += received_bytes;

@@ -153,7 +153,7 @@ impl Network for TcpNetwork {
     }
 
     fn sign_message(&self, message: &[u8]) -> Option<Vec<u8>> {
-        self.tls.borrow().signer.sign_message(message)
+        self.tls.borrow_mut().get_current_signer().sign_message(message)
     }
 
     fn verify_signature(&self, message: &[u8], signature: &[u8]) -> Option<PeerIdentity> {

@@ -11,7 +11,7 @@ use super::handshake::TlsSession;
 use super::link::{DetachedLink, LinkResources, LocalLink, convert_error};
 use super::link_channel::{Channel, SharedChannel};
 use super::network_thread::NetworkThread;
-use crate::{Frame, Link, PeerIdentity, RpcError, Segments};
+use crate::{Frame, Link, PartialFrame, PeerIdentity, RpcError, Segments};
 
 pub(super) struct MovableLink {
     peer: PeerIdentity,
@@ -108,6 +108,13 @@ impl Link for MovableLink {
             self.network_thread.record_frame();
         }
         poll
+    }
+
+    fn get_partial_frame(&self) -> Option<PartialFrame> {
+        self.access_link(|location| match location {
+            Location::Local(link) => link.get_partial_frame(),
+            Location::Remote(channel) => channel.partial_frame,
+        })
     }
 
     fn close(&self) {

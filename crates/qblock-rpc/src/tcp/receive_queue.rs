@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::{io, mem};
 
+use tokio::time::Instant;
+
 use crate::frame::MAX_SEGMENT_COUNT;
-use crate::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, Segments};
+use crate::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES, PartialFrame, Segments};
 
 #[derive(Default)]
 pub(super) struct ReceiveQueue {
@@ -13,6 +15,7 @@ pub(super) struct ReceiveQueue {
     segments: Segments,
     body_bytes: usize,
     frames: VecDeque<Frame<Segments>>,
+    pub(super) partial_frame: Option<PartialFrame>,
 }
 
 impl ReceiveQueue {
@@ -29,6 +32,8 @@ impl ReceiveQueue {
         while let Some(segment) = self.decoder.decode_frame(&mut plaintext).transpose() {
             segment.and_then(|segment| self.push_segment(segment)).map_err(io::Error::other)?;
         }
+        self.partial_frame = (self.decoder.get_partial_call_id())
+            .map(|call_id| PartialFrame { call_id, receive_time: Instant::now() });
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use qblock_protocol::Role;
 use rustls::client::{Resumption, UnbufferedClientConnection};
@@ -18,9 +19,13 @@ use super::signature::MessageSigner;
 use crate::credentials::format_server_name;
 use crate::{Credentials, CredentialsError};
 
+/// Shortest time between two reads of the credential files for a signature.
+const SIGNER_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
 pub(super) struct TlsConfigurations {
     credentials_directory: PathBuf,
     credentials: Credentials,
+    last_read_time: Instant,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     pub(super) signer: MessageSigner,
@@ -69,6 +74,7 @@ impl TlsConfigurations {
         Ok(Self {
             credentials_directory: credentials_directory.into(),
             credentials,
+            last_read_time: Instant::now(),
             client: Arc::new(client),
             server: Arc::new(server),
             signer,
@@ -90,7 +96,16 @@ impl TlsConfigurations {
         UnbufferedServerConnection::new(self.server.clone()).map_err(io::Error::other)
     }
 
+    /// A process can keep its connections for longer than a certificate's lifetime.
+    pub(super) fn get_current_signer(&mut self) -> &MessageSigner {
+        if self.last_read_time.elapsed() >= SIGNER_RELOAD_INTERVAL {
+            self.reload_if_changed();
+        }
+        &self.signer
+    }
+
     fn reload_if_changed(&mut self) {
+        self.last_read_time = Instant::now();
         let directory = &self.credentials_directory;
         if Credentials::load(directory).is_ok_and(|credentials| credentials == self.credentials) {
             return;

@@ -60,7 +60,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
-        PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
+        RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode;

@@ -138,6 +138,12 @@ pub struct FenceHolder {
     pub volume_id: VolumeId,
 }
 
+/// Shows that a session is alive while the reply to its poll is still arriving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewSession {
+    pub holder: Holder,
+}
+
 /// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open, or `HolderAction::Seal` for
 /// one whose writes do not end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

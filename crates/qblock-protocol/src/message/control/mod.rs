@@ -23,7 +23,7 @@ pub use self::admin::{
 pub use self::attachment::{
     Attach, AttachReply, DeclineRelease, Detach, FenceHolder, FenceSilentHolder, HolderAction,
     HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply, PollSession,
-    RenewAttachment, ReportOpenVolumes,
+    RenewAttachment, RenewSession, ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -74,6 +74,7 @@ define_methods! {
     135: FenceSilentHolder => ControlReply<SignedUpdate>, [Admin, Gateway];
     136: ReportOpenVolumes => ControlReply<()>, [Admin, Gateway];
     137: ListOpenVolumes => ControlReply<OpenVolumes>, [Admin, Monitor];
+    139: RenewSession => ControlReply<()>, [Admin, Gateway];
 
     140: PrepareRebuild => ControlReply<Vec<String>>, [Admin];
     141: RestoreState => ControlReply<()>, [Admin];
