@@ -23,6 +23,7 @@ use crate::floor_defaults::FloorDefaults;
 use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::{LimitChange, LimitLedger};
+use crate::repair::ScrubCursor;
 use crate::rows::{LedgerChange, RowLedger};
 
 const JOURNAL_FORMAT_VERSION: u32 = 3;
@@ -77,6 +78,7 @@ pub(crate) enum Change {
         excluded_ids: RoaringBitmap,
     },
     FloorDefaults(FloorDefaults),
+    ScrubCursor(ScrubCursor),
 }
 
 /// Everything in the journal except the cluster state.
@@ -89,6 +91,9 @@ struct Contents {
     /// A snapshot has it as the changes that follow the contents.
     #[serde(skip)]
     row_ledger: RowLedger,
+    /// A snapshot has it as a change too.
+    #[serde(skip)]
+    scrub_cursor: Option<ScrubCursor>,
 }
 
 #[derive(Deserialize)]
@@ -113,6 +118,7 @@ impl Contents {
     fn iter_trailing_changes(&self) -> impl Iterator<Item = Change> {
         iter::once(Change::FloorDefaults(self.floors.defaults().clone()))
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
+            .chain(self.scrub_cursor.map(Change::ScrubCursor))
     }
 
     fn apply_change(&mut self, change: Change) {
@@ -134,6 +140,7 @@ impl Contents {
             Change::InheritedSlots(slot_count) => self.limit_ledger.inherited_slots = slot_count,
             Change::ReservationFence(..) => {}
             Change::Limits(change) => self.limit_ledger.apply_change(change),
+            Change::ScrubCursor(cursor) => self.scrub_cursor = Some(cursor),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -229,6 +236,10 @@ impl Journal {
 
     pub fn limit_ledger(&self) -> Ref<'_, LimitLedger> {
         Ref::map(self.contents.borrow(), |contents| &contents.limit_ledger)
+    }
+
+    pub fn get_scrub_cursor(&self) -> Option<ScrubCursor> {
+        self.contents.borrow().scrub_cursor
     }
 
     /// Applies `change` and queues it.

@@ -17,7 +17,7 @@ use qblock_protocol::{
     RecordKind, Version,
 };
 use qblock_quorum::CallError;
-use qblock_store::{ReadError, Reservation, SpaceClass};
+use qblock_store::{Reservation, SpaceClass};
 
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
@@ -25,7 +25,7 @@ use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::replace_floors;
 use crate::replica::Replica;
-use crate::service::handle_list_copies;
+use crate::service::{handle_list_copies, handle_verify_copy};
 
 pub(super) async fn handle_collect_copies(
     replica: &Replica,
@@ -127,7 +127,7 @@ fn list_candidates(sources: &[Source]) -> Vec<BlockState> {
     candidates
 }
 
-/// Stores the highest record of `key` that needs no payload or has an intact one.
+/// Stores the highest record of `key` that needs no payload or may have an intact one.
 async fn merge_copies(
     replica: &Replica,
     header: GroupHeader,
@@ -143,7 +143,7 @@ async fn merge_copies(
             break;
         }
         block = fetch_block(replica, key, version, sources).await?;
-        if block.is_some() {
+        if block.is_some() || has_unreadable_copy(replica, header, key, version, sources).await? {
             break;
         }
     }
@@ -167,8 +167,7 @@ async fn merge_copies(
     Ok(())
 }
 
-/// Returns `None` only if every source has replied that it has no intact copy. A read error is no
-/// such reply.
+/// Returns `None` only if every source has replied without an intact copy.
 async fn fetch_block(
     replica: &Replica,
     key: BlockKey,
@@ -182,19 +181,36 @@ async fn fetch_block(
             return Ok(Some(block));
         }
     }
-    match replica.store.read_block_uncached(key, version).await {
-        Ok(block) => return Ok(Some(block)),
-        Err(ReadError::Damaged { is_io_error: true, .. }) => {
-            return Err(JoinError::CopyUnreadable(key));
-        }
-        Err(ReadError::Damaged { .. } | ReadError::NotFound { .. }) => {}
-    }
-    for source in sources.iter().filter(|source| !replica.identity.is_own_node(source.node_id)) {
-        let status =
-            replica.cluster.call_node(source.node_id, &VerifyCopy { key, version }).await?;
+    Ok(replica.store.read_block_uncached(key, version).await.ok())
+}
+
+/// Returns whether a node that stays in the group has a copy of `version` with a read error. That is
+/// no evidence of its loss, so its record stands, and repair fetches it once the error ends. Fails
+/// if only another node has one, because repair would never ask it.
+async fn has_unreadable_copy(
+    replica: &Replica,
+    header: GroupHeader,
+    key: BlockKey,
+    version: Version,
+    sources: &[Source],
+) -> Result<bool, JoinError> {
+    let group = get_undecided_group(replica, (header.group_id, header.group_epoch));
+    let change =
+        group.and_then(|group| group.change).ok_or(JoinError::GroupChanged(header.group_id))?;
+    let mut result = Ok(false);
+    for &Source { node_id, is_member, .. } in sources {
+        let (request, is_local) =
+            (VerifyCopy { key, version }, replica.identity.is_own_node(node_id));
+        let status = match is_local {
+            true => handle_verify_copy(replica, request).await,
+            false => replica.cluster.call_node(node_id, &request).await?,
+        };
         if status != CopyStatus::Absent {
-            return Err(JoinError::CopyUnreadable(key));
+            if is_local || (is_member && node_id != change.leaving.node_id) {
+                return Ok(true);
+            }
+            result = Err(JoinError::CopyUnreadable(key));
         }
     }
-    Ok(None)
+    result
 }

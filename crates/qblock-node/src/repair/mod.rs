@@ -26,7 +26,7 @@ pub(crate) use self::listing::{
     EntryPager, apply_partner_listing, find_settled_groups, synchronize_keys,
 };
 pub(crate) use self::payload::PayloadRepairer;
-pub(crate) use self::scrub::run_scrub;
+pub(crate) use self::scrub::{ScrubCursor, run_scrub};
 use crate::replica::Replica;
 use crate::route::bind_handler;
 

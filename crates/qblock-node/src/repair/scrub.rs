@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use qblock_protocol::{BlockKey, GroupId, PayloadStatus, RecordKind};
 use qblock_store::Scope;
+use serde::{Deserialize, Serialize};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
+use crate::journal::Change;
 use crate::pacer::TransferKind;
 use crate::replica::Replica;
 
 const SCRUB_BATCH_SIZE: usize = 64;
+/// A restart repeats at most about one such part of a pass.
+const CURSOR_UPDATES_PER_PASS: usize = 1024;
 /// Damage to one frame would cost all later ones at the next start.
 const MAX_LOG_VERIFICATION_INTERVAL: Duration = Duration::from_hours(1);
 
-struct ScrubCursor {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ScrubCursor {
     group_id: GroupId,
     after: Option<BlockKey>,
 }
@@ -46,10 +51,11 @@ impl ScrubSchedule {
 }
 
 pub(crate) async fn run_scrub(replica: Rc<Replica>) {
-    // A random start covers all groups even if the node restarts more often than a pass takes.
     let start_index =
         replica.cluster.generate_random() % u64::from(replica.config.store.group_count);
-    let mut cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
+    let first_cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
+    let mut cursor = replica.journal.get_scrub_cursor().unwrap_or(first_cursor);
+    let mut unsaved_count = 0;
     let mut schedule = ScrubSchedule { due_count: 0.0, previous_time: Instant::now() };
     let mut log_verification_time = Instant::now();
     loop {
@@ -68,7 +74,14 @@ pub(crate) async fn run_scrub(replica: Rc<Replica>) {
             && let Some(scrubbed_count) = scrub_batch(&replica, &mut cursor, batch_size).await
         {
             schedule.handle_scrubbed(scrubbed_count);
+            unsaved_count += scrubbed_count;
             yield_now().await;
+        }
+        if unsaved_count
+            > replica.store.get_required_counts().entry_count as usize / CURSOR_UPDATES_PER_PASS
+        {
+            unsaved_count = 0;
+            replica.journal.append(Change::ScrubCursor(cursor));
         }
     }
 }

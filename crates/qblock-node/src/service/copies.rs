@@ -59,7 +59,7 @@ pub(super) async fn handle_read_copy(
     Some(pages)
 }
 
-pub(super) async fn handle_verify_copy(replica: &Replica, request: VerifyCopy) -> CopyStatus {
+pub(crate) async fn handle_verify_copy(replica: &Replica, request: VerifyCopy) -> CopyStatus {
     match replica.entries.read_block_uncached(request.key, request.version).await {
         Ok(block) => CopyStatus::Intact { content_hash: block.compute_content_hash() },
         Err(ReadError::Damaged { is_io_error: true, .. }) => CopyStatus::Unreadable,

@@ -25,6 +25,7 @@ use qblock_rpc::Router;
 
 pub(crate) use self::acceptor::Acceptor;
 use self::copies::CopyServer;
+pub(crate) use self::copies::handle_verify_copy;
 pub(crate) use self::inspect::handle_list_copies;
 pub(crate) use self::session::Session;
 use self::vote_queue::bind_vote_handler;

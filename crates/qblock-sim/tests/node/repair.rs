@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::Accept;
-use qblock_protocol::message::control::NodeCommand;
+use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting};
 use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
 use qblock_sim::{Cluster, RuleAction};
+use qblock_store::DATA_FILE_NAME;
 use tokio::time::sleep;
 
 use crate::{
@@ -172,6 +173,38 @@ fn keeps_discarded_blocks_empty_after_absent_node_returns() {
         cluster.kill_process("node-0");
         let values = cluster.read(READER, VOLUME, convert_to_pages(0..30)).await.unwrap();
         assert!(values.iter().all(|&value| value == 0));
+    });
+}
+
+#[test]
+fn scrubs_every_copy_within_one_interval_despite_restarts() {
+    Cluster::run(create_options(100, 2), async |cluster| {
+        let interval = Duration::from_secs(1000);
+        cluster
+            .administer(AdminCommand::ChangeSetting(Setting::ScrubInterval(interval)))
+            .await
+            .unwrap();
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        write_blocks(&cluster, 0..60).await;
+        sleep(Duration::from_secs(5)).await;
+        let offsets = &cluster.get_disk("node-1").list_nonzero_pages()[DATA_FILE_NAME];
+        for &offset_bytes in &offsets[offsets.len() - 40..] {
+            cluster.flip_bit("node-1", DATA_FILE_NAME, offset_bytes, 0);
+        }
+
+        for _ in 0..12 {
+            sleep(interval / 8).await;
+            cluster.kill_process("node-1");
+            cluster.start_process("node-1");
+        }
+
+        sleep(Duration::from_secs(5)).await;
+        let node = cluster.get_node("node-1").unwrap();
+        for group_id in node.store().list_group_ids() {
+            for (key, state) in node.list_entries(group_id) {
+                node.store().read_block_uncached(key, state.record.version).await.unwrap();
+            }
+        }
     });
 }
 

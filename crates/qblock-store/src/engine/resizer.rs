@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use qblock_protocol::{PageMask, Pages, Version};
+use qblock_protocol::{BLOCK_BYTES, PageMask, Pages, Version};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -39,11 +39,30 @@ impl Engine {
             self.signals.progress.notify_waiters();
             if is_growth_refused {
                 sleep(RETRY_INTERVAL).await;
+                self.check_growth_refusal().await?;
                 self.probe_filesystem();
             } else {
                 self.signals.grower.notified().await;
             }
         }
+    }
+
+    /// Ends a refusal if the filesystem reports the space for a growth step, and also allocates it.
+    async fn check_growth_refusal(&self) -> Result<(), StoreFailed> {
+        let step_bytes = u64::from(self.config.growth_step_slots) * BLOCK_BYTES as u64;
+        if self.disk.get_available_bytes().unwrap_or(0) < step_bytes {
+            return Ok(());
+        }
+        let _guard = self.resize_lock.lock().await;
+        let length_bytes =
+            self.files.layout.compute_data_bytes(self.state().slots.allocator.capacity());
+        let result = self.files.data.allocate(length_bytes, step_bytes).await;
+        self.check_io("file truncation", self.files.data.set_length(length_bytes).await)?;
+        if !result.as_ref().is_err_and(is_out_of_space) {
+            self.check_io("file extension", result)?;
+            self.state.borrow_mut().space.is_growth_refused = false;
+        }
+        Ok(())
     }
 
     /// Waits before a step that only adds rows to a table that has its initial ones.

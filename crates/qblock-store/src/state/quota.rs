@@ -20,11 +20,15 @@ impl State {
     /// Limits the files to their length and `available_bytes`. No file may be changing its length.
     ///
     /// The limit rises only by whole growth steps, so a full filesystem causes no repeated attempts.
+    /// After a refusal it does not rise, because `available_bytes` ignores a user's disk quota.
     pub fn set_filesystem_available_bytes(&mut self, available_bytes: u64) {
         let step_bytes = u64::from(self.config.growth_step_slots) * BLOCK_BYTES as u64;
         let total_bytes = self.count_file_bytes().saturating_add(available_bytes);
         let limit_bytes = self.space.filesystem_limit_bytes.get_or_insert(total_bytes);
-        if !(*limit_bytes..limit_bytes.saturating_add(step_bytes)).contains(&total_bytes) {
+        let can_rise = !self.space.is_growth_refused;
+        if total_bytes < *limit_bytes
+            || (can_rise && total_bytes >= limit_bytes.saturating_add(step_bytes))
+        {
             *limit_bytes = total_bytes;
         }
         self.space.is_growth_refused &= *limit_bytes <= self.count_file_bytes();

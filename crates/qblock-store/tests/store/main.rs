@@ -14,6 +14,7 @@ mod migration;
 mod model;
 mod open;
 mod read_errors;
+mod refused_growth;
 mod restore;
 mod row_map;
 mod slow_write;
