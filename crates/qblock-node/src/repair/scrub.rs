@@ -56,7 +56,10 @@ pub(crate) async fn run_scrub(replica: Rc<Replica>) {
     let first_cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
     let mut cursor = replica.journal.get_scrub_cursor().unwrap_or(first_cursor);
     let mut unsaved_count = 0;
-    let mut schedule = ScrubSchedule { due_count: 0.0, previous_time: Instant::now() };
+    // The first tick also covers the time between the previous process's last tick and its end.
+    let now = Instant::now();
+    let previous_time = now.checked_sub(replica.config.maintenance_interval).unwrap_or(now);
+    let mut schedule = ScrubSchedule { due_count: 0.0, previous_time };
     let mut log_verification_time = Instant::now();
     loop {
         replica.scheduler.wait_for_interval(replica.config.maintenance_interval).await;
