@@ -25,7 +25,8 @@ in surplus and cached copies.
 ## Test
 
 `restore::detects_older_page_that_ends_in_its_own_crc` in `crates/qblock-store/tests/store/`, where all test pages now end in their
-CRC-32C; `replaces_surplus_copy_with_valid_checksums_and_other_content_before_activation` in the simulator; `tests/bugs/disks/stale_page_passes_checksum.py`.
+CRC-32C; `replaces_surplus_copy_with_valid_checksums_and_other_content_before_activation` in the simulator; `tests/bugs/disks/stale_page_passes_checksum.py`
+and `stale_page_passes_legacy_checksum.py`.
 
 ## Cost
 
