@@ -131,6 +131,8 @@ fn sends_commit_marks_and_fences_while_window_is_full() {
             })
         });
         cluster.write(WRITER, VOLUME, get_pages(7)).await.unwrap();
+        // A third member's mark is queued only after its reply, which can follow the quorum.
+        sleep(SECOND / 100).await;
         cluster.network().add_rule(RuleAction::Hold, |message| {
             message.is_from(LAGGING_NODE) && message.is_reply::<Accept>()
         });
