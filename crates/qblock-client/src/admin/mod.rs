@@ -61,12 +61,23 @@ pub enum AdminError {
     )]
     ControllersUnavailable { reason: String },
     #[error(
+        "the controllers are unavailable: {reason}; the command may still take effect if one of them \
+         has received it, so check its result once a majority is running (`qblock cluster up` \
+         starts a local cluster)"
+    )]
+    OutcomeUnknown { reason: String },
+    #[error(
         "{}, because some groups have no reachable majority and a gateway that is cut off with them \
          could still use the volume's previous state; start or reconnect {node_names:?}, and run the \
          command again",
-        if *.is_committed { "the change is recorded but not yet safe" } else { "the command has not run" }
+        describe_progress(*.is_committed, .locked_names)
     )]
-    FenceFailed { node_names: Vec<String>, is_committed: bool },
+    FenceFailed {
+        node_names: Vec<String>,
+        is_committed: bool,
+        /// The gateways that are locked after the first step of a forced revert.
+        locked_names: Vec<String>,
+    },
     #[error(
         "block_index={block_index} is out of range: the volume has {block_count} blocks of 64 KiB"
     )]
@@ -101,7 +112,8 @@ impl Admin {
 
     /// Runs `command` and merges the entries that it changed into the cached state.
     ///
-    /// Returns the volume that the command created, or else the one that it named.
+    /// Returns the volume that the command created, or else the one that it named. A transfer that
+    /// only withdraws a permission returns `None`.
     pub async fn run_command(&self, command: AdminCommand) -> Result<Option<VolumeId>, AdminError> {
         self.run_command_in_pool(command, None).await
     }
@@ -115,7 +127,13 @@ impl Admin {
         let mut request = Administer { pool, ..Administer::new(0, command) };
         loop {
             request.request_id = self.cluster.generate_random();
-            let AdminReply { volume_id, update, needs_fence } = self.call_leader(&request).await?;
+            let AdminReply { volume_id, update, needs_fence } =
+                match self.call_leader(&request).await {
+                    Err(AdminError::ControllersUnavailable { reason }) => {
+                        return Err(AdminError::OutcomeUnknown { reason });
+                    }
+                    reply => reply?,
+                };
             self.cluster.merge_state(update.clone());
             if !needs_fence && !changes_fence(&request.command) {
                 self.push_change(update).await;
@@ -123,9 +141,16 @@ impl Admin {
             }
             let volume = update.volumes.first();
             request.stored_fence = volume.map(|volume| (volume.volume_id, volume.attach_epoch));
+            let locked_names = (volume.filter(|_| is_forced_revert(&request.command)))
+                .map(|volume| Vec::from_iter(volume.locked_gateways.clone()))
+                .unwrap_or_default();
             let node_names = self.store_fence(update).await?;
             if !node_names.is_empty() {
-                return Err(AdminError::FenceFailed { node_names, is_committed: !needs_fence });
+                return Err(AdminError::FenceFailed {
+                    node_names,
+                    is_committed: !needs_fence,
+                    locked_names,
+                });
             }
             if !needs_fence {
                 return Ok(volume_id);
@@ -203,7 +228,12 @@ impl Admin {
 
     /// Lists the running and recently stopped processes. A new leader learns them within seconds.
     pub async fn fetch_processes(&self) -> Result<Vec<ProcessStatus>, AdminError> {
-        self.query_leader(&ListProcesses).await
+        self.query_leader(&ListProcesses { includes_unreported: false }).await
+    }
+
+    /// Like [`Self::fetch_processes`], with the gateways that have yet to report to a new leader.
+    pub async fn fetch_expected_processes(&self) -> Result<Vec<ProcessStatus>, AdminError> {
+        self.query_leader(&ListProcesses { includes_unreported: true }).await
     }
 
     /// Lists the nodes of the cached state that have not been removed.
@@ -265,6 +295,24 @@ fn changes_fence(command: &AdminCommand) -> bool {
             ..
         }
     )
+}
+
+fn is_forced_revert(command: &AdminCommand) -> bool {
+    matches!(
+        command,
+        AdminCommand::Volume { command: VolumeCommand::Revert { is_forced: true, .. }, .. }
+    )
+}
+
+/// Describes what a command has changed when its fence fails.
+fn describe_progress(is_committed: bool, locked_names: &[String]) -> String {
+    match (is_committed, locked_names) {
+        (true, _) => "the change is recorded but not yet safe".into(),
+        (false, []) => "the command has not run".into(),
+        (false, names) => format!(
+            "the gateways {names:?} are locked until `qblock volume unlock`, but the data is not reverted"
+        ),
+    }
 }
 
 /// Returns one of the errors once none of `connections` could be established.

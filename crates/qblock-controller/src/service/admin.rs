@@ -157,6 +157,8 @@ impl Leader {
         }
         self.check_precondition(&request.command).await?;
         self.release_named_volume(&request, deadline).await?;
+        // An entry that is appended without a majority commits when one returns, however late.
+        self.confirm_state().await?;
         let unix_seconds = self.replica.get_unix_seconds();
         let request = AdminRequest { request, unix_seconds, silent_names: BTreeSet::new() };
         loop {

@@ -10,9 +10,9 @@ use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
-use super::HandlerResult;
 use super::leader::Leader;
 use super::session::HolderWait;
+use super::{HandlerError, HandlerResult};
 use crate::machine::{Command, Usage, check_unlocked};
 use crate::validation::ensure_argument;
 
@@ -23,9 +23,33 @@ impl Leader {
         request: Attach,
     ) -> HandlerResult<AttachReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        let Attach { volume_id, ref holder, expected_epoch } = request;
+        let Attach { volume_id, ref holder, .. } = request;
         self.authenticate_holder(connection, holder)?;
         self.wait_for_revision_check().await?;
+        let is_queued = (self.borrow_machine().get_volume(volume_id))
+            .is_ok_and(|volume| volume.is_multi_attach && volume.holder.as_ref() != Some(holder));
+        if !is_queued {
+            return self.run_attach(connection, &request, deadline).await;
+        }
+        self.wait_for_attach_turn(volume_id, holder, deadline).await?;
+        let result = self.run_attach(connection, &request, deadline).await;
+        let queues = &mut self.sessions.borrow_mut().attach_queues;
+        match result {
+            Ok(AttachReply { attach_epoch: Some(_), .. }) | Err(HandlerError::Refused(_)) => {
+                queues.remove_session(volume_id, holder)
+            }
+            _ => queues.insert_session(volume_id, holder, Instant::now()),
+        }
+        result
+    }
+
+    async fn run_attach(
+        &self,
+        connection: &ServerConnection,
+        request: &Attach,
+        deadline: Instant,
+    ) -> HandlerResult<AttachReply> {
+        let Attach { volume_id, ref holder, expected_epoch } = *request;
         let is_epoch_current = || {
             let machine = self.borrow_machine();
             machine.get_volume(volume_id).is_ok_and(|volume| volume.attach_epoch == expected_epoch)
@@ -35,11 +59,11 @@ impl Leader {
         }
         if is_epoch_current() {
             let is_gateway = connection.peer().role == Role::Gateway;
-            let wait = self.plan_hand_over(&request, is_gateway, deadline)?;
+            let wait = self.plan_hand_over(request, is_gateway, deadline)?;
             let is_permitted = wait.action == HolderAction::Release;
             self.wait_for_holder(wait).await?;
             if !is_permitted {
-                self.check_writer_closed(&request, is_gateway, deadline).await?;
+                self.check_writer_closed(request, is_gateway, deadline).await?;
             }
             let mut silent_sessions = self.borrow_machine().list_sessions(volume_id, |_| true);
             silent_sessions.retain(|session| self.is_session_absent(session));

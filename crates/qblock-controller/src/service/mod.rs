@@ -1,6 +1,7 @@
 //! Request handlers and timers on top of a replicated log. Everything here is deterministic.
 
 mod admin;
+mod attach_queue;
 mod attachment;
 mod confirmation;
 mod group;

@@ -63,7 +63,7 @@ impl Leader {
     pub async fn handle_list_processes(
         &self,
         _: &ServerConnection,
-        _: ListProcesses,
+        ListProcesses { includes_unreported }: ListProcesses,
     ) -> HandlerResult<Vec<ProcessStatus>> {
         let (machine, mut processes) = (self.borrow_machine(), self.processes.borrow_mut());
         processes.retain(|(role, name), (receive_time, _)| {
@@ -77,6 +77,16 @@ impl Leader {
                 is_running: receive_time.elapsed() < REPORT_TIMEOUT,
                 report: report.clone(),
             });
-        Ok(statuses.collect())
+        let may_run =
+            includes_unreported && self.get_silence_start(None).elapsed() < REPORT_TIMEOUT;
+        let unreported = (machine.iter_gateway_names())
+            .filter(|&name| may_run && !processes.contains_key(&(Role::Gateway, name.clone())))
+            .map(|name| ProcessStatus {
+                role: Role::Gateway,
+                name: name.clone(),
+                is_running: true,
+                report: ProcessReport::default(),
+            });
+        Ok(statuses.chain(unreported).collect())
     }
 }

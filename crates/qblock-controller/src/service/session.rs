@@ -17,6 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::HandlerResult;
+use super::attach_queue::AttachQueues;
 use super::leader::Leader;
 use super::report_check::ReportChecks;
 use crate::machine::AdminRequest;
@@ -29,6 +30,7 @@ const UPDATE_DELAY_PER_SESSION: Duration = Duration::from_micros(250);
 pub(super) struct Sessions {
     sessions: BTreeMap<Holder, Session>,
     last_request_id: u64,
+    pub attach_queues: AttachQueues,
     pub checks: ReportChecks,
     /// Notified when a session confirms a later check.
     pub check_confirmed: Rc<Notify>,
@@ -91,6 +93,7 @@ impl Sessions {
         Self {
             sessions: BTreeMap::new(),
             last_request_id: term << 32,
+            attach_queues: AttachQueues::default(),
             checks: ReportChecks::new(term),
             check_confirmed: Rc::default(),
         }

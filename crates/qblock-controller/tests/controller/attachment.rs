@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::control::{
-    Attach, ControlError, DeclineRelease, Detach, HolderAction, RaiseEpochs, RenewAttachment,
-    ReportResolved, VolumeCommand,
+    Attach, ControlError, DeclineRelease, Detach, HolderAction, ListProcesses, ProcessReport,
+    RaiseEpochs, RenewAttachment, ReportProcess, ReportResolved, VolumeCommand,
 };
 use qblock_protocol::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 use tokio::time::{Instant, sleep};
@@ -334,6 +334,53 @@ async fn waits_for_holder_of_same_name_that_has_not_found_new_leader() {
         let (result, ()) = join(second.attach_volume(volume_id), decline_late).await;
 
         assert!(matches!(result, Err(ControlError::VolumeInUse { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reserves_multi_attach_volume_for_session_that_was_sent_current_epoch() {
+    run_test(async {
+        let (cluster, volume_id, first) = start_with_holder(true).await;
+        let (holder, attach_epoch) = (first.holder.clone(), AttachEpoch::new(1));
+        first
+            .peer
+            .call_leader(&Detach { volume_id, holder, attach_epoch, is_clean: true })
+            .await
+            .unwrap();
+        let distant = cluster.create_session("gateway-1", 1);
+        let send_attach = async |expected_epoch| {
+            let request = Attach { volume_id, holder: distant.holder.clone(), expected_epoch };
+            distant.peer.call_leader(&request).await.unwrap().attach_epoch
+        };
+        assert_eq!(send_attach(AttachEpoch::ZERO).await, None);
+        let repeat_attach = async {
+            sleep(Duration::from_millis(100)).await;
+            send_attach(attach_epoch).await
+        };
+
+        let (near_epoch, distant_epoch) = join(first.attach_volume(volume_id), repeat_attach).await;
+
+        assert_eq!(distant_epoch, Some(AttachEpoch::new(2)));
+        assert_eq!(near_epoch, Ok(AttachEpoch::new(3)));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_expected_gateway_as_running_until_new_leader_has_listened() {
+    run_test(async {
+        let (cluster, _, gateway) = start_with_holder(false).await;
+        let report = ReportProcess { report: Some(ProcessReport::default()) };
+        gateway.peer.call_leader(&report).await.unwrap();
+
+        cluster.log.rotate_leader();
+
+        let request = ListProcesses { includes_unreported: true };
+        let processes = cluster.0.call_leader(&request).await.unwrap();
+        assert_eq!((&*processes[0].name, processes[0].is_running), ("gateway-0", true));
+        sleep(Duration::from_secs(21)).await;
+        assert!(cluster.0.call_leader(&request).await.unwrap().is_empty());
     })
     .await;
 }

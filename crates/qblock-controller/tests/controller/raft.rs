@@ -17,7 +17,7 @@ use qblock_protocol::{Method, Revision, Role};
 use qblock_rpc::{Connection, MemoryNetwork};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{
     CONTROLLER_NAMES, GROUP_COUNT, TestAdmin, TestNode, describe_node, run_test, wait_until,
@@ -402,6 +402,27 @@ async fn rejoins_with_database_that_a_later_one_has_replaced() {
         cluster.start_controller(&first.name);
 
         cluster.verify_rejoin(&second, 1).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn discards_command_that_leader_receives_without_majority() {
+    run_test(async {
+        let mut cluster = RaftCluster::start().await;
+        let leader = cluster.find_controller(|controller| controller.is_leader).await;
+        let followers =
+            Vec::from_iter(CONTROLLER_NAMES.into_iter().filter(|&name| name != leader.name));
+        for name in &followers {
+            cluster.stop_controller(name).await;
+        }
+
+        timeout(Duration::from_millis(300), cluster.admin.create_volume("late")).await.unwrap_err();
+        sleep(Duration::from_secs(5)).await;
+        cluster.start_controller(followers[0]);
+
+        cluster.admin.create_volume("second").await;
+        assert!(cluster.admin.fetch_state().await.find_volume("late").is_none());
     })
     .await;
 }

@@ -33,7 +33,7 @@ fn isolate_with_two_nodes(cluster: &Cluster, client_name: &'static str) {
 
 async fn assert_fence_fails(cluster: &Cluster, command: VolumeCommand, expects_commit: bool) {
     let result = cluster.administer_volume("disk", command).await;
-    let Err(AdminError::FenceFailed { mut node_names, is_committed }) = result else {
+    let Err(AdminError::FenceFailed { mut node_names, is_committed, .. }) = result else {
         panic!("result={result:?}");
     };
     node_names.sort();

@@ -102,7 +102,7 @@ impl Authority {
 
     /// Fails without a leader, because only the leader knows the latest revocations.
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
-        let processes = self.admin.fetch_processes().await?;
+        let processes = self.admin.fetch_expected_processes().await?;
         self.admin.merge_leader_state().await?;
         if role != Role::Node || !self.is_cluster_new() {
             self.admin.fetch_state().await?;

@@ -46,7 +46,10 @@ pub struct VolumeTraffic {
 
 /// Lists the processes that have reported to this leader in the last hour, by role and name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListProcesses;
+pub struct ListProcesses {
+    /// Adds, with an empty report, the gateways that may run and have yet to find this leader.
+    pub includes_unreported: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProcessStatus {
