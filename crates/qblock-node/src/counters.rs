@@ -13,6 +13,9 @@ pub struct NodeCounters {
     /// The part of `read_count` that was not a vote: mostly reads of cached copies.
     pub copy_read_count: u64,
     pub cached_copy_count: u64,
+    /// Copies that became surplus, and surplus copies that became required again.
+    pub released_bytes: u64,
+    pub readopted_bytes: u64,
     /// Payload that this node fetched from other racks for its cached copies.
     pub cross_rack_fetched_bytes: u64,
     /// Payload sent to other nodes, for repair, replica set changes and cached copies.

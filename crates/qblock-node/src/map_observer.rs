@@ -71,7 +71,7 @@ impl MapObserver {
         if group.involves_node(member.node_id) {
             replica.groups.borrow_mut().insert(group_id, group);
             if is_group_required(replica, member, group_id, &group) {
-                replica.store.set_group_surplus(group_id, false);
+                replica.set_group_surplus(group_id, false);
             }
             if group.change.is_some() {
                 self.changes.restart_abort_timer((group_id, group.epoch));

@@ -49,7 +49,7 @@ pub(crate) async fn release_groups(replica: &Replica) {
             .is_some_and(|group| !is_group_required(replica, member, group_id, group))
             && !replica.groups.borrow().is_joining(group_id)
         {
-            replica.store.set_group_surplus(group_id, true);
+            replica.set_group_surplus(group_id, true);
             drop_floors(replica, group_id);
             replica.entries.check_high_water();
         }

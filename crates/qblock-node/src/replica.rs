@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use qblock_protocol::StateUpdate;
+use qblock_protocol::{GroupId, StateUpdate};
 use qblock_quorum::Cluster;
 use qblock_store::Store;
 
@@ -17,7 +17,7 @@ use crate::local_groups::LocalGroups;
 use crate::log::DurableLog;
 use crate::pacer::Pacer;
 use crate::scheduler::Scheduler;
-use crate::space_report::SpaceReporter;
+use crate::space_report::{SpaceReporter, convert_slots_to_bytes};
 use crate::voting::Voter;
 use crate::{NodeConfig, NodeCounters};
 
@@ -42,6 +42,17 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
+    /// Counts the change of the required copies, so that the controllers do not take it for growth.
+    pub fn set_group_surplus(&self, group_id: GroupId, is_surplus: bool) {
+        let get_required_bytes =
+            || convert_slots_to_bytes(self.store.get_required_counts().slot_count);
+        let earlier_bytes = get_required_bytes();
+        self.store.set_group_surplus(group_id, is_surplus);
+        let (later_bytes, mut counters) = (get_required_bytes(), self.counters.borrow_mut());
+        counters.released_bytes += earlier_bytes.saturating_sub(later_bytes);
+        counters.readopted_bytes += later_bytes.saturating_sub(earlier_bytes);
+    }
+
     pub fn new(config: NodeConfig, store: Store, cluster: Rc<Cluster>, journal: Journal) -> Self {
         let group_count = config.store.group_count;
         let journal = Rc::new(journal);

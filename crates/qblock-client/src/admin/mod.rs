@@ -3,6 +3,7 @@
 mod availability;
 mod capacity;
 mod copies;
+mod coverage;
 mod flatten;
 mod forecast;
 mod fsck;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::inspect::{MeasureSnapshots, SnapshotUsage};
@@ -9,10 +10,12 @@ use qblock_protocol::{Liveness, NodeId, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::Admin;
+use super::coverage::Coverage;
 
 /// Number of volumes that one request names.
 const BATCH_SIZE: usize = 64;
-/// A scan is reused until this multiple of its duration has passed, which bounds a monitor's load.
+/// A scan is reused until this multiple of its median duration on a node has passed, which bounds a
+/// monitor's load.
 const REUSE_FACTOR: u32 = 100;
 
 #[derive(Default)]
@@ -28,29 +31,38 @@ impl Admin {
         &self,
         volumes: &[Arc<VolumeEntry>],
     ) -> Option<Vec<SnapshotUsage>> {
+        self.scan_nodes(volumes).await.map(|(usages, _)| usages)
+    }
+
+    /// Also returns the median duration of a node's scan, which one stalled node does not change.
+    async fn scan_nodes(
+        &self,
+        volumes: &[Arc<VolumeEntry>],
+    ) -> Option<(Vec<SnapshotUsage>, Duration)> {
+        let start_time = Instant::now();
         let mut node_ids = self.list_node_ids();
         node_ids.retain(|&node_id| {
             self.cluster.state().get_node(node_id).is_some_and(|node| node.liveness == Liveness::Up)
         });
-        let scans = node_ids
-            .into_iter()
-            .map(async |node_id| Some((node_id, self.scan_node(node_id, volumes).await?)));
+        let scans = node_ids.into_iter().map(async |node_id| {
+            Some((node_id, self.scan_node(node_id, volumes).await?, start_time.elapsed()))
+        });
         let (mut totals, mut scanned_ids) =
             (vec![SnapshotUsage::default(); volumes.len()], BTreeSet::new());
-        for (node_id, usages) in join_all(scans).await.into_iter().flatten() {
+        let mut durations = Vec::new();
+        for (node_id, usages, duration) in join_all(scans).await.into_iter().flatten() {
+            durations.push(duration);
             scanned_ids.insert(node_id);
             totals.iter_mut().zip(usages).for_each(|(total, usage)| add_usage(total, usage));
         }
-        let state = self.cluster.state();
-        let members = state.iter_groups().flat_map(|(_, group)| group.members);
-        let member_count = members.filter(|member| scanned_ids.contains(&member.node_id)).count();
+        let coverage = Coverage::compute(&self.cluster.state(), &scanned_ids);
         for total in &mut totals {
             for bytes in total.exclusive_bytes.values_mut().chain([&mut total.retained_bytes]) {
-                let product = u128::from(*bytes) * u128::from(state.group_count());
-                *bytes = product.checked_div(member_count as u128)? as u64;
+                *bytes = coverage.estimate_bytes(*bytes)?;
             }
         }
-        Some(totals)
+        durations.sort_unstable();
+        Some((totals, *durations.get(durations.len().saturating_sub(1) / 2)?))
     }
 
     /// Returns `SnapshotUsage::retained_bytes` of the selected volumes that have snapshots.
@@ -69,12 +81,11 @@ impl Admin {
         let is_expired =
             self.retained_bytes.borrow().expiry_time.is_none_or(|time| time <= start_time);
         if volume_id.is_some() || is_expired {
-            let usages = self.measure_snapshots(&volumes).await.into_iter().flatten();
+            let (usages, duration) = self.scan_nodes(&volumes).await.unwrap_or_default();
             let cache = &mut *self.retained_bytes.borrow_mut();
             cache.bytes =
-                volume_ids.clone().zip(usages.map(|usage| usage.retained_bytes)).collect();
-            cache.expiry_time =
-                volume_id.is_none().then(|| start_time + start_time.elapsed() * REUSE_FACTOR);
+                volume_ids.clone().zip(usages.iter().map(|usage| usage.retained_bytes)).collect();
+            cache.expiry_time = volume_id.is_none().then(|| start_time + duration * REUSE_FACTOR);
         }
         let cache = self.retained_bytes.borrow();
         volume_ids

@@ -1,6 +1,6 @@
 //! Space and activity of each volume, summed from the nodes' counters.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -8,13 +8,12 @@ use futures::future::{join, join3};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::VolumeTraffic;
 use qblock_protocol::message::inspect::{GetVolumeUsage, VolumeActivity, VolumeUsage};
-use qblock_protocol::{
-    ClusterState, LayerId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId, compute_device_bytes,
-};
+use qblock_protocol::{ClusterState, LayerId, NodeId, VolumeEntry, VolumeId, compute_device_bytes};
 use qblock_quorum::CallError;
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::coverage::Coverage;
 use super::{Admin, AdminError};
 
 const COUNTER_COUNT: usize = 5;
@@ -24,8 +23,10 @@ const TRAFFIC_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize)]
 pub struct UsageReport {
     pub volumes: Vec<UsageSummary>,
-    /// The figures omit the copies and requests of these nodes.
+    /// Sizes and writes are extrapolated from the other nodes. The reads of these are omitted.
     pub unreachable_nodes: Vec<String>,
+    /// Groups of which no member has answered. A volume's figures can then be far too low.
+    pub unmeasured_group_count: u32,
 }
 
 /// Sizes count each block once; the cluster stores three times as much.
@@ -88,10 +89,14 @@ impl Admin {
             .map(async |node_id| (node_id, self.sample_node(node_id, request, interval).await))
             .collect();
         let (mut totals, mut unreachable_nodes) = (BTreeMap::new(), Vec::new());
+        let mut answered_ids = BTreeSet::new();
         let sample_nodes = async {
             while let Some((node_id, samples)) = samplers.next().await {
                 match samples {
-                    Ok(samples) => add_samples(&mut totals, &samples),
+                    Ok(samples) => {
+                        answered_ids.insert(node_id);
+                        add_samples(&mut totals, &samples);
+                    }
                     Err(_) => unreachable_nodes.push(self.get_node_name(node_id)),
                 }
             }
@@ -104,13 +109,16 @@ impl Admin {
         .await;
         unreachable_nodes.sort();
         let state = self.cluster.state();
+        let coverage = Coverage::compute(&state, &answered_ids);
         let volumes = (state.iter_volumes())
             .filter(|volume| volume_id.is_none_or(|volume_id| volume.volume_id == volume_id))
             .map(|volume| {
                 let retained_bytes = retained_bytes.get(&volume.volume_id).copied().unwrap_or(0);
-                summarize_usage(&state, volume, &totals, retained_bytes, traffic.get(&volume.name))
+                let traffic = traffic.get(&volume.name);
+                summarize_usage(&state, volume, &totals, coverage, retained_bytes, traffic)
             });
-        Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes })
+        let unmeasured_group_count = coverage.unmeasured_group_count;
+        Ok(UsageReport { volumes: volumes.collect(), unreachable_nodes, unmeasured_group_count })
     }
 
     /// Returns the request count and the time sums that the gateways report within `interval`.
@@ -194,6 +202,7 @@ fn summarize_usage(
     state: &ClusterState,
     volume: &VolumeEntry,
     totals: &BTreeMap<VolumeId, Totals>,
+    coverage: Coverage,
     retained_bytes: u64,
     traffic: Option<&VolumeTraffic>,
 ) -> UsageSummary {
@@ -202,7 +211,7 @@ fn summarize_usage(
     let sum_layers = |volume: &VolumeEntry, is_selected: &dyn Fn(LayerId) -> bool| {
         let layers = get_totals(volume).layer_bytes.iter();
         let sizes = layers.filter_map(|(&layer_id, bytes)| is_selected(layer_id).then_some(bytes));
-        sizes.sum::<u64>() / REPLICA_COUNT as u64
+        coverage.estimate_bytes(sizes.sum()).unwrap_or(0)
     };
     let (mut shared_bytes, mut next_parent) = (0, volume.parent);
     while let Some(parent) = next_parent
@@ -225,11 +234,11 @@ fn summarize_usage(
         exclusive_bytes: sum_layers(volume, &|_| true) - snapshot_bytes,
         snapshot_bytes,
         shared_bytes,
-        growth_bytes_per_second: growth_bytes / REPLICA_COUNT as f64,
+        growth_bytes_per_second: coverage.estimate_rate(growth_bytes),
         reads_per_second: reads,
-        writes_per_second: writes / REPLICA_COUNT as f64,
+        writes_per_second: coverage.estimate_rate(writes),
         read_bytes_per_second: read_bytes,
-        written_bytes_per_second: written_bytes / REPLICA_COUNT as f64,
+        written_bytes_per_second: coverage.estimate_rate(written_bytes),
         latency_seconds: compute_mean_seconds(|sum| sum.latency_microseconds),
         queued_seconds: compute_mean_seconds(|sum| {
             sum.queued_microseconds.min(sum.latency_microseconds)

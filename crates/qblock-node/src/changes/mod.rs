@@ -243,7 +243,7 @@ impl Changes {
         {
             return Err(JoinError::NotAdmitted);
         }
-        offer.iter_group_ids().for_each(|group_id| store.set_group_surplus(group_id, false));
+        offer.iter_group_ids().for_each(|group_id| self.replica.set_group_surplus(group_id, false));
         match slots.missing_slots {
             0 => Ok(Reservation::default()),
             missing_slots => Ok(store.reserve(class, missing_slots).await?),

@@ -33,6 +33,7 @@ fn format_summary(status: &Status) -> String {
     fields.extend(status.holds.iter().map(|hold| {
         ("Hold", format!("{} until {}", hold.scope, format_timestamp(hold.expires_unix_seconds)))
     }));
+    fields.extend((!has_leader).then(|| ("Holds, pools", "unknown".into())));
     let controllers = match status.controllers.iter().find(|controller| controller.is_leader) {
         Some(leader) => format!("{}, led by {}", status.controllers.len(), leader.name),
         None => "no leader".into(),
@@ -68,7 +69,7 @@ fn format_repair(status: &Status) -> Option<String> {
     let progress = match status.forecast.seconds_until_repaired {
         Some(seconds) => format!("restoring {rate}/s, done in {}", format_estimate(seconds)),
         None if status.controller_error.is_some() => "progress unknown".into(),
-        None => "none restored in the last minute".into(),
+        None => "stalled, none restored in the last 10 s".into(),
     };
     (remaining_bytes > 0)
         .then(|| format!("about {} of copies missing; {progress}", format_size(remaining_bytes)))
@@ -78,7 +79,10 @@ fn format_growth(status: &Status) -> String {
     let growth_rate = status.rates.growth_bytes_per_second / REPLICA_COUNT as f64;
     let rate = format_size(growth_rate as u64);
     match status.forecast.seconds_until_full {
-        Some(seconds) => format!("{rate}/s; full in {} at this rate", format_estimate(seconds)),
+        Some(seconds) => format!(
+            "{rate}/s, averaged over up to a minute; full in {} at this rate",
+            format_estimate(seconds)
+        ),
         None if status.controller_error.is_some() => "unknown".into(),
         None if growth_rate > 0.0 => format!("{rate}/s"),
         None => "none in the last minute".into(),

@@ -75,6 +75,9 @@ fn format_report(report: &UsageReport) -> String {
     let table = format_table(header, rows);
     match report.unreachable_nodes.as_slice() {
         [] => table,
-        nodes => format!("{table}\nThe figures omit unreachable nodes: {}", format_list(nodes)),
+        nodes if report.unmeasured_group_count > 0 => {
+            format!("{table}\nThe figures omit unreachable nodes: {}", format_list(nodes))
+        }
+        nodes => format!("{table}\nEstimated without unreachable nodes: {}", format_list(nodes)),
     }
 }

@@ -2,6 +2,7 @@
 
 use qblock_client::admin::UsageSummary;
 use serde_json::json;
+use tokio::time::Instant;
 
 use super::{Observation, Samples};
 use crate::output::format_timestamp;
@@ -9,13 +10,14 @@ use crate::output::format_timestamp;
 const LISTED_VOLUME_COUNT: usize = 10;
 
 pub(super) fn render_dashboard_data(samples: &Samples) -> String {
-    let Observation { time, status, settings, .. } = match &samples.latest {
+    let Observation { time, status, settings, pool_names, .. } = match &samples.latest {
         Ok(observation) => observation,
         Err(error) => return json!({ "error": error }).to_string(),
     };
     let mut status = status.clone();
     status.nodes.iter_mut().for_each(|node| node.counters.clear());
-    let mut volumes: Vec<_> = samples.iter_volumes().collect();
+    let usage = samples.usage.as_ref().filter(|_| Instant::now() < samples.usage_expiry_time);
+    let mut volumes: Vec<_> = samples.iter_volumes().filter(|_| usage.is_some()).collect();
     let sum_requests = |volume: &UsageSummary| volume.reads_per_second + volume.writes_per_second;
     let sum_bytes = |volume: &UsageSummary| volume.exclusive_bytes + volume.snapshot_bytes;
     volumes.sort_by(|first, second| {
@@ -34,7 +36,9 @@ pub(super) fn render_dashboard_data(samples: &Samples) -> String {
         "settings": settings,
         "history": samples.history,
         "volumes": volumes,
-        "unreachable_node_count": samples.usage.as_ref().map(|usage| usage.unreachable_nodes.len()),
+        "unreachable_node_count": usage.map(|usage| usage.unreachable_nodes.len()),
+        "unmeasured_group_count": usage.map(|usage| usage.unmeasured_group_count),
+        "pool_names": pool_names,
     });
     data.to_string()
 }

@@ -6,7 +6,7 @@ mod http;
 mod metrics;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -24,6 +24,8 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(3);
 const HISTORY_POINT_COUNT: usize = 1200;
 /// Every node lists all its volumes for a usage sample, so a larger cluster is sampled less often.
 const USAGE_INTERVAL_PER_NODE: Duration = Duration::from_millis(60);
+/// A usage sample is outdated once it is older than this plus twice the time that it took.
+const USAGE_AGE_MARGIN: Duration = Duration::from_secs(10);
 
 pub struct Monitor {
     admin: Admin,
@@ -37,12 +39,15 @@ struct Samples {
     history: VecDeque<HistoryPoint>,
     /// `None` until a sample has succeeded.
     usage: Option<UsageReport>,
+    usage_expiry_time: Instant,
 }
 
 struct Observation {
     time: Instant,
     status: Status,
     settings: Settings,
+    pool_names: Vec<String>,
+    volume_names: BTreeSet<String>,
     /// `None` if the controllers have no leader.
     processes: Option<Vec<ProcessStatus>>,
 }
@@ -57,7 +62,12 @@ impl Observation {
 impl Monitor {
     pub fn new(admin: Admin) -> Rc<Self> {
         let latest = Err("waiting for the cluster's first reply".into());
-        let samples = Samples { latest, history: VecDeque::new(), usage: None };
+        let samples = Samples {
+            latest,
+            history: VecDeque::new(),
+            usage: None,
+            usage_expiry_time: Instant::now(),
+        };
         Rc::new(Self { admin, samples: samples.into(), usage_requested: Notify::new() })
     }
 
@@ -75,18 +85,25 @@ impl Monitor {
             self.usage_requested.notified().await;
             let node_count = self.admin.cluster().state().iter_nodes().count() as u32;
             let interval = STATUS_INTERVAL.max(USAGE_INTERVAL_PER_NODE * node_count);
+            let start_time = Instant::now();
             let report = self.admin.measure_usage(None, interval).await;
-            self.samples.borrow_mut().usage = report.ok();
+            let mut samples = self.samples.borrow_mut();
+            samples.usage = report.ok();
+            samples.usage_expiry_time =
+                Instant::now() + 2 * start_time.elapsed() + USAGE_AGE_MARGIN;
         }
     }
 
     async fn observe_cluster(&self) -> Result<Observation, AdminError> {
         let (status, processes) =
             tokio::join!(self.admin.fetch_status(), self.admin.fetch_processes());
+        let state = self.admin.cluster().state();
         Ok(Observation {
             time: Instant::now(),
             status: status?,
-            settings: self.admin.cluster().state().settings().clone(),
+            settings: state.settings().clone(),
+            pool_names: state.pools().keys().cloned().collect(),
+            volume_names: state.iter_volumes().map(|volume| volume.name.clone()).collect(),
             processes: processes.ok(),
         })
     }
@@ -98,8 +115,11 @@ impl Monitor {
 }
 
 impl Samples {
+    /// Omits the volumes that have been deleted since the usage sample.
     fn iter_volumes(&self) -> impl Iterator<Item = &UsageSummary> {
-        self.usage.iter().flat_map(|usage| &usage.volumes)
+        self.usage.iter().flat_map(|usage| &usage.volumes).filter(|volume| {
+            self.latest.as_ref().is_ok_and(|latest| latest.volume_names.contains(&volume.name))
+        })
     }
 
     fn record_observation(&mut self, latest: Result<Observation, String>) {

@@ -68,7 +68,7 @@ fn keeps_keyboard_focus_and_selected_text_across_refresh() {
 fn shows_unknown_values_as_unknown_and_old_data_as_old() {
     let cluster = start_cluster_with_data();
     let browser = Browser::open(get_monitor_address(&cluster));
-    browser.wait_for_text(&["gateways: 1 / 1"]);
+    browser.wait_for_text(&["gateways: 1 / 1", "averaged over up to a minute"]);
 
     for name in ["controller-0", "controller-1", "controller-2", "node-1", "node-2"] {
         cluster.kill_process(name);
@@ -83,6 +83,8 @@ fn shows_unknown_values_as_unknown_and_old_data_as_old() {
         "Missing copies About 8 MiB",
         "Headroom None",
         "gateways: unknown",
+        "compositing unknown",
+        "maintenance holds are unknown",
         "Throughput Read unknown",
         "2 of the nodes did not answer",
     ]);

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use qblock::launcher::Signal;
@@ -96,6 +96,62 @@ fn reports_growth_affected_volumes_and_missing_copies() {
     assert_eq!(status["degraded_volumes"], json!(["quickstart", MARKUP_NAME]));
     assert_eq!(status["repair_remaining_bytes"], 4 * MIB);
     assert!(cluster.run("status").contains("about 4.0 MiB of copies missing"));
+}
+
+#[test]
+fn keeps_volume_sizes_with_unreachable_nodes_and_omits_them_without_any() {
+    let cluster = start_cluster_with_data();
+    cluster.kill_process("node-1");
+    cluster.kill_process("node-2");
+
+    let report = cluster.run_json("volume usage");
+
+    assert_eq!(report["unreachable_nodes"], json!(["node-1", "node-2"]));
+    assert_eq!(report["volumes"][0]["exclusive_bytes"], 4 * MIB);
+    cluster.kill_process("node-0");
+    wait_until(
+        || send_request(&cluster, "GET /metrics", "localhost"),
+        |metrics| {
+            metrics.contains("qblock_volume_size_bytes")
+                && !metrics.contains("qblock_volume_exclusive_bytes")
+        },
+    );
+}
+
+#[test]
+fn measures_snapshots_again_soon_after_one_node_was_paused() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    let volume = cluster.create_volume("disk", "8M");
+    volume.write_all(0, &generate_data(1, 8 * MIB));
+    cluster.run("snapshot create disk@first");
+    cluster.send_signal("node-2", Signal::STOP);
+    send_request(&cluster, "GET /metrics", "localhost");
+    thread::sleep(Duration::from_secs(3));
+    cluster.send_signal("node-2", Signal::CONT);
+    wait_for_metrics(&cluster, &[r#"qblock_volume_snapshot_bytes{volume="disk"} 0.0"#]);
+
+    volume.write_all(0, &generate_data(2, 8 * MIB));
+
+    let start_time = Instant::now();
+    wait_for_metrics(&cluster, &[r#"qblock_volume_snapshot_bytes{volume="disk"} 8388608.0"#]);
+    assert!(start_time.elapsed() < Duration::from_mins(2), "the scan of 3 s was reused");
+}
+
+#[test]
+fn omits_deleted_volume_from_metrics_and_outdated_usage_from_dashboard() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.run("volume create disk --size 8M");
+    wait_for_metrics(&cluster, &[r#"qblock_volume_size_bytes{volume="disk"} 8388608.0"#]);
+    // The last request has scheduled another sample.
+    thread::sleep(Duration::from_secs(8));
+
+    cluster.run("volume delete disk --yes");
+    thread::sleep(Duration::from_secs(40));
+
+    let metrics = send_request(&cluster, "GET /metrics", "localhost");
+    let data = send_request(&cluster, "GET /data.json", "localhost");
+    assert!(!metrics.contains(r#"volume="disk""#), "metrics={metrics}");
+    assert!(data.contains(r#""volumes":[]"#), "data={data}");
 }
 
 #[test]

@@ -127,7 +127,7 @@ function describeRepair(status) {
   if (repair_remaining_bytes + missing_member_count === 0) return ["None", "nothing to repair"];
   const size = `About ${formatBytes(repair_remaining_bytes)}`;
   if (status.controller_error) return [size, "progress unknown"];
-  if (seconds_until_repaired === null) return [size, "no repair in the last minute"];
+  if (seconds_until_repaired === null) return [size, "stalled, no repair in the last 10 s"];
   return [size, `restored in ${formatDuration(seconds_until_repaired)}`];
 }
 
@@ -136,7 +136,7 @@ function describeGrowth({ health, seconds_until_full, growth_bytes_per_second, c
   if (controller_error) return ["Unknown", "the controllers have no leader"];
   if (growth_bytes_per_second === 0) return ["No growth", "in the last minute"];
   const time = seconds_until_full === null ? "Unknown" : formatDuration(seconds_until_full);
-  return [time, `at ${formatByteRate(growth_bytes_per_second / COPY_COUNT)}`];
+  return [time, `at ${formatByteRate(growth_bytes_per_second / COPY_COUNT)}, averaged over up to a minute`];
 }
 
 function describeHeadroom(status) {
@@ -245,22 +245,25 @@ function renderNodes({ status, settings }) {
   setChildren("node-note", isTruncated ? note : "");
 }
 
-function renderPools({ status }) {
-  document.getElementById("pool-section").hidden = status.pools.length === 0;
-  const rows = status.pools.map((pool) => [
+function renderPools({ status, pool_names }) {
+  const unknownRows = pool_names.map((name) => [name, ...Array(4).fill("unknown")]);
+  const knownRows = status.pools.map((pool) => [
     pool.name,
     createElement("span", { class: `state ${pool.is_full ? "full" : "ok"}` }, pool.is_full ? "full" : "ok"),
     formatBytes(pool.used_bytes),
     pool.quota_bytes === null ? "none" : formatBytes(pool.quota_bytes),
     formatNumber(pool.volume_count),
   ]);
+  const rows = status.controller_error ? unknownRows : knownRows;
+  document.getElementById("pool-section").hidden = rows.length === 0;
   renderTable("pools", ["Pool", "State", "Stored", "Quota", "Volumes"], rows);
 }
 
-function describeVolumeTable({ volumes, status, unreachable_node_count }) {
+function describeVolumeTable({ volumes, status, unreachable_node_count, unmeasured_group_count }) {
   if (unreachable_node_count === null) return "Not measured yet.";
   const count = `${volumes.length} of ${formatNumber(status.volume_count)} volumes`;
-  const omission = ` The figures are too low, because ${unreachable_node_count} of the nodes did not answer.`;
+  const effect = unmeasured_group_count > 0 ? "too low" : "estimates";
+  const omission = ` The figures are ${effect}, because ${unreachable_node_count} of the nodes did not answer.`;
   return `${count}, by growth, then requests, then size.${unreachable_node_count > 0 ? omission : ""}`;
 }
 
@@ -311,7 +314,8 @@ async function refreshPage() {
   } else {
     latestData = { ...data, time: Date.now() - 1000 * data.age_seconds };
     const { health, reasons, activities } = data.status;
-    renderHealth(health, health, reasons, [...data.holds, ...activities]);
+    const holds = data.status.controller_error ? ["maintenance holds are unknown without a leader"] : data.holds;
+    renderHealth(health, health, reasons, [...holds, ...activities]);
     for (const render of [renderTiles, renderRacks, renderNodes, renderPools, renderVolumes]) render(data);
     setChildren("charts", ...CHARTS.map((chart) => drawTimeSeries(data.history, chart)));
     main.hidden = false;

@@ -27,7 +27,9 @@ pub(super) fn render_metrics(samples: &Samples) -> String {
         status.controllers.iter().for_each(|controller| metrics.add_controller(controller));
         observation.processes.iter().flatten().for_each(|process| metrics.add_process(process));
         observation.iter_gateways().for_each(|(name, report)| metrics.add_gateway(name, report));
-        samples.iter_volumes().for_each(|volume| metrics.add_volume(volume));
+        let is_measured =
+            samples.usage.as_ref().is_some_and(|usage| usage.unmeasured_group_count == 0);
+        samples.iter_volumes().for_each(|volume| metrics.add_volume(volume, is_measured));
     }
     metrics.into_text()
 }
@@ -193,10 +195,21 @@ impl Metrics {
         }
     }
 
-    fn add_volume(&mut self, volume: &UsageSummary) {
+    fn add_volume(&mut self, volume: &UsageSummary, is_measured: bool) {
         let labels = [("volume", &*volume.name)];
         let mut add_gauge = |name, help, value| self.add_gauge(name, help, &labels, value);
         add_gauge("volume_size_bytes", "Size of the volume", volume.size_bytes as f64);
+        if let Some((latency, queued)) = volume.latency_seconds.zip(volume.queued_seconds) {
+            add_gauge("volume_latency_seconds", "Mean latency of requests", latency);
+            add_gauge(
+                "volume_queued_seconds",
+                "Mean wait for the volume's limits and share",
+                queued,
+            );
+        }
+        if !is_measured {
+            return;
+        }
         add_gauge(
             "volume_exclusive_bytes",
             "Size of the head layer",
@@ -220,14 +233,6 @@ impl Metrics {
             "Bytes written",
             volume.written_bytes_per_second,
         );
-        if let Some((latency, queued)) = volume.latency_seconds.zip(volume.queued_seconds) {
-            add_gauge("volume_latency_seconds", "Mean latency of requests", latency);
-            add_gauge(
-                "volume_queued_seconds",
-                "Mean wait for the volume's limits and share",
-                queued,
-            );
-        }
     }
 
     fn add_counters(&mut self, subsystem: &str, labels: &Labels, counters: &BTreeMap<String, u64>) {
