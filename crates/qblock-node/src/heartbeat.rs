@@ -7,7 +7,7 @@ use qblock_protocol::message::control::{
     ControlError, Heartbeat, HeartbeatReply, RegisterNode, RegisterNodeReply,
 };
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, StateUpdate};
+use qblock_protocol::{Member, Revision, StateUpdate};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
 use tokio::sync::Notify;
@@ -149,15 +149,20 @@ async fn send_heartbeats(
 ) -> Result<Infallible, NodeError> {
     let replica = &*sender.replica;
     let mut is_first_reply = true;
+    let mut stored_revision = Revision::ZERO;
     let mut last_failure = None;
     loop {
         let known_revision = replica.cluster.state().revision();
+        if replica.log.is_metadata_durable() {
+            stored_revision = known_revision;
+        }
         let request = Heartbeat {
             witness: Witness { member, position: replica.identity.get_position() },
             description: replica.config.description.clone(),
             known_revision,
             highest_revision: replica.cluster.state().highest_revision(),
             history: replica.cluster.state().summarize_history(),
+            stored_revision,
             report: sender.reporter.create_report(),
         };
         let failure = match replica.cluster.call_controller(&request).await {

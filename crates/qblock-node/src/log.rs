@@ -109,6 +109,11 @@ impl DurableLog {
         }
     }
 
+    pub fn is_metadata_durable(&self) -> bool {
+        self.journal.get_queued_bytes() == 0
+            && self.journal.get_sequence() <= self.store.get_durable_sequence()
+    }
+
     /// Waits until the present cluster state and metadata are durable.
     pub async fn wait_until_metadata_durable(&self) {
         self.wait_until_durable(LogSequence::default()).await;

@@ -128,23 +128,24 @@ impl Admin {
         let mut request = Administer { pool, ..Administer::new(0, command) };
         loop {
             request.request_id = self.cluster.generate_random();
-            let AdminReply { volume_id, update, needs_fence } =
-                match self.call_leader(&request).await {
-                    Err(AdminError::ControllersUnavailable { reason }) => {
-                        return Err(AdminError::OutcomeUnknown { reason });
-                    }
-                    reply => reply?,
-                };
+            let reply = match self.call_leader(&request).await {
+                Err(AdminError::ControllersUnavailable { reason }) => {
+                    return Err(AdminError::OutcomeUnknown { reason });
+                }
+                reply => reply?,
+            };
+            let fence = reply.get_fence();
+            let AdminReply { volume_id, update, needs_fence } = reply;
             self.cluster.merge_state(update.clone());
             if !needs_fence && !changes_fence(&request.command) {
                 self.push_change(update).await;
                 return Ok(volume_id);
             }
             let volume = update.volumes.first();
-            request.stored_fence = volume.map(|volume| (volume.volume_id, volume.attach_epoch));
             let locked_names = (volume.filter(|_| is_forced_revert(&request.command)))
                 .map(|volume| Vec::from_iter(volume.locked_gateways.clone()))
                 .unwrap_or_default();
+            request.stored_fence = fence;
             let node_names = self.store_fence(update).await?;
             if !node_names.is_empty() {
                 return Err(AdminError::FenceFailed {

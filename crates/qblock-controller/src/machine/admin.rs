@@ -45,9 +45,16 @@ impl StateMachine {
     ) -> CommandResult {
         match command {
             AdminCommand::CreateVolume { name, size_bytes, is_multi_attach, is_incomplete } => {
-                let volume =
-                    VolumeEntry { name, size_bytes, pool: context.pool, ..VolumeEntry::default() };
-                self.create_volume(VolumeEntry { is_multi_attach, is_incomplete, ..volume })
+                let volume = VolumeEntry {
+                    name,
+                    size_bytes,
+                    pool: context.pool.clone(),
+                    ..VolumeEntry::default()
+                };
+                self.create_volume(
+                    VolumeEntry { is_multi_attach, is_incomplete, ..volume },
+                    &context,
+                )
             }
             AdminCommand::CompleteVolume { volume_id, size_bytes } => {
                 self.complete_volume(volume_id, size_bytes)

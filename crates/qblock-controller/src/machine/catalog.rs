@@ -29,7 +29,11 @@ pub(super) struct CommandContext {
 
 impl StateMachine {
     /// Gives `volume` the next identifier and adds it to the catalog.
-    pub(super) fn create_volume(&mut self, volume: VolumeEntry) -> CommandResult {
+    pub(super) fn create_volume(
+        &mut self,
+        volume: VolumeEntry,
+        context: &CommandContext,
+    ) -> CommandResult {
         validate_name("volume name", &volume.name)?;
         validate_volume_size(volume.size_bytes)?;
         if self.state.find_volume(&volume.name).is_some() {
@@ -37,6 +41,9 @@ impl StateMachine {
         }
         volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
         self.check_catalog_limit()?;
+        if let Some(obstacle) = self.find_name_obstacle(&volume.name, context) {
+            return Ok(obstacle);
+        }
         self.last_volume_id = self.last_volume_id.next();
         self.state.publish_volumes([VolumeEntry { volume_id: self.last_volume_id, ..volume }]);
         Ok(Output::Volume(self.last_volume_id))
@@ -76,12 +83,13 @@ impl StateMachine {
                     self.check_closed(&volume, OpenTarget::Snapshot)?;
                 }
                 self.record_former_name(&volume);
+                self.release_name(volume.name.clone(), &volume);
                 return Ok(self.delete_volume(volume.volume_id));
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
-                let pool = context.pool;
+                let pool = context.pool.clone();
                 let clone = VolumeEntry { name, is_multi_attach, pool, ..VolumeEntry::default() };
-                return self.clone_snapshot(&volume, &snapshot_name, clone);
+                return self.clone_snapshot(&volume, &snapshot_name, clone, &context);
             }
             VolumeCommand::Transfer { gateway_name } => {
                 return self.permit_transfer(&volume, gateway_name);
@@ -117,7 +125,11 @@ impl StateMachine {
                 self.check_new_name(&new_name)?;
                 check_complete(&volume)?;
                 self.check_closed(&volume, OpenTarget::Head)?;
+                if let Some(obstacle) = self.find_name_obstacle(&new_name, &context) {
+                    return Ok(obstacle);
+                }
                 self.record_former_name(&volume);
+                self.release_name(volume.name.clone(), &volume);
                 volume.name = new_name;
             }
         }
@@ -158,6 +170,7 @@ impl StateMachine {
         volume: &VolumeEntry,
         snapshot_name: &str,
         clone: VolumeEntry,
+        context: &CommandContext,
     ) -> CommandResult {
         let snapshot = get_snapshot(volume, snapshot_name)?;
         let ancestors =
@@ -168,11 +181,14 @@ impl StateMachine {
              run `qblock volume flatten` on it first",
             volume.name
         );
-        self.create_volume(VolumeEntry {
-            size_bytes: snapshot.size_bytes,
-            parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
-            ..clone
-        })
+        self.create_volume(
+            VolumeEntry {
+                size_bytes: snapshot.size_bytes,
+                parent: Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id }),
+                ..clone
+            },
+            context,
+        )
     }
 
     pub(super) fn check_catalog_limit(&self) -> Result<(), ControlError> {

@@ -115,6 +115,8 @@ pub(crate) enum Command {
         request_id: u64,
         highest_revision: Revision,
     },
+    /// Permits the reuse of the names that were released up to a revision which every member stores.
+    ClearReleasedNames(Revision),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -12,6 +12,7 @@ mod invariants;
 mod node;
 mod open_volumes;
 mod pool;
+mod released_names;
 mod restore;
 mod settings;
 mod snapshot;
@@ -36,6 +37,7 @@ use self::indexed_state::IndexedState;
 use self::node::Registration;
 use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::open_volumes::Usage;
+use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds};
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
@@ -71,6 +73,7 @@ pub(crate) struct StateMachine {
     temporary_snapshots: BTreeMap<(VolumeId, LayerId), Holder>,
     /// The volumes whose latest attachment was not a gateway's.
     client_attached_ids: BTreeSet<VolumeId>,
+    released_names: BTreeMap<String, NameRelease>,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -153,6 +156,7 @@ impl StateMachine {
             Command::EndSessions(sessions) => {
                 self.end_sessions(|session| sessions.contains(session))
             }
+            Command::ClearReleasedNames(revision) => self.clear_released_names(revision),
             Command::DeleteTemporarySnapshots(owners) => self.delete_temporary_snapshots(&owners),
             Command::RenewAttachmentV1 { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request_v1)?;

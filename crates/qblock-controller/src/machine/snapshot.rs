@@ -6,6 +6,7 @@ use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{Holder, LayerId, Snapshot, VolumeEntry};
 
 use super::catalog::{CommandContext, check_complete};
+use super::released_names::format_snapshot_key;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name};
 
@@ -53,7 +54,9 @@ impl StateMachine {
             Some(owner) => self.check_temporary_snapshot(&volume, owner)?,
             None => self.check_snapshot_limit(&volume)?,
         }
-        if let Some(obstacle) = context.find_seal_obstacle(&volume) {
+        let name_obstacle =
+            self.find_name_obstacle(&format_snapshot_key(&volume, &snapshot_name), context);
+        if let Some(obstacle) = name_obstacle.or_else(|| context.find_seal_obstacle(&volume)) {
             return Ok(obstacle);
         }
         let key = (volume.volume_id, volume.head_layer_id);
@@ -87,6 +90,7 @@ impl StateMachine {
         self.check_no_clones(&volume, Some(snapshot))?;
         self.temporary_snapshots.remove(&(volume.volume_id, snapshot.layer_id));
         volume.snapshots.retain(|snapshot| snapshot.name != name);
+        self.release_name(format_snapshot_key(&volume, name), &volume);
         Ok(self.publish_volume(volume))
     }
 

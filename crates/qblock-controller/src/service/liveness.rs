@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{Candidate, NodeReport, SpaceSummary};
-use qblock_protocol::{Liveness, Member, NodeEntry, NodeId, NodeMode, STRIPE_BYTES};
+use qblock_protocol::{Liveness, Member, NodeEntry, NodeId, NodeMode, Revision, STRIPE_BYTES};
 use tokio::time::Instant;
 
 use super::leader::Leader;
@@ -27,6 +27,7 @@ pub(super) struct NodeMonitor {
     /// The failure domains for whose nodes, which are down, the others keep space (R18).
     covered_domains: BTreeSet<String>,
     pub processes: NodeProcesses,
+    pub stored_revisions: BTreeMap<NodeId, Revision>,
     pub rates: RateEstimator,
     pub replacement_budget: ReplacementBudget,
 }

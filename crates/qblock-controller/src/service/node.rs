@@ -61,8 +61,15 @@ impl Leader {
         request: Heartbeat,
     ) -> HandlerResult<HeartbeatReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        let Heartbeat { witness, description, known_revision, highest_revision, history, report } =
-            request;
+        let Heartbeat {
+            witness,
+            description,
+            known_revision,
+            highest_revision,
+            history,
+            stored_revision,
+            report,
+        } = request;
         let name = &connection.peer().name;
         self.check_node_state(name, &description.address, history, highest_revision).await?;
         self.check_single_process(connection, Some(witness.position.boot_id))?;
@@ -83,6 +90,7 @@ impl Leader {
         self.nodes.borrow_mut().record_report(witness.member.node_id, report);
         let (node_id, boot_id) = (witness.member.node_id, witness.position.boot_id);
         self.nodes.borrow_mut().processes.record_heartbeat(node_id, connection, boot_id);
+        self.nodes.borrow_mut().stored_revisions.insert(witness.member.node_id, stored_revision);
         self.replica.record_witness(witness);
         self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();

@@ -19,6 +19,7 @@ impl Leader {
             Self::plan_placement,
             Self::plan_liveness,
             Self::plan_mark_clearing,
+            Self::plan_name_clearing,
             Self::plan_witnesses,
             Self::plan_pool_usage,
             Self::plan_snapshot_expiry,
@@ -65,6 +66,17 @@ impl Leader {
         let oldest_revision = self.borrow_machine().find_oldest_unclean_revision()?;
         let revision = self.resolution.borrow().compute_resolved_revision();
         (revision >= oldest_revision).then_some(Command::ClearUncleanMarks(revision))
+    }
+
+    /// A node that joins a group later takes the entries from its members (R8).
+    fn plan_name_clearing(&self) -> Option<Command> {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let oldest_revision = machine.find_oldest_release_revision()?;
+        let node_ids = machine.cluster().iter_nodes().map(|node| node.node_id);
+        let revision = (node_ids.filter(|&node_id| machine.state().get_group_count(node_id) > 0))
+            .map(|node_id| monitor.stored_revisions.get(&node_id).copied())
+            .min()??;
+        (revision >= oldest_revision).then_some(Command::ClearReleasedNames(revision))
     }
 
     fn plan_witnesses(&self) -> Option<Command> {

@@ -119,6 +119,7 @@ impl TestNode {
             description: self.description.clone(),
             known_revision: Revision::ZERO,
             highest_revision: Revision::ZERO,
+            stored_revision: Revision::ZERO,
             history: self.peer.cluster.state().summarize_history(),
             report: NodeReport::default(),
         }
@@ -177,8 +178,7 @@ impl TestAdmin {
                 return Ok(reply.volume_id);
             }
             // These nodes accept no writes, so they need no fence.
-            let volume = &reply.update.volumes[0];
-            request.stored_fence = Some((volume.volume_id, volume.attach_epoch));
+            request.stored_fence = reply.get_fence();
         }
     }
 

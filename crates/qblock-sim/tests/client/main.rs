@@ -7,6 +7,7 @@ mod fencing;
 mod flatten;
 mod layer_space;
 mod model;
+mod names;
 mod open_volumes;
 mod outages;
 mod partial_writes;

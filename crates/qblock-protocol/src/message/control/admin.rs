@@ -42,6 +42,16 @@ pub struct AdminReply {
     pub needs_fence: bool,
 }
 
+impl AdminReply {
+    /// Returns the `stored_fence` of a sender that has stored `update`.
+    pub fn get_fence(&self) -> Option<(VolumeId, AttachEpoch)> {
+        let volume_id = self.volume_id?;
+        let volume = self.update.volumes.iter().find(|volume| volume.volume_id == volume_id);
+        // A deletion outranks every attach epoch.
+        Some((volume_id, volume.map_or(AttachEpoch::MAX, |volume| volume.attach_epoch)))
+    }
+}
+
 /// The controllers' log stores this type and those in it, so a new variant must be the last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminCommand {

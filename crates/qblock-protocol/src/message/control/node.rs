@@ -57,6 +57,8 @@ pub struct Heartbeat {
     /// Includes the entries that clients have pushed. Controllers below it have lost state.
     pub highest_revision: Revision,
     pub history: Option<HistorySummary>,
+    /// The latest `known_revision` that was durable.
+    pub stored_revision: Revision,
     pub report: NodeReport,
 }
 
