@@ -19,11 +19,7 @@ opens volumes without the controllers, and the leader took a missing record for 
 - An unforced deletion or revert starts a check that every expected gateway must confirm through its polls, after its open
   volumes are recorded. It fails after 4 s and names the others. Testing for silence alone misses a partition younger than 4 s.
 
-## Limit
-
-The controllers cannot ask a process of which they know nothing: a Rust client or a newly started gateway that has never
-reached them, or a gateway process that ended before it could report an open. Refusing opens without the controllers would
-break promise 3, and refusing on behalf of unknown processes would refuse every deletion.
+A client of which the controllers know nothing [remains unprotected](bug-unknown-client-volume-deleted.md).
 
 ## Test
 
