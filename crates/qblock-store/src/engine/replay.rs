@@ -95,6 +95,23 @@ impl ReplayedLog {
 }
 
 pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Result<ReplayedLog> {
+    let log = replay_frames(files, superblock, u64::MAX).await?;
+    let (tail, capacity_bytes) =
+        (superblock.log_tail.position, superblock.log_extents.count_bytes());
+    if log.get_end().position - tail < capacity_bytes {
+        return Ok(log);
+    }
+    // A store never fills its log, so the superblock was copied before the frames. Recovery needs
+    // free space, and the later frames count as lost.
+    replay_frames(files, superblock, tail + capacity_bytes / 2).await
+}
+
+/// A frame that ends after `max_position` counts as damaged.
+async fn replay_frames(
+    files: &Files,
+    superblock: &Superblock,
+    max_position: u64,
+) -> io::Result<ReplayedLog> {
     let Superblock { log_tail: tail, log_extents: extents, .. } = superblock;
     let mut log = ReplayedLog::new(*tail);
     let version_1_bytes = superblock.count_version_1_bytes();
@@ -124,8 +141,10 @@ pub(super) async fn replay_log(files: &Files, superblock: &Superblock) -> io::Re
         .buffered(MAX_CONCURRENT_READS);
     while let Some((range, chunk)) = chunks.next().await {
         for (page, offset_bytes) in chunk?.chunks(PAGE_BYTES).zip(range.step_by(PAGE_BYTES)) {
-            if let Some(frame) = scanner.handle_page(page, offset_bytes) {
-                log.apply_frame(frame);
+            match scanner.handle_page(page, offset_bytes) {
+                Some(frame) if frame.get_end().position > max_position => log.is_damaged = true,
+                Some(frame) => log.apply_frame(frame),
+                None => {}
             }
         }
     }

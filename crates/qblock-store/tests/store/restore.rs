@@ -5,7 +5,9 @@ use std::mem;
 
 use qblock_disk::{Disk, DiskSnapshot, Durability, MemoryDisk};
 use qblock_protocol::{BLOCK_BYTES, PAGE_BYTES, PageMask};
-use qblock_store::{DATA_FILE_NAME, RecoveryOutcome, Store, TABLE_FILE_NAME};
+use qblock_store::{
+    DATA_FILE_NAME, RecoveryOutcome, SUPERBLOCK_AREA_BYTES, Store, TABLE_FILE_NAME,
+};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -157,6 +159,28 @@ fn overwrites_on_full_filesystem_after_sparse_copy() {
         disk.set_capacity(disk.get_allocated_bytes());
 
         write_block(&store, key, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn opens_log_that_has_wrapped_up_to_tail_in_older_superblock() {
+    run_test(async {
+        let (store, disk) = create_store(64).await;
+        write_block(&store, create_key(0), 1).await.unwrap();
+        let first_snapshot = disk.take_snapshot();
+        for sequence in 1..100 {
+            write_content(&store, create_key(1), sequence, None).await.unwrap();
+            let copy = MemoryDisk::from_snapshot(1, disk.take_snapshot());
+            let source = MemoryDisk::from_snapshot(1, first_snapshot.clone());
+            let [input, output] =
+                [&source, &copy].map(|disk| disk.open_file(DATA_FILE_NAME).unwrap());
+            let superblocks = input.read(0, SUPERBLOCK_AREA_BYTES as usize).await.unwrap();
+            output.write(0, superblocks.into_bytes(), Durability::Durable).await.unwrap();
+
+            let (restored, _) = open_store(&copy, create_config(64)).await;
+
+            write_block(&restored, create_key(2), 1).await.unwrap();
+        }
     });
 }
 
