@@ -138,6 +138,17 @@ impl Drop for QueuePosition {
 }
 
 impl VolumeAdmission {
+    /// Lets later writes start while those of `stripe_index` wait for their refusal to become final.
+    pub fn discount_writes(&self, stripe_index: StripeIndex) {
+        let [_, lane] = &self.lanes;
+        if lane.waiting_count.get() > 0 {
+            lane.started
+                .borrow_mut()
+                .discount_blocked_requests(|index| index == stripe_index.get());
+            lane.request_ended.notify_one();
+        }
+    }
+
     fn get_lane(&self, cost: RequestCost) -> &Lane {
         &self.lanes[usize::from(cost.is_write)]
     }

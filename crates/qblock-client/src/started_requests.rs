@@ -1,7 +1,8 @@
 //! The cost of a volume's started reads, or of its started writes.
 //!
-//! A request that waits for a group without a quorum puts no load on the nodes. It stops counting
-//! once another request needs its capacity, and never counts again, because it may hold block locks.
+//! A request that waits for a group without a quorum, or for space that nothing frees, puts little load
+//! on the nodes. It stops counting once another request needs its capacity, and never counts again,
+//! because it may hold block locks.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -189,6 +189,11 @@ impl<'a> Write<'a> {
             }
             (_, Some(refusal)) => {
                 self.report_error();
+                // Where space is expected, the queue limits the demand for it, which avoids `ENOSPC`.
+                if refusal.prospect == Prospect::None {
+                    let key = self.rounds[0].blocks[0].proposal.key;
+                    self.volume.admission.discount_writes(key.block_index.to_stripe_index());
+                }
                 Failure::Space(refusal)
             }
             (Some(_), None) => Failure::NoQuorum(self.report_error()),

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use qblock_client::Volume;
+use qblock_client::{ErrorKind, Volume};
+use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
 use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, create_clone, create_config, create_options,
-    create_snapshot, generate_data, get_head_key, measure_duration, open_as, run_scenario,
-    write_data,
+    create_snapshot, generate_data, get_error_kind, get_head_key, measure_duration, open_as,
+    run_scenario, write_data,
 };
 
 const FAILED_NODES: [&str; 2] = ["node-0", "node-1"];
@@ -148,5 +149,29 @@ fn fails_queued_first_writes_after_one_timeout_without_controllers() {
         let offsets = (0..REQUEST_COUNT as u64).map(|index| index % 10 * STRIPE);
         let write = async |offset| volume.write(offset, generate_data(1, STRIPE)).await.is_ok();
         assert_timeouts(offsets.map(write)).await;
+    });
+}
+
+#[test]
+fn overwrites_block_on_full_cluster_while_queued_writes_are_refused() {
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |_, _, volume| {
+        let mut offset = 0;
+        while volume.write(offset, generate_data(offset, BLOCK)).await.is_ok() {
+            offset += BLOCK;
+        }
+        let refusals = join_all((100..164).map(async |index| {
+            let result = volume.write(index * STRIPE, generate_data(index, STRIPE)).await;
+            assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
+        }));
+        let overwrite = async {
+            sleep(Duration::from_millis(10)).await;
+            measure_duration(write_data(&volume, 0, BLOCK, 1)).await
+        };
+
+        let durations = join(measure_duration(refusals), overwrite).await;
+
+        let (refusal_duration, overwrite_duration) = durations;
+        assert!(refusal_duration < 2 * MIN_SPACE_TIMEOUT, "durations={durations:?}");
+        assert!(overwrite_duration < Duration::from_secs(1), "durations={durations:?}");
     });
 }
