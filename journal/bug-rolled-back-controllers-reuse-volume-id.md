@@ -25,6 +25,11 @@ therefore not awaited, though it confirms nothing, and neither is one for which 
 
 Rejected: letting every forced removal through. Its two revisions would hide a rollback from nodes that are merely late.
 
+The first version counted the leaving and the joining node of a change together, although they are never one majority. An
+independent model-run test found that one missing rack then blocked everything after a power loss during a drain
+(`serves_after_restart_without_leaving_and_joining_node`), and that `status` blamed a missing leader (`unconfirmed_leader_reported_as_absent.py`).
+Each of a change's two replica sets is now checked separately, and `status` gives the leader's refusal.
+
 ## Cost
 
 After a majority of the controllers has restarted, nothing can be attached or changed while any group has two silent members,

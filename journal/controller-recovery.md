@@ -46,8 +46,7 @@ by reasoning.
 | Give the result only to the controllers | They are lost again before a heartbeat, after one attach | The nodes store it first |
 | Keep the current holders attached | An unknown later holder's pending record outranks their writes | Every volume is detached uncleanly, which can fail writes in flight |
 
-The margin is an assumption: fewer than 65,536 epochs of one volume or group, or new identifiers, were issued
-without any reachable node learning of one. Restoring a backup verbatim would reuse everything issued since,
+The leader [enforces the margin](bug-unbounded-revisions.md). Restoring a backup verbatim would reuse everything issued since,
 so a backup is only one more copy in the same merge.
 
 ## A full filesystem

@@ -191,8 +191,13 @@ impl Session {
         loop {
             match self.send_poll(&requests).await {
                 Ok(reply) => {
+                    let revision = self.context.cluster.merge_signed_state(reply.update);
+                    if revision.get() == 0 && self.context.cluster.state().has_volumes() {
+                        // Empty controllers, or those of another history, mean other volumes.
+                        sleep(POLL_RETRY_DELAY).await;
+                        continue;
+                    }
                     self.leader_contact.record_reply();
-                    self.context.cluster.merge_signed_state(reply.update);
                     self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     requests = reply.requests;

@@ -71,6 +71,10 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
     };
     replica.log.wait_until_metadata_durable().await;
     if let Some(replaced) = replaces {
+        // Entries from before a placement can give `replaced` to a node of another history.
+        if replica.cluster.state().is_unused() && replica.cluster.state().history_id().is_some() {
+            replica.cluster.discard_state();
+        }
         // Without the controllers the registration fails too.
         replica.cluster.refresh_state().await.ok();
         check_for_duplicate(replica, replaced.node_id).await?;

@@ -136,10 +136,15 @@ impl Cluster {
     /// Empties the state and forgets all nodes, unless they belong to `history_id`.
     pub fn discard_other_history(&self, history_id: Option<HistoryId>) {
         if self.state().is_other_history(history_id) {
-            self.state.take();
-            self.proofs.take();
-            self.forget_nodes();
+            self.discard_state();
         }
+    }
+
+    /// Empties the state and forgets all nodes, so that the next update decides the history.
+    pub fn discard_state(&self) {
+        self.state.take();
+        self.proofs.take();
+        self.forget_nodes();
     }
 
     /// Calls `observer` with the applied entries of each merge, before any other task sees them.

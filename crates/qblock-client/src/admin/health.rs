@@ -145,7 +145,10 @@ fn can_relocate(
 }
 
 fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
-    let mut reasons = Vec::from_iter(status.controller_error.as_ref().map(|_| {
+    let mut reasons = Vec::from_iter(status.controller_error.as_ref().map(|error| {
+        if status.is_leader_refusing {
+            return format!("volumes cannot be attached or changed and nodes are not replaced: {error}");
+        }
         "the controllers have no leader, so volumes cannot be attached or changed and nodes are not \
          replaced; start a majority of the controllers"
             .to_owned()

@@ -117,6 +117,8 @@ pub(crate) enum Command {
     },
     /// Permits the reuse of the names that were released up to a revision which every member stores.
     ClearReleasedNames(Revision),
+    /// Records that two members of one group have all changes up to this revision.
+    SetDistributedRevision(Revision),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -74,6 +74,8 @@ pub(crate) struct StateMachine {
     /// The volumes whose latest attachment was not a gateway's.
     client_attached_ids: BTreeSet<VolumeId>,
     released_names: BTreeMap<String, NameRelease>,
+    /// Two members of one group have all changes up to this revision.
+    distributed_revision: Revision,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -131,6 +133,9 @@ impl StateMachine {
             Command::BeginRebuild { request_id, highest_revision } => {
                 return self
                     .run_once(request_id, |machine| machine.begin_rebuild(highest_revision));
+            }
+            Command::SetDistributedRevision(revision) => {
+                self.distributed_revision = self.distributed_revision.max(revision);
             }
             Command::StartHistory(history_id) => self.start_history(history_id),
             Command::CheckHistory { node_name, history } => {

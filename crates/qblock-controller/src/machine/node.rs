@@ -155,7 +155,7 @@ impl StateMachine {
         Ok(Output::Node(member))
     }
 
-    pub(super) fn is_member_up(&self, member: Member) -> bool {
+    pub fn is_member_up(&self, member: Member) -> bool {
         self.get_current_node(member).is_some_and(|node| node.liveness == Liveness::Up)
     }
 

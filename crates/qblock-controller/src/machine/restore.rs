@@ -45,6 +45,14 @@ impl StateMachine {
         Ok(())
     }
 
+    /// Counts the latest revisions that a rebuild may not find on any node.
+    pub fn count_undistributed_revisions(&self) -> u64 {
+        let revision = self.cluster().revision();
+        // The nodes store the result of a rebuild before the controllers do.
+        let first_revision = count_rebuilds(revision) << REVISION_BITS_PER_REBUILD;
+        revision.get().saturating_sub(self.distributed_revision.get().max(first_revision))
+    }
+
     pub(super) fn check_revision(
         &mut self,
         node_name: &str,

@@ -31,12 +31,35 @@ impl DiskHistory {
         self.position.sequence += 1;
     }
 
-    /// Returns whether the disk has passed through `witness`, or `witness` is too old to tell.
+    /// Returns whether the disk has passed through `witness`, as far as it can tell. Of a forgotten
+    /// boot it knows only that its sequence was at most that of all later ones.
     pub fn is_consistent_with(&self, witness: LogPosition) -> bool {
-        self.earlier_boots.first().is_some_and(|oldest| witness.boot_count < oldest.boot_count)
-            || self.earlier_boots.iter().chain([&self.position]).any(|end| {
-                (end.boot_count, end.boot_id) == (witness.boot_count, witness.boot_id)
-                    && end.sequence >= witness.sequence
-            })
+        self.earlier_boots.first().is_some_and(|oldest| {
+            witness.boot_count < oldest.boot_count && witness.sequence <= oldest.sequence
+        }) || self.earlier_boots.iter().chain([&self.position]).any(|end| {
+            (end.boot_count, end.boot_id) == (witness.boot_count, witness.boot_id)
+                && end.sequence >= witness.sequence
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::DiskHistory;
+
+    #[test]
+    fn detects_rollback_after_more_boots_than_it_keeps() {
+        let mut intact = DiskHistory::default();
+        intact.start_boot(1);
+        let mut rolled_back = intact.clone();
+        intact.record_write();
+        let witness = intact.position();
+
+        for boot_id in 2..100 {
+            intact.start_boot(boot_id);
+            rolled_back.start_boot(boot_id);
+        }
+
+        assert!(intact.is_consistent_with(witness) && !rolled_back.is_consistent_with(witness));
     }
 }

@@ -1,6 +1,6 @@
 //! A copy of the cluster map, the catalog and the settings, as a file's content.
 
-use qblock_protocol::message::control::FetchLatestState;
+use qblock_protocol::message::control::{FetchLatestState, GetStatus};
 use qblock_protocol::{
     ClusterId, ClusterState, Revision, StateUpdate, StateUpdateV1, StateUpdateV2,
 };
@@ -22,6 +22,9 @@ impl Backup {
         cluster: &Cluster,
         cluster_id: ClusterId,
     ) -> Result<Self, RecoveryError> {
+        let status =
+            cluster.call_controller(&GetStatus { known_revision: Revision::MAX }).await??;
+        status.confirmation_error.map_or(Ok(()), Err)?;
         let request = FetchLatestState { known_revision: Revision::ZERO };
         Ok(Self { cluster_id, state: cluster.call_controller(&request).await??.decode().into() })
     }

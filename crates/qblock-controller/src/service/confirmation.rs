@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT, PollReply, PollSession};
-use qblock_protocol::{ClusterState, NodeId, QUORUM_SIZE};
+use qblock_protocol::{ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE};
 use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
@@ -72,8 +72,12 @@ impl Confirmation {
     fn list_awaited_nodes(&mut self, state: &ClusterState) -> &BTreeSet<NodeId> {
         self.awaited_ids.get_or_insert_with(|| {
             let mut awaited_ids = BTreeSet::new();
-            for (_, group) in state.iter_groups() {
-                let unreported_ids: Vec<_> = (group.iter_participants())
+            // A change in progress can have ended with either replica set.
+            let groups = state.iter_groups().flat_map(|(_, &group)| {
+                [Some(group), group.apply_outcome(ChangeOutcome::Activate)]
+            });
+            for group in groups.flatten() {
+                let unreported_ids: Vec<_> = (group.members.into_iter())
                     .filter(|member| {
                         !self.reported_ids.contains(&member.node_id)
                             && !self.abandoned_ids.contains(&member.node_id)

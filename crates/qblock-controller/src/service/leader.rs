@@ -120,6 +120,7 @@ impl Leader {
         ) {
             self.wait_for_revision_check().await?;
         }
+        self.check_margin(&command).await?;
         let command = Command::Version3(Box::new(command));
         let result = wait_for_majority(self.replica.log.commit(command)).await;
         self.changed.notify_waiters();

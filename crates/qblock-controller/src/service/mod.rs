@@ -8,6 +8,7 @@ mod group;
 mod history;
 mod leader;
 mod liveness;
+mod margin;
 mod node;
 mod node_processes;
 mod open_volumes;

@@ -18,6 +18,7 @@ impl Leader {
         for plan_command in [
             Self::plan_placement,
             Self::plan_liveness,
+            Self::plan_distributed_revision,
             Self::plan_mark_clearing,
             Self::plan_name_clearing,
             Self::plan_witnesses,

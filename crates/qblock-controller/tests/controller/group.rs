@@ -211,3 +211,19 @@ async fn keeps_unclean_mark_whose_pass_is_reported_during_change() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn serves_after_restart_without_leaving_and_joining_node() {
+    run_test(async {
+        let mut cluster = start_with_empty_nodes().await;
+        replace_node(&cluster, cluster.get_group(GROUP_ID).epoch.get(), 0, 3).await.unwrap();
+        for index in [0, 3] {
+            cluster.nodes[index].stop_tasks().await;
+        }
+
+        cluster.restart_controllers().await;
+
+        cluster.create_volume("disk").await;
+    })
+    .await;
+}

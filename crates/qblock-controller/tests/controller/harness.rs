@@ -144,6 +144,7 @@ impl TestNode {
         self.tasks.spawn_local(async move {
             loop {
                 heartbeat.known_revision = peer.cluster.state().revision();
+                heartbeat.stored_revision = heartbeat.known_revision;
                 heartbeat.highest_revision = peer.cluster.state().highest_revision();
                 heartbeat.history = peer.cluster.state().summarize_history();
                 if let Ok(Ok(reply)) = peer.cluster.call_controller(&heartbeat).await {

@@ -232,6 +232,35 @@ async fn reuses_nothing_that_no_node_has_seen_in_successive_rebuilds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reuses_no_volume_id_after_more_creations_than_rebuild_skips() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+        let mut last_id = None;
+        for index in 0..70_000 {
+            match cluster.run_command(build_creation(&format!("unseen-{index}"), false)).await {
+                Ok(volume_id) => last_id = volume_id,
+                Err(ControlError::NotReady { .. }) => break,
+                Err(error) => panic!("error={error}"),
+            }
+        }
+        cluster.replace_with_empty_controllers().await;
+        cluster.nodes.iter_mut().for_each(TestNode::start_tasks);
+
+        run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
+
+        assert!(cluster.create_volume("first").await > last_id.unwrap());
+        // Running nodes lift the limit.
+        for index in 0..20_000 {
+            cluster.create_volume(&format!("seen-{index}")).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn refuses_rebuild_without_majority_of_group_unless_forced() {
     run_test(async {
         let mut cluster = TestCluster::start(3, 4).await;

@@ -15,7 +15,10 @@ use crate::replica::Replica;
 pub(crate) fn check_store_owner(replica: &Replica) -> Result<(), NodeError> {
     let member = replica.journal.metadata().registration.and_then(|it| match it {
         Registration::Granted(member) => Some(member),
-        Registration::Requested { replaces, .. } => replaces,
+        // Without a map, `replaces` can belong to another history than the stored entries.
+        Registration::Requested { replaces, .. } => {
+            replaces.filter(|_| !replica.cluster.state().is_unused())
+        }
     });
     let state = replica.cluster.state();
     match (member.and_then(|member| state.get_node(member.node_id)), &replica.config.name) {

@@ -7,7 +7,7 @@ use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{GroupEntry, GroupId, Member, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// A witness from an earlier boot than these is not compared.
+/// A witness from an earlier boot than these is compared only by its sequence.
 const MAX_BOOT_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ impl Metadata {
             }
             end_sequence = end_sequence.min(boot.sequence);
         }
-        false
+        position.sequence > end_sequence
     }
 }
 
@@ -98,7 +98,8 @@ mod tests {
             metadata.apply(MetadataChange::AddBoot(LogPosition { boot_count, sequence, boot_id }));
         }
         let cases = [
-            ("before the history", 3, 999, 33, false),
+            ("before the history", 3, 10, 33, false),
+            ("before the history and past its start", 3, 11, 33, true),
             ("end of an earlier boot", 4, 50, 44, false),
             ("past the end of an earlier boot", 4, 51, 44, true),
             ("past the end of the previous boot", 5, 81, 55, true),

@@ -98,6 +98,37 @@ fn rebuild_keeps_volume_written_just_before_rollback_of_all_controllers() {
 }
 
 #[test]
+fn empty_nodes_rejoin_after_empty_controllers_gave_one_the_node_id_of_the_other() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB --groups 64");
+    let data = generate_data(1, 4 * MIB);
+    cluster.create_volume("disk", "4MiB").write_all(0, &data);
+    let nodes = cluster.run_json("node list").as_array().unwrap().clone();
+    let first = nodes.iter().find(|node| node["node_id"] == 1).unwrap();
+    cluster.run(&format!("cluster add-node --rack {}", first["rack"].as_str().unwrap()));
+    cluster.wait_for_health("ok");
+    let empty_names = ["node-3", first["name"].as_str().unwrap()];
+    cluster.kill_all_processes();
+    for name in CONTROLLER_NAMES.into_iter().chain(empty_names) {
+        fs::remove_dir_all(cluster.get_data_path(name)).unwrap();
+    }
+    CONTROLLER_NAMES.iter().for_each(|name| cluster.start_process(name));
+    for name in empty_names {
+        cluster.start_process(name);
+        wait_until(|| cluster.run("node list"), |list| list.contains(name));
+    }
+    // The second heartbeat's reply has the entries of both nodes.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let names = nodes.iter().map(|node| node["name"].as_str().unwrap());
+    names.filter(|name| !empty_names.contains(name)).for_each(|name| cluster.start_process(name));
+
+    cluster.run_until_success("controller rebuild --yes");
+
+    cluster.start_process("gateway-0");
+    cluster.wait_for_health("ok");
+    cluster.open_volume(0, "disk").assert_content(0, &data);
+}
+
+#[test]
 fn follows_replacement_of_all_controllers_without_edits() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
     let mut replacements = Vec::new();

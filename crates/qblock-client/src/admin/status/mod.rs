@@ -62,6 +62,9 @@ pub struct Status {
     pub failed_racks: Vec<String>,
     /// Why the controllers did not answer.
     pub controller_error: Option<String>,
+    /// Whether `controller_error` is the refusal of a running leader.
+    #[serde(skip)]
+    pub is_leader_refusing: bool,
     pub placement_wait_reason: Option<String>,
     #[serde(skip)]
     node_indexes: BTreeMap<NodeId, usize>,
@@ -168,7 +171,14 @@ impl Admin {
             Err(error @ AdminError::PermissionDenied(_)) => Err(error),
             Err(error) if self.fetch_state_without_leader().await => {
                 let controller_error = Some(error.to_string());
-                Ok(self.poll_nodes(Status { controller_error, ..Status::default() }).await)
+                let is_leader_refusing = matches!(error, AdminError::Refused(_));
+                Ok(self
+                    .poll_nodes(Status {
+                        controller_error,
+                        is_leader_refusing,
+                        ..Status::default()
+                    })
+                    .await)
             }
             result => result,
         }

@@ -1,0 +1,69 @@
+//! Limits the revisions that no node is known to have, so that a rebuild's margin covers them.
+
+use qblock_protocol::QUORUM_SIZE;
+use qblock_protocol::message::control::{AdminCommand, ControlError};
+
+use super::HandlerResult;
+use super::leader::Leader;
+use crate::machine::{Command, REBUILD_MARGIN};
+
+/// One revision raises an identifier or epoch by at most three. The rest of the margin is for
+/// commands in flight.
+const MAX_UNDISTRIBUTED_COUNT: u64 = REBUILD_MARGIN as u64 / 4;
+/// Progress of the nodes at which the leader commits it.
+const RECORD_STEP_COUNT: u64 = MAX_UNDISTRIBUTED_COUNT / 8;
+
+impl Leader {
+    /// Delays or refuses a command that could exceed the margin. Commands that repair groups always
+    /// pass, and the running members of those groups learn of them.
+    pub async fn check_margin(&self, command: &Command) -> HandlerResult<()> {
+        let max_count = match command {
+            Command::Administer(request)
+                if matches!(request.request.command, AdminCommand::Node { .. }) =>
+            {
+                return Ok(());
+            }
+            Command::Administer(_)
+            | Command::Attach(_)
+            | Command::AttachWriter { .. }
+            | Command::RenewAttachment { .. } => MAX_UNDISTRIBUTED_COUNT,
+            // Emptied nodes must still be able to replace those that are lost.
+            Command::RegisterNode { .. } => 2 * MAX_UNDISTRIBUTED_COUNT,
+            _ => return Ok(()),
+        };
+        let is_within_margin = || self.borrow_machine().count_undistributed_revisions() < max_count;
+        if is_within_margin() || self.wait_until(is_within_margin).await {
+            return Ok(());
+        }
+        if self.borrow_machine().cluster().iter_groups().any(|(_, group)| {
+            let members = group.members.iter();
+            members.filter(|&&member| self.borrow_machine().is_member_up(member)).count()
+                >= QUORUM_SIZE
+        }) {
+            return Err(self.create_retry_error());
+        }
+        let reason = format!("no group has stored the last {max_count} changes; start the nodes");
+        Err(ControlError::NotReady { reason }.into())
+    }
+
+    /// A rebuild reads two members of every group, and so one of any two that have a revision.
+    pub fn plan_distributed_revision(&self) -> Option<Command> {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let revisions = &monitor.stored_revisions;
+        let undistributed_count = machine.count_undistributed_revisions();
+        if undistributed_count < RECORD_STEP_COUNT {
+            return None;
+        }
+        let group_revisions = machine.cluster().iter_groups().map(|(_, group)| {
+            let mut member_revisions = group.members.map(|member| {
+                machine.get_current_node(member).and(revisions.get(&member.node_id).copied())
+            });
+            member_revisions.sort();
+            member_revisions[QUORUM_SIZE - 1]
+        });
+        let revision = group_revisions.max()??;
+        let remaining_count = machine.cluster().revision().get().saturating_sub(revision.get());
+        (remaining_count + RECORD_STEP_COUNT <= undistributed_count)
+            .then_some(Command::SetDistributedRevision(revision))
+    }
+}
