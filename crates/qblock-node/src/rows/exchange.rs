@@ -6,7 +6,7 @@ use std::rc::Rc;
 use qblock_protocol::message::block::Vote;
 use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, NodeId};
+use qblock_protocol::{LayerId, Member, NodeId};
 use qblock_quorum::RetryDelay;
 use qblock_rpc::Router;
 use qblock_store::{LogSequence, SpaceClass};
@@ -60,6 +60,7 @@ impl Rows {
     pub fn spawn_tasks(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
         tasks.spawn_local(Rc::clone(self).run_reviews());
         tasks.spawn_local(Rc::clone(self).run_requests());
+        tasks.spawn_local(Rc::clone(self).run_layer_counts());
         tasks.spawn_local(Rc::clone(self).run_confirmations());
     }
 
@@ -192,6 +193,21 @@ impl Rows {
                 Some(_) = renewals.join_next() => {}
                 () = scheduler.wait_for_event(&self.review_needed, config.maintenance_interval) => {}
             }
+        }
+    }
+
+    /// Counts the slots of the volumes that have had a snapshot. Once that is deleted, an overwrite
+    /// takes no further slot, but its key spends a row of each member that misses it.
+    async fn run_layer_counts(self: Rc<Self>) {
+        let Replica { store, cluster, scheduler, config, .. } = &*self.replica;
+        loop {
+            let is_layered = |volume_id| {
+                let state = cluster.state();
+                state.get_volume(volume_id).is_some_and(|entry| entry.head_layer_id > LayerId::ZERO)
+            };
+            let layers = store.list_layer_counts().into_iter().filter(|&(id, ..)| is_layered(id));
+            store.set_layered_slots(layers.map(|(.., counts)| counts.slot_count).sum());
+            scheduler.wait_for_interval(config.maintenance_interval).await;
         }
     }
 

@@ -152,3 +152,41 @@ fn grows_table_for_clone_discards_that_exceed_rows_of_free_slots() {
         },
     );
 }
+
+/// Writes `block_count` blocks, lets `prepare` seal them, and overwrites them without `node-2`.
+fn check_overwrites_without_member(block_count: u64, prepare: impl AsyncFnOnce(&Cluster)) {
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, block_count * BLOCK, 1).await;
+        prepare(cluster).await;
+
+        for offset in (0..block_count).map(|index| index * BLOCK) {
+            let result = volume.write(offset, generate_data(2, BLOCK)).await;
+            assert!(result.is_ok(), "an overwrite is refused: offset={offset} result={result:?}");
+        }
+    });
+}
+
+#[test]
+fn overwrites_blocks_of_deleted_snapshots_while_member_is_down() {
+    for is_sealed_again in [false, true] {
+        check_overwrites_without_member(180, async |cluster| {
+            seal_head_layer(cluster).await;
+            sleep(TIMEOUT).await;
+            cluster.kill_process("node-2");
+            if is_sealed_again {
+                seal_head_layer(cluster).await;
+            }
+        });
+    }
+}
+
+/// An open bug; see `journal/bug-overwrites-refused-with-node-down.md`.
+#[test]
+#[should_panic(expected = "an overwrite is refused")]
+fn overwrites_blocks_whose_first_snapshot_is_deleted_while_member_is_down() {
+    check_overwrites_without_member(180, async |cluster| {
+        sleep(TIMEOUT).await;
+        cluster.kill_process("node-2");
+        seal_head_layer(cluster).await;
+    });
+}

@@ -142,18 +142,18 @@ fn refuses_large_discard_whose_tombstones_do_not_all_fit() {
     );
 }
 
-/// Runs `scenario` on a volume whose first [`MAX_WRITE_STRIPES`] stripes each have an own block. The
-/// snapshot `image` shares the `IMAGE_BYTES` that follow, at the offset that `scenario` receives.
+/// Runs `scenario` on the clone `image`, which inherits a block in each of [`MAX_WRITE_STRIPES`]
+/// stripes, and the `IMAGE_BYTES` that follow, at the offset that `scenario` receives.
 fn run_beyond_largest_write(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
     let options = ClusterOptions { check_interval: TIMEOUT, ..create_options(&[4700; 3]) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         let offset = MAX_WRITE_STRIPES as u64 * STRIPE;
         write_data(&volume, offset, IMAGE_BYTES, 1).await;
-        create_snapshot(cluster, "disk", "image").await;
         stream::iter((0..offset).step_by(STRIPE as usize))
             .for_each_concurrent(64, async |start| _ = write_data(&volume, start, PAGE, 2).await)
             .await;
-        scenario(cluster, client, &volume, offset).await;
+        create_clone(cluster, "disk", "image").await;
+        scenario(cluster, client, &client.open_volume("image").await.unwrap(), offset).await;
     });
 }
 
@@ -172,9 +172,9 @@ fn discards_more_stripes_than_largest_write() {
 #[should_panic(expected = "the discard is half applied")]
 fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
     run_beyond_largest_write(async |cluster, client, volume, offset| {
-        // The image alone exceeds this limit, so the table cannot grow into the freed slots.
-        let command = AdminCommand::ChangeSetting(Setting::WriteLimit(0.03));
-        cluster.administer(command).await.unwrap();
+        volume.discard(0, offset).await.unwrap();
+        write_data(volume, 0, PAGE, 2).await;
+        cluster.administer(AdminCommand::ChangeSetting(Setting::WriteLimit(0.5))).await.unwrap();
         for name in (0..).map(|index| format!("clone-{index}")) {
             let (snapshot_name, clone_name) = ("image".into(), name.clone());
             let command =
@@ -187,8 +187,6 @@ fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
                 break;
             }
         }
-        // A purge of the first tombstones would free rows.
-        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
 
         let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
 
