@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_protocol::message::block::Vote;
 use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
@@ -23,6 +24,9 @@ use crate::route::bind_handler;
 
 /// Two grants or requests to one partner are at least this fraction of `retry_delay` apart.
 const MESSAGE_INTERVAL_DIVISOR: u32 = 100;
+/// A lower count of layered slots applies after this time, so that a backup's snapshot does not make
+/// the table shrink and grow again.
+const LAYERED_PEAK_DURATION: Duration = Duration::from_hours(24);
 
 /// At most one task for each partner, so that a silent one delays no other.
 struct PartnerTasks<K> {
@@ -196,17 +200,24 @@ impl Rows {
         }
     }
 
-    /// Counts the slots of the volumes that have had a snapshot. Once that is deleted, an overwrite
-    /// takes no further slot, but its key spends a row of each member that misses it.
+    /// Counts the unshared slots of the volumes that have had a snapshot. Their overwrite takes no
+    /// further slot, but can create a key, which spends a row of each member that misses it.
     async fn run_layer_counts(self: Rc<Self>) {
         let Replica { store, cluster, scheduler, config, .. } = &*self.replica;
+        let (mut peak_count, mut peak_time) = (0, Instant::now());
         loop {
-            let is_layered = |volume_id| {
-                let state = cluster.state();
-                state.get_volume(volume_id).is_some_and(|entry| entry.head_layer_id > LayerId::ZERO)
-            };
-            let layers = store.list_layer_counts().into_iter().filter(|&(id, ..)| is_layered(id));
-            store.set_layered_slots(layers.map(|(.., counts)| counts.slot_count).sum());
+            let layers =
+                store.list_layer_counts().into_iter().filter(|&(volume_id, layer_id, _)| {
+                    cluster.state().get_volume(volume_id).is_some_and(|volume| {
+                        volume.head_layer_id > LayerId::ZERO
+                            && volume.is_freed_by_overwrite(layer_id)
+                    })
+                });
+            let slot_count = layers.map(|(.., counts)| counts.slot_count).sum();
+            if slot_count >= peak_count || peak_time.elapsed() >= LAYERED_PEAK_DURATION {
+                (peak_count, peak_time) = (slot_count, Instant::now());
+                store.set_layered_slots(slot_count);
+            }
             scheduler.wait_for_interval(config.maintenance_interval).await;
         }
     }
