@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream};
-use qblock_client::{Client, ErrorKind, MAX_REQUEST_BYTES, Volume};
+use qblock_client::{Client, ClientConfig, ErrorKind, MAX_REQUEST_BYTES, Volume};
 use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Stage};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
@@ -143,17 +143,25 @@ fn refuses_large_discard_whose_tombstones_do_not_all_fit() {
 }
 
 /// Runs `scenario` on the clone `image`, which inherits a block in each of [`MAX_WRITE_STRIPES`]
-/// stripes, and the `IMAGE_BYTES` that follow, at the offset that `scenario` receives.
+/// stripes, and the `IMAGE_BYTES` that follow, at the offset that `scenario` receives. All but the
+/// first of those blocks are discarded, and are still listed because the parent holds them.
 fn run_beyond_largest_write(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, &Volume, u64)) {
     let options = ClusterOptions { check_interval: TIMEOUT, ..create_options(&[4700; 3]) };
-    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+    let config =
+        ClientConfig { space_timeout: Duration::from_millis(500), ..create_config("first") };
+    run_scenario(options, config, async |cluster, client, volume| {
         let offset = MAX_WRITE_STRIPES as u64 * STRIPE;
         write_data(&volume, offset, IMAGE_BYTES, 1).await;
         stream::iter((0..offset).step_by(STRIPE as usize))
             .for_each_concurrent(64, async |start| _ = write_data(&volume, start, PAGE, 2).await)
             .await;
         create_clone(cluster, "disk", "image").await;
-        scenario(cluster, client, &client.open_volume("image").await.unwrap(), offset).await;
+        let clone = client.open_volume("image").await.unwrap();
+        // Each stripe of a refused attempt would cause a check of all copies.
+        for start in (STRIPE..offset).step_by(LARGE_BYTES as usize) {
+            clone.discard(start, LARGE_BYTES).await.unwrap();
+        }
+        scenario(cluster, client, &clone, offset).await;
     });
 }
 
@@ -172,7 +180,6 @@ fn discards_more_stripes_than_largest_write() {
 #[should_panic(expected = "the discard is half applied")]
 fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
     run_beyond_largest_write(async |cluster, client, volume, offset| {
-        volume.discard(0, offset).await.unwrap();
         write_data(volume, 0, PAGE, 2).await;
         cluster.administer(AdminCommand::ChangeSetting(Setting::WriteLimit(0.5))).await.unwrap();
         for name in (0..).map(|index| format!("clone-{index}")) {
