@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::Volume;
-use qblock_protocol::message::block::{Accept, Prepare, ReadCopy};
-use qblock_sim::{Cluster, RuleAction};
+use qblock_protocol::message::block::{Accept, Prepare, ReadCommitted, ReadCopy};
+use qblock_sim::{Cluster, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
-use crate::support::{BLOCK, STRIPE, open_as, run_on_three_nodes};
+use crate::support::{BLOCK, STRIPE, assert_content, open_as, run_on_three_nodes, write_data};
 
 const READ_COUNT: usize = 40;
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -81,5 +81,29 @@ fn reads_overwritten_block_without_waiting_for_silent_member() {
             () = delay_second_phases(cluster) => {}
             () = check_racing_reads(&writer, &reader, BLOCK) => {}
         }
+    });
+}
+
+#[test]
+fn ignores_committed_record_of_lagging_member_while_fetch_is_late() {
+    run_on_three_nodes(async |cluster, _, writer| {
+        let reader = open_as(cluster, "reader", "disk").await;
+        write_data(&writer, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        let network = cluster.network();
+        network.add_partition(&["first", "node-0", "node-2"], &["node-1"]);
+        let data = write_data(&writer, 0, BLOCK, 2).await;
+        let rule_id = network.add_rule(RuleAction::Hold, |message| {
+            message.is_request::<ReadCopy>()
+                || (message.is_request::<ReadCommitted>() && !message.is_to("node-1"))
+        });
+        let release = async {
+            let outdated_reply = network.wait_for_message(Message::is_reply::<ReadCommitted>);
+            timeout(READ_TIMEOUT, outdated_reply).await.expect("the reader asks for a successor");
+            sleep(Duration::from_millis(100)).await;
+            network.remove_rule(rule_id);
+        };
+
+        join(assert_content(&reader, 0, &data), release).await;
     });
 }
