@@ -114,6 +114,7 @@ impl Client {
     /// Makes the controllers regard the volume as open beyond the end of this client, until a client
     /// of the same name writes to it. A gateway calls this when it disconnects a guest.
     pub fn retain_open_volume(&self, volume: &Volume) {
+        volume.retain_origin();
         let target = if volume.is_read_only() { OpenTarget::Snapshot } else { OpenTarget::Head };
         add_open_target(
             &mut self.session.retained_targets.borrow_mut(),

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ControlError, HandleOrigin};
 use qblock_protocol::{AttachEpoch, VolumeEntry};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
@@ -156,6 +156,13 @@ impl VolumeState {
         let open_epoch = handle.open_epoch.max(self.writer_history.refused_epoch.get());
         (self.observe_entry())
             .is_ok_and(|entry| self.writer_history.is_epoch_stale(&entry, open_epoch))
+    }
+
+    /// Returns the origin of the oldest handle of the head. An unlock makes a refused handle new.
+    pub fn find_oldest_origin(&self) -> Option<HandleOrigin> {
+        let origin = self.head_origins.borrow().iter().min()?.clone();
+        let open_epoch = origin.open_epoch.max(self.writer_history.refused_epoch.get());
+        Some(HandleOrigin { open_epoch, ..origin })
     }
 
     /// Checks that the request may still write. Otherwise a guest would undo a forced detach with its

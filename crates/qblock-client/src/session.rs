@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use futures::future::join3;
 use qblock_protocol::message::control::{
-    DeclineRelease, FetchLatestState, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
-    OpenTargets, PollReply, PollSession, RenewSession, ReportOpenVolumes,
+    DeclineRelease, FetchLatestState, HandleOrigin, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
+    OpenTarget, OpenTargets, PollReply, PollSession, RenewSession, ReportOpenVolumes,
 };
 use qblock_protocol::{NodeMode, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
@@ -51,6 +51,7 @@ struct OpenVolumeReport {
     sequence: u64,
     /// What the controllers have recorded, if that is known.
     recorded_targets: Option<OpenTargets>,
+    origins: BTreeMap<VolumeId, HandleOrigin>,
 }
 
 impl Session {
@@ -65,6 +66,7 @@ impl Session {
             open_volume_report: Mutex::new(OpenVolumeReport {
                 sequence: 0,
                 recorded_targets: Some(OpenTargets::new()),
+                origins: BTreeMap::new(),
             }),
             retained_targets: RefCell::default(),
             received_check_id: Cell::new(0),
@@ -140,12 +142,19 @@ impl Session {
     async fn send_open_volumes(&self) {
         let mut report = self.open_volume_report.lock().await;
         let (check_id, targets) = (self.received_check_id.get(), self.list_open_volumes());
-        if report.recorded_targets.as_ref() == Some(&targets) {
+        let origins = (self.volumes.borrow().iter())
+            .filter_map(|(&volume_id, volume)| Some((volume_id, volume.find_oldest_origin()?)))
+            .collect();
+        if report.recorded_targets.as_ref() == Some(&targets) && report.origins == origins {
             return;
         }
-        *report = OpenVolumeReport { sequence: report.sequence + 1, recorded_targets: None };
+        *report = OpenVolumeReport {
+            sequence: report.sequence + 1,
+            recorded_targets: None,
+            origins: origins.clone(),
+        };
         let holder = self.context.holder.clone();
-        let request = ReportOpenVolumes { holder, sequence: report.sequence, targets };
+        let request = ReportOpenVolumes { holder, sequence: report.sequence, targets, origins };
         match self.context.cluster.call_controller(&request).await {
             Ok(Ok(())) => {
                 report.recorded_targets = Some(request.targets);
@@ -160,7 +169,9 @@ impl Session {
     fn check_recorded_volumes(&self, recorded_targets: Option<OpenTargets>, check_id: u64) {
         self.received_check_id.set(check_id);
         let (mut targets, state) = (self.list_open_volumes(), self.context.cluster.state());
-        // The controllers keep some records of deleted volumes, but add none.
+        // This repeats a failed report, whose origins and deleted volumes the comparison omits.
+        self.context.open_volumes_changed.notify_one();
+        // The controllers keep only some records of deleted volumes.
         targets.retain(|volume_id, _| {
             !state.is_volume_deleted(*volume_id)
                 || recorded_targets
@@ -173,7 +184,6 @@ impl Session {
         if let Ok(mut report) = self.open_volume_report.try_lock() {
             report.recorded_targets = None;
         }
-        self.context.open_volumes_changed.notify_one();
     }
 
     fn list_open_volumes(&self) -> OpenTargets {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::message::control::ControlError;
+use qblock_protocol::message::control::{ControlError, HandleOrigin};
 use qblock_protocol::{
     STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId, compute_device_bytes,
 };
@@ -39,6 +39,7 @@ pub struct Volume {
     client: Client,
     state: Rc<VolumeState>,
     target: ReadTarget,
+    origin: HandleOrigin,
     initial_size_bytes: u64,
     handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
@@ -53,6 +54,7 @@ impl Volume {
         entry: &VolumeEntry,
         snapshot: Option<Snapshot>,
     ) -> Self {
+        let origin = HandleOrigin { open_epoch: entry.attach_epoch, name: entry.name.clone() };
         let (target, initial_size_bytes) = match snapshot {
             Some(snapshot) => {
                 state.snapshot_open_count.update(|count| count + 1);
@@ -60,6 +62,7 @@ impl Volume {
             }
             None => {
                 state.open_count.update(|count| count + 1);
+                state.head_origins.borrow_mut().push(origin.clone());
                 (ReadTarget::Head, entry.size_bytes)
             }
         };
@@ -71,10 +74,18 @@ impl Volume {
             client,
             state,
             target,
+            origin,
             initial_size_bytes,
             handle,
             is_parent_expected,
             last_change_list,
+        }
+    }
+
+    /// Keeps this handle's origin in the session's reports after its drop.
+    pub(crate) fn retain_origin(&self) {
+        if !self.is_read_only() {
+            self.state.head_origins.borrow_mut().push(self.origin.clone());
         }
     }
 
@@ -366,7 +377,7 @@ impl Drop for Volume {
         if self.is_read_only() {
             self.state.remove_snapshot_handle();
         } else {
-            self.state.remove_head_handle();
+            self.state.remove_head_handle(&self.origin);
         }
         self.state.last_close_time.set(Instant::now());
     }

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use qblock_protocol::message::control::OpenTarget;
+use qblock_protocol::message::control::{HandleOrigin, OpenTarget};
 use qblock_protocol::{Ballot, BlockIndex, BlockKey, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
@@ -24,6 +24,8 @@ pub(crate) struct VolumeState {
     /// Number of handles of the head.
     pub open_count: Cell<usize>,
     pub snapshot_open_count: Cell<usize>,
+    /// One for each handle of the head, and for each that a stopping gateway has retained.
+    pub head_origins: RefCell<Vec<HandleOrigin>>,
     pub last_close_time: Cell<Instant>,
     /// Shared by the reads that check another client's attachment.
     pub holder_check: SharedCall<()>,
@@ -48,6 +50,7 @@ impl VolumeState {
             name: entry.name.clone(),
             open_count: Cell::new(0),
             snapshot_open_count: Cell::new(0),
+            head_origins: RefCell::default(),
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),
             attachment: AttachmentState::default(),
@@ -61,11 +64,12 @@ impl VolumeState {
         })
     }
 
-    pub fn remove_head_handle(&self) {
+    pub fn remove_head_handle(&self, origin: &HandleOrigin) {
         self.open_count.update(|count| count - 1);
-        if self.open_count.get() == 0 {
-            self.context.open_volumes_changed.notify_one();
-        }
+        let mut origins = self.head_origins.borrow_mut();
+        let index = origins.iter().position(|other| other == origin);
+        origins.swap_remove(index.expect("each handle has added its origin"));
+        self.context.open_volumes_changed.notify_one();
     }
 
     pub fn remove_snapshot_handle(&self) {

@@ -105,7 +105,7 @@ impl OpenVolumeTable {
     /// the report is outdated.
     pub(super) fn apply_report(
         &mut self,
-        ReportOpenVolumes { holder, sequence, targets }: &ReportOpenVolumes,
+        ReportOpenVolumes { holder, sequence, targets, origins }: &ReportOpenVolumes,
         is_gateway: bool,
         state: &ClusterState,
     ) -> Option<BTreeSet<VolumeId>> {
@@ -117,10 +117,17 @@ impl OpenVolumeTable {
         let mut volumes = BTreeMap::new();
         for (&volume_id, &target) in targets {
             let is_head = target == OpenTarget::Head;
+            // A guest can have connected without the controllers, before a rename or deletion.
+            let name = state.get_volume(volume_id).map(|volume| &volume.name);
+            let former_name = (origins.get(&volume_id).map(|origin| &origin.name))
+                .filter(|&former_name| is_gateway && is_head && name != Some(former_name))
+                .cloned();
             let mut record = match is_head.then(|| previous.remove(&volume_id)).flatten() {
                 Some(record) => OpenRecord { is_gateway, ..record },
-                None if state.get_volume(volume_id).is_none() => continue,
-                None if is_head => OpenRecord::new(is_gateway, Usage::Reader),
+                None if name.is_none() && former_name.is_none() => continue,
+                None if is_head => {
+                    OpenRecord { former_name, ..OpenRecord::new(is_gateway, Usage::Reader) }
+                }
                 None => OpenRecord::new(is_gateway, Usage::Snapshot),
             };
             if record.usage == Usage::Displaced {

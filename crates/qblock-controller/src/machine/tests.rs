@@ -91,6 +91,7 @@ fn create_commands() -> Vec<Command> {
     let report = ReportOpenVolumes {
         holder: session,
         sequence: 1,
+        origins: [].into(),
         targets: [(VolumeId::new(2), OpenTarget::Head)].into(),
     };
     commands.extend([

@@ -24,9 +24,6 @@ impl StateMachine {
         if self.is_version_3 {
             check_unlocked(volume, &gateway_name)?;
             self.mark_transfer_sources(volume, &gateway_name);
-            self.remove_displaced_sessions([volume_id].into(), |session| {
-                session.name == gateway_name
-            });
         }
         self.transfers.insert(volume_id, gateway_name);
         Ok(Output::Volume(volume_id))

@@ -70,7 +70,12 @@ impl StateMachine {
     pub(super) fn set_open_volumes_v2(&mut self, report: ReportOpenVolumesV2, is_gateway: bool) {
         let ReportOpenVolumesV2 { holder, sequence, volume_ids } = report;
         let targets = volume_ids.iter().map(|&volume_id| (volume_id, OpenTarget::Head)).collect();
-        let report = ReportOpenVolumes { holder: holder.clone(), sequence, targets };
+        let report = ReportOpenVolumes {
+            holder: holder.clone(),
+            sequence,
+            targets,
+            origins: BTreeMap::new(),
+        };
         let table = &mut self.open_volumes;
         if table.apply_report(&report, is_gateway, self.state.cluster()).is_some() && is_gateway {
             for volume_id in volume_ids {

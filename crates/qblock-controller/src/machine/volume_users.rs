@@ -71,8 +71,32 @@ impl StateMachine {
     }
 
     pub(super) fn set_open_volumes(&mut self, report: &ReportOpenVolumes, is_gateway: bool) {
+        let is_new = |volume_id: &VolumeId| {
+            self.open_volumes
+                .get_record(&report.holder, *volume_id)
+                .is_none_or(|record| record.usage == Usage::Snapshot)
+        };
+        let new_ids: BTreeSet<_> = report.origins.keys().copied().filter(is_new).collect();
         let closed_ids = self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
-        let Some(closed_ids) = closed_ids else { return };
+        let Some(mut closed_ids) = closed_ids else { return };
+        for (volume_id, origin) in &report.origins {
+            let Ok(volume) = self.get_volume(*volume_id) else { continue };
+            if is_gateway && new_ids.contains(volume_id) && origin.open_epoch < volume.revert_epoch
+            {
+                // The revert did not know this guest, and so has not locked its gateway.
+                let mut volume = volume.clone();
+                volume
+                    .displaced_sessions
+                    .entry(report.holder.clone())
+                    .or_insert(volume.revert_epoch);
+                self.state.publish_volumes([volume]);
+            } else if (volume.displaced_sessions.get(&report.holder))
+                .is_some_and(|&epoch| epoch <= origin.open_epoch)
+            {
+                // Every stale handle is closed.
+                closed_ids.insert(*volume_id);
+            }
+        }
         // The report can follow the `Attach`.
         for &volume_id in report.targets.keys() {
             let volume = self.state.cluster().get_volume(volume_id);
@@ -124,6 +148,10 @@ impl StateMachine {
         let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
         if !volume.is_multi_attach {
+            // While a migration's source writes, its destination has yet to run the guest.
+            let sources = self.list_sessions(volume_id, |record| record.is_transfer_source);
+            let is_source = sources.iter().any(|source| source.name == writer.name);
+            let destination_name = self.transfers.get(&volume_id).filter(|_| is_source).cloned();
             if let Some(holder) = previous_holder.filter(|holder| *holder != writer) {
                 let record = OpenRecord::new(self.is_holder_gateway(volume_id), Usage::Writer);
                 self.open_volumes.insert_record(holder.clone(), volume_id, record);
@@ -132,10 +160,13 @@ impl StateMachine {
             self.open_volumes.retain_records(volume_id, |session, record| {
                 let is_silent = silent_sessions.contains(session);
                 if session.name == writer.name && record.is_gateway {
+                    record.is_transfer_source = is_source;
                     return *session == writer;
                 }
-                if is_silent && session.name != writer.name && record.usage != Usage::Snapshot {
-                    volume.displaced_sessions.entry(session.clone()).or_insert(volume.attach_epoch);
+                let is_exempt =
+                    session.name == writer.name || destination_name.as_ref() == Some(&session.name);
+                if is_silent && !is_exempt && record.usage != Usage::Snapshot {
+                    volume.displaced_sessions.insert(session.clone(), volume.attach_epoch);
                 }
                 if record.usage == Usage::Writer {
                     record.usage = if is_silent { Usage::Displaced } else { Usage::Reader };

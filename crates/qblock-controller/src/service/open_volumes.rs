@@ -15,6 +15,7 @@ use super::HandlerResult;
 use super::leader::Leader;
 use super::session::{HolderWait, SessionOutcome};
 use crate::machine::{Command, Usage};
+use crate::validation::validate_name;
 
 impl Leader {
     pub async fn handle_report_open_volumes(
@@ -23,6 +24,9 @@ impl Leader {
         report: ReportOpenVolumes,
     ) -> HandlerResult<()> {
         self.authenticate_holder(connection, &report.holder)?;
+        for origin in report.origins.values() {
+            validate_name("volume name", &origin.name)?;
+        }
         let is_gateway = connection.peer().role == Role::Gateway;
         self.commit(Command::SetOpenVolumes { report, is_gateway }).await.map(drop)
     }

@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout};
 
 use super::HandlerResult;
 use super::leader::Leader;
-use crate::machine::Usage;
 
 /// A request that is repeated later than this starts a new check.
 const CHECK_RETENTION: Duration = Duration::from_secs(60);
@@ -59,13 +58,7 @@ impl Leader {
         }
         let (check_id, start_time) =
             self.sessions.borrow_mut().checks.get_or_start_check(request_id);
-        // The command locks a displaced gateway, so its guests cannot write afterwards.
-        let displaced = self
-            .borrow_machine()
-            .list_sessions(volume_id, |record| record.usage == Usage::Displaced);
-        let mut names: BTreeSet<String> =
-            self.borrow_machine().iter_gateway_names().cloned().collect();
-        names.retain(|name| displaced.iter().all(|session| session.name != *name));
+        let mut names = self.borrow_machine().iter_gateway_names().cloned().collect();
         self.changed.notify_waiters();
         if self.wait_for_confirmations(&mut names, check_id).await {
             return Ok(());

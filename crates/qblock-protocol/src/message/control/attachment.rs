@@ -52,6 +52,15 @@ pub struct ReportOpenVolumes {
     /// Higher in each report of a session.
     pub sequence: u64,
     pub targets: OpenTargets,
+    /// The oldest handle of each open head.
+    pub origins: BTreeMap<VolumeId, HandleOrigin>,
+}
+
+/// The attach epoch and the name that a volume had when a handle was opened.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HandleOrigin {
+    pub open_epoch: AttachEpoch,
+    pub name: String,
 }
 
 /// Lists the open volumes, each with the names of the gateways and other clients that have it open.

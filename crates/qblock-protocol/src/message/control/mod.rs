@@ -21,9 +21,9 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, DeclineRelease, Detach, FenceHolder, FenceSilentHolder, HolderAction,
-    HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply, PollSession,
-    RenewAttachment, RenewSession, ReportOpenVolumes,
+    Attach, AttachReply, DeclineRelease, Detach, FenceHolder, FenceSilentHolder, HandleOrigin,
+    HolderAction, HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply,
+    PollSession, RenewAttachment, RenewSession, ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
