@@ -128,3 +128,14 @@ fn takes_attach_epoch_but_no_node_entry_from_gateway() {
         assert!(state.iter_nodes().all(|node| node.mode == NodeMode::Active));
     });
 }
+
+/// Expected to fail: see `journal/bug-unbounded-revisions.md`.
+#[test]
+#[should_panic(expected = "the node would report an invented revision")]
+fn ignores_revision_that_gateway_has_invented() {
+    run_test(32, async |cluster| {
+        let revision = push_change(cluster, |_| {}).await.highest_revision();
+
+        assert!(revision < Revision::MAX, "the node would report an invented revision");
+    });
+}
