@@ -16,4 +16,4 @@ A deleted ancestor proves that a flatten has ended. The gateway asks the nodes t
 
 ## Test
 
-`tests/bugs/backup/flatten_eio_behind_stale_follower.py`.
+`tests/bugs/backup/flatten_eio_behind_stale_follower.py`. It forces the deletion, which is otherwise refused while a gateway is silent.

@@ -22,6 +22,9 @@ The simulator and the fault harness took the replay for a slow write, which may 
 
 Failing at every unclean detach was rejected, because a snapshot or a reader also fences a guest that must continue.
 
+An independent model-run test broke the first version twice. A snapshot's renewal counted as a change of writer, and refused a migrated guest's first write; the catalog now has `writer_epoch`.
+And a worker took a sibling thread's live session for an earlier process, and recorded too early an end for it.
+
 ## Cost
 
 - The stamp comes from the cached catalog, which lags by up to 1 s. A gateway's first write within that time after another gateway's attachment can get `EPERM`. Its retry succeeds.
@@ -30,5 +33,5 @@ Failing at every unclean detach was rejected, because a snapshot or a reader als
 
 ## Test
 
-`tests/bugs/clients/paused_gateway_replays_writes.py`, `fenced_gateway_replays_writes.py` and `stale_guest_reconnects_after_takeover.py`;
-`fencing::refuses_write_during_whose_wait_another_client_has_written_and_closed`. Every simulator run now checks that no write outlives another gateway's attachment.
+`tests/bugs/clients/paused_gateway_replays_writes.py`, `fenced_gateway_replays_writes.py`, `snapshot_export_admits_stale_guest.py` and `stale_guest_reconnects_after_takeover.py`;
+`fencing::refuses_write_during_whose_wait_another_client_has_written_and_closed` and `hands_over_to_write_that_arrived_before_snapshot_of_source`. Every simulator run now checks that no write outlives another gateway's attachment.

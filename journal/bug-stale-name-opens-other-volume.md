@@ -23,4 +23,4 @@ The first read of such a handle takes one more round trip. While a group has no 
 
 ## Test
 
-`tests/bugs/backup/stale_name_opens_other_volume.py`, also with `--with-node`; `crates/qblock-sim/tests/client/names.rs`.
+`tests/bugs/backup/stale_name_opens_other_volume.py`, also with `--with-node`; `tests/bugs/clients/stale_name_with_two_nodes.py`; `crates/qblock-sim/tests/client/names.rs`.

@@ -115,9 +115,10 @@ impl VolumeState {
     /// attachment that the history lacks.
     pub fn observe_entry(&self) -> Result<Arc<VolumeEntry>, VolumeError> {
         let (entry, history) = (self.context.get_volume(self.volume_id)?, &self.writer_history);
-        if let Some((session, epoch)) = entry.get_last_attachment()
+        if let Some((session, _)) = entry.get_last_attachment()
             && *session != self.context.holder
         {
+            let epoch = entry.writer_epoch;
             history.foreign_epoch.set(epoch);
             // Only the first attachment after this client's is a takeover.
             let takeover_epochs = history.takeover_epoch.get()..epoch;

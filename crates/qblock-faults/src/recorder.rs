@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use qblock_history::{History, Request};
+use qblock_nbd::Address;
 
 const MAX_PRINTED_VIOLATION_COUNT: usize = 5;
 
@@ -26,6 +27,8 @@ pub struct Recorder {
     export_names: RefCell<Vec<String>>,
     event_counts: RefCell<BTreeMap<String, u64>>,
     longest_request: Cell<Duration>,
+    /// The gateways to which a write has been sent, by export name.
+    writer_addresses: RefCell<BTreeMap<String, Vec<Address>>>,
 }
 
 impl Recorder {
@@ -37,6 +40,7 @@ impl Recorder {
             export_names: RefCell::default(),
             event_counts: RefCell::default(),
             longest_request: Cell::default(),
+            writer_addresses: RefCell::default(),
         }
     }
 
@@ -45,6 +49,22 @@ impl Recorder {
         let elapsed_nanoseconds = self.start_time.elapsed().as_nanos() as u64;
         self.last_tick.update(|tick| elapsed_nanoseconds.max(tick + 1));
         self.last_tick.get()
+    }
+
+    pub fn record_writer(&self, device: &Device, address: &Address) {
+        let mut writer_addresses = self.writer_addresses.borrow_mut();
+        let addresses = writer_addresses.entry(device.export_name.clone()).or_default();
+        if !addresses.contains(address) {
+            addresses.push(address.clone());
+        }
+    }
+
+    /// Returns whether writes have gone to several gateways, without which no takeover is possible.
+    pub fn has_several_writers(&self, device: &Device) -> bool {
+        self.writer_addresses
+            .borrow()
+            .get(&device.export_name)
+            .is_some_and(|addresses| addresses.len() > 1)
     }
 
     /// Prints `message` with the time of the processes' logs and the time of the history.

@@ -107,6 +107,7 @@ impl<'a> Session<'a> {
         let connection = self.get_connection().await?;
         let describe_request = || self.describe_request("write", &pages, &connection);
         let start = self.recorder.take_tick();
+        self.recorder.record_writer(&self.device, &connection.address);
         let value = if kind == WriteKind::Data { start } else { 0 };
         let mut write =
             SentWrite { session: self, pages: pages.clone(), value, start, outcome: None };
@@ -133,7 +134,12 @@ impl<'a> Session<'a> {
                 // The only writer looks for the holder's gateway, and a stale guest is started again.
                 let must_reconnect = self.is_only_writer || message.contains("open it again");
                 connection.is_broken.update(|is_broken| is_broken || must_reconnect);
-                self.needs_unlock.set(message.contains("can be the old guest"));
+                let needs_unlock = message.contains("can be the old guest");
+                if needs_unlock && !self.recorder.has_several_writers(&self.device) {
+                    bail!("{}: refused without any takeover: {error}", describe_request());
+                }
+                self.recorder.count_events("refusals_until_unlock", needs_unlock.into());
+                self.needs_unlock.set(needs_unlock);
                 (Outcome::Refused, "eperm")
             }
             Err((Some(ErrorCode::Io), error)) => {

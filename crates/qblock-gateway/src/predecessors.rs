@@ -3,7 +3,7 @@
 //!
 //! A local process that started after the earlier gateway had ended was never connected to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Mutex;
@@ -19,6 +19,8 @@ pub struct Predecessors {
     path: PathBuf,
     /// `None` if `/proc` is unreadable, so that no client can be identified.
     start_time: Option<(String, BootTicks)>,
+    /// The sessions of this process's workers, none of which has ended.
+    own_session_ids: Mutex<BTreeSet<u64>>,
     /// For each displaced session, a boot ID and a time in that boot by which it had ended.
     end_times: Mutex<BTreeMap<u64, (String, BootTicks)>>,
 }
@@ -34,11 +36,30 @@ impl Predecessors {
             };
             Some((session_id.parse().ok()?, (boot_id.to_owned(), ticks.parse().ok()?)))
         });
-        Self { path, start_time: read_current_time(), end_times: Mutex::new(end_times.collect()) }
+        Self {
+            path,
+            start_time: read_current_time(),
+            own_session_ids: Mutex::default(),
+            end_times: Mutex::new(end_times.collect()),
+        }
+    }
+
+    pub fn add_own_session(&self, session: &Holder) {
+        self.own_session_ids
+            .lock()
+            .expect("no holder of the lock panics")
+            .insert(session.session_id);
+    }
+
+    fn is_own_session(&self, session: &Holder) -> bool {
+        self.own_session_ids
+            .lock()
+            .expect("no holder of the lock panics")
+            .contains(&session.session_id)
     }
 
     /// Returns whether a client whose process started at `client_start_ticks` can have been connected
-    /// to a displaced session that has the name of `own`.
+    /// to an earlier process's displaced session that has the name of `own`.
     pub fn may_be_stale(
         &self,
         entry: &VolumeEntry,
@@ -46,9 +67,10 @@ impl Predecessors {
         client_start_ticks: Option<BootTicks>,
     ) -> bool {
         let sessions = entry.displaced_sessions.keys();
-        let end_ticks = (sessions.filter(|&session| session.name == own.name && session != own))
-            .map(|session| self.record_end(session.session_id))
-            .max();
+        let end_ticks = (sessions
+            .filter(|&session| session.name == own.name && !self.is_own_session(session)))
+        .map(|session| self.record_end(session.session_id))
+        .max();
         end_ticks.is_some_and(|end_ticks| client_start_ticks.is_none_or(|ticks| ticks < end_ticks))
     }
 
@@ -95,8 +117,12 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let create_session = |name: &str, session_id| Holder { name: name.into(), session_id };
         let own = create_session("gateway-0", 3);
-        let sessions =
-            [create_session("gateway-0", 1), create_session("gateway-1", 2), own.clone()];
+        let sessions = [
+            create_session("gateway-0", 1),
+            create_session("gateway-1", 2),
+            own.clone(),
+            create_session("gateway-0", 4),
+        ];
         let may_be_stale = |sessions: &[Holder], boot_id: &str, start_ticks, client_start_ticks| {
             let displaced_sessions =
                 sessions.iter().map(|session| (session.clone(), AttachEpoch::ZERO)).collect();
@@ -104,6 +130,8 @@ mod tests {
             let start_time = Some((boot_id.to_owned(), start_ticks));
             let predecessors =
                 Predecessors { start_time, ..Predecessors::load(directory.path().join("file")) };
+            predecessors.add_own_session(&own);
+            predecessors.add_own_session(&create_session("gateway-0", 4));
             predecessors.may_be_stale(&entry, &own, client_start_ticks)
         };
 

@@ -61,6 +61,7 @@ impl WorkerHandle {
                 Ok(started) => started,
                 Err(error) => return drop(start_sender.send(Err(error))),
             };
+            predecessors.add_own_session(client.holder());
             let _ = start_sender.send(Ok(()));
             let (exports, counters, poller) = Default::default();
             let worker =

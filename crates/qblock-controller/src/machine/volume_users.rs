@@ -146,6 +146,7 @@ impl StateMachine {
         let (volume_id, writer) = (request.volume_id, request.holder.clone());
         let previous_holder = self.get_volume(volume_id)?.holder.clone();
         let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
+        volume.writer_epoch = volume.attach_epoch;
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
         if !volume.is_multi_attach {
             // While a migration's source writes, its destination has yet to run the guest.

@@ -79,6 +79,8 @@ pub struct VolumeEntry {
     pub limits: VolumeLimits,
     /// The session and epoch of the latest attachment, while `holder` is `None`.
     pub ended_attachment: Option<(Holder, AttachEpoch)>,
+    /// Attach epoch that the latest `Attach` started. A renewal continues that attachment.
+    pub writer_epoch: AttachEpoch,
     /// The sessions that had the volume open and were silent when another gateway attached it, each
     /// with the epoch of that attachment.
     pub displaced_sessions: BTreeMap<Holder, AttachEpoch>,

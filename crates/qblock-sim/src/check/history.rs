@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use qblock_history::{Action, History, Outcome, Request};
-use qblock_protocol::{AttachEpoch, LayerId, StateUpdate, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, LayerId, StateUpdate, VolumeEntry, VolumeId};
 
 use super::votes::VoteLog;
 
@@ -60,6 +60,7 @@ pub(crate) struct Recorder {
     snapshot_layers: BTreeMap<(VolumeId, String), LayerId>,
     /// The gateway of each attachment of a volume that is not multi-attach.
     holder_names: BTreeMap<(VolumeId, AttachEpoch), String>,
+    previous_holders: BTreeMap<VolumeId, Option<Holder>>,
 }
 
 impl Recorder {
@@ -98,8 +99,12 @@ impl Recorder {
     fn observe_volume(&mut self, volume: &VolumeEntry) {
         let &VolumeEntry { volume_id, attach_epoch, head_layer_id, .. } = volume;
         if let Some(holder) = volume.holder.as_ref().filter(|_| !volume.is_multi_attach) {
-            self.holder_names.insert((volume_id, attach_epoch), holder.name.clone());
+            // A renewal, which replaces a holder by itself in one step, is no new attachment.
+            if self.previous_holders.get(&volume_id) != Some(&volume.holder) {
+                self.holder_names.insert((volume_id, attach_epoch), holder.name.clone());
+            }
         }
+        self.previous_holders.insert(volume_id, volume.holder.clone());
         let time = self.advance_time();
         let create_generation = |base| Generation {
             volume_id,
