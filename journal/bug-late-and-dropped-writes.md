@@ -21,3 +21,4 @@ A live TCP connection that was idle gets one `EIO` if its next write repeats one
 ## Test
 
 `tests/bugs/clients/late_and_dropped_writes.py` and `late_disconnect_overwrites.py`; `crates/qblock-nbd/tests/reconnection.rs`.
+With `--no-resend`, the first is an expected failure.

@@ -4,6 +4,7 @@
 5:  a write that waits in a paused TCP proxy overwrites a later acknowledged write.
 25: writes before NBD_CMD_DISC are dropped if the client closes its socket.
 
+--no-resend models a client that has died, and whose successor writes other data.
 --control does not pause the proxy, and reads the replies.
 """
 
@@ -11,6 +12,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import time
 
 from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test
@@ -48,7 +50,8 @@ def test_proxy(cluster):
     connection.close()
     time.sleep(0.5)
     handle = cluster.open_export(0, "proxy")
-    handle.pwrite(b"\1" * 512, 0)
+    if "--no-resend" not in sys.argv:
+        handle.pwrite(b"\1" * 512, 0)
     handle.pwrite(b"\2" * 512, 0)
     proxy.send_signal(signal.SIGCONT)
     time.sleep(1)
