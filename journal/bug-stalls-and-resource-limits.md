@@ -35,3 +35,4 @@ Reproduced in the simulator, with 9 saturating volumes and a node that alternate
 By reading the code, the first pauses count as silence, for which no write waits, and the copies that they leave are skipped without permits. Once the mean
 latency has risen, the node counts as slow and the permits apply. The backlog did not grow in any run. Nothing was changed: a gateway
 cannot tell the first pause from a failure, so avoiding the excess would make writes wait for a silent member.
+`overload::exceeds_repair_debt_limit_only_at_start_of_repeated_pauses` expects the excess, and that it ends.

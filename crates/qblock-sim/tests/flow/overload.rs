@@ -296,3 +296,36 @@ fn starts_few_of_many_large_discards_at_once() {
         assert!(discards.await.iter().all(Result::is_ok));
     });
 }
+
+/// The excess at the start is a known issue; see `journal/bug-stalls-and-resource-limits.md`.
+#[test]
+fn exceeds_repair_debt_limit_only_at_start_of_repeated_pauses() {
+    run_testbed(3, 2, 9, async |testbed| {
+        let loads = [create_writes(64 * KIB, 16); 9];
+        testbed.run_loads(&loads, SECOND).await;
+        let pauses = async {
+            loop {
+                sleep(SECOND / 10).await;
+                testbed.cluster.pause_process("node-0");
+                sleep(9 * SECOND / 10).await;
+                testbed.cluster.resume_process("node-0");
+            }
+        };
+        let measure_excess = async |duration| {
+            testbed.run_loads(&loads, duration).await;
+            testbed.peaks.borrow().excess_debt_count
+        };
+        let measurements =
+            async { (measure_excess(25 * SECOND).await, measure_excess(5 * SECOND).await) };
+
+        let (initial_count, later_count) = tokio::select! {
+            biased;
+            counts = measurements => counts,
+            never = pauses => never,
+        };
+
+        testbed.cluster.resume_process("node-0");
+        assert!(initial_count > 0, "the known issue no longer shows, so update the README");
+        assert_eq!(later_count, 0);
+    });
+}
