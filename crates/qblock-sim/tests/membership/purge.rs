@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qblock_protocol::message::block::{Accept, Commit, Read, ReadCopy};
+use qblock_protocol::message::block::{Accept, Commit, Read, ReadCommitted, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
 use qblock_protocol::message::pending_limit::SetPendingLimit;
@@ -290,6 +290,8 @@ fn does_not_write_back_record_that_was_read_in_epoch_before_purge() {
         let write = cluster.write(WRITER, VOLUME, get_first_page(0));
         wait_until_true(|| !list_states(&cluster, &roles.first).is_empty()).await;
         let lost_reads = drop_requests::<Read>(&cluster, &roles.leaving);
+        // A committed successor would end the read before its write-back.
+        network.add_rule(RuleAction::Drop, Message::is_request::<ReadCommitted>);
         let held_payload = network.add_rule(RuleAction::Hold, Message::is_reply::<ReadCopy>);
         let payload_sent = network.wait_for_message(Message::is_reply::<ReadCopy>);
         let read = cluster.read(READER, VOLUME, get_first_page(0));
