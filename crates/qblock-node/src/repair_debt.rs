@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use qblock_disk::WatchedDisk;
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::message::lag::{LagReply, ReportLag, SKIP_PERMIT_LIFETIME};
+use qblock_protocol::message::lag::{LagReply, MAX_SLOW_GAP, ReportLag, SKIP_PERMIT_LIFETIME};
 use qblock_protocol::timeouts::is_ascending;
 use tokio::time::Instant;
 
@@ -35,6 +35,8 @@ pub(crate) struct DebtLimiter {
     samples: VecDeque<Sample>,
     /// The first and the latest request of the present series.
     slow_period: Option<(Instant, Instant)>,
+    /// The longest current `ReportLag::slow_seconds`, and when it arrived.
+    reported_slowness: Option<(Duration, Instant)>,
 }
 
 struct Sample {
@@ -66,7 +68,7 @@ impl DebtLimiter {
         repair: RepairProgress,
         now: Instant,
     ) -> u32 {
-        self.slow_period = Some((now - self.get_slow_duration(now).unwrap_or_default(), now));
+        self.slow_period = Some((now - self.get_series_duration(now).unwrap_or_default(), now));
         self.samples.retain(|sample| now < sample.time + REPAIR_PERIOD);
         if self.samples.back().is_none_or(|sample| now >= sample.time + SAMPLE_INTERVAL) {
             let repaired_total = repair.repaired_total;
@@ -91,6 +93,22 @@ impl DebtLimiter {
 
     /// Returns for how long clients have reported this node as much slower than its partners.
     pub fn get_slow_duration(&self, now: Instant) -> Option<Duration> {
+        self.get_series_duration(now).max(self.get_reported_duration(now))
+    }
+
+    pub fn record_slowness(&mut self, duration: Duration, now: Instant) {
+        if Some(duration) >= self.get_reported_duration(now) {
+            self.reported_slowness = Some((duration, now));
+        }
+    }
+
+    /// It does not grow between reports, so a node that has recovered reaches no threshold.
+    fn get_reported_duration(&self, now: Instant) -> Option<Duration> {
+        let (duration, report_time) = self.reported_slowness?;
+        (now < report_time + MAX_SLOW_GAP).then_some(duration)
+    }
+
+    fn get_series_duration(&self, now: Instant) -> Option<Duration> {
         let (start_time, report_time) = self.slow_period?;
         (now < report_time + REPORT_TIMEOUT).then(|| now - start_time)
     }
@@ -109,6 +127,10 @@ impl SkipPermits {
     }
 
     pub async fn handle_request(&self, request: ReportLag) -> LagReply {
+        if let Some(seconds) = request.slow_seconds {
+            let duration = Duration::from_secs(seconds.into());
+            self.limiter.borrow_mut().record_slowness(duration, Instant::now());
+        }
         let mut block_count = 0;
         if request.is_slow {
             let (repair, now) = (RepairProgress::from_replica(&self.replica), Instant::now());
@@ -134,7 +156,10 @@ impl SkipPermits {
 
 #[cfg(test)]
 mod tests {
-    use super::{DISCOVERY_TIME, DebtLimiter, Duration, Instant, REPORT_TIMEOUT, RepairProgress};
+    use super::{
+        DISCOVERY_TIME, DebtLimiter, Duration, Instant, MAX_SLOW_GAP, REPORT_TIMEOUT,
+        RepairProgress,
+    };
 
     fn create_progress(backlog_count: u64, repaired_total: u64) -> RepairProgress {
         RepairProgress { backlog_count, repaired_total }
@@ -174,5 +199,16 @@ mod tests {
 
         assert_eq!(limiter.get_slow_duration(end_time), Some(Duration::from_secs(4)));
         assert_eq!(limiter.get_slow_duration(end_time + REPORT_TIMEOUT), None);
+    }
+
+    #[test]
+    fn counts_as_slow_for_reported_duration_although_earlier_reports_were_lost() {
+        let (mut limiter, now) = (DebtLimiter::default(), Instant::now());
+        let duration = Duration::from_secs(70);
+
+        limiter.record_slowness(duration, now);
+
+        assert_eq!(limiter.get_slow_duration(now + REPORT_TIMEOUT), Some(duration));
+        assert_eq!(limiter.get_slow_duration(now + MAX_SLOW_GAP), None);
     }
 }

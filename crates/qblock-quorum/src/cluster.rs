@@ -1,7 +1,7 @@
 //! One thread's view of the cluster: its configuration and cached state.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::node_pool::NodePool;
 use crate::outage::Outages;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
+use crate::slow_history::SlowHistory;
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -77,6 +78,7 @@ pub struct Cluster {
     pub(crate) outages: Outages,
     /// The connections of the running requests for the state, oldest first.
     pub(crate) state_connections: RefCell<Vec<Weak<Connection>>>,
+    pub(crate) slow_histories: RefCell<BTreeMap<NodeId, SlowHistory>>,
     pub(crate) proofs: RefCell<Proofs>,
     pub(crate) relay: RefCell<Relay>,
     state: RefCell<ClusterState>,
@@ -97,6 +99,7 @@ impl Cluster {
             group_refreshes: RefCell::default(),
             outages: Outages::default(),
             state_connections: RefCell::default(),
+            slow_histories: RefCell::default(),
             proofs: RefCell::default(),
             relay: RefCell::default(),
             config,

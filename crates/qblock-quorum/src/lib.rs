@@ -19,6 +19,7 @@ mod refresh;
 mod relay;
 mod replica_lag;
 mod resolve;
+mod slow_history;
 mod successor;
 mod transfer;
 mod vote;

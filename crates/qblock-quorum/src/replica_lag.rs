@@ -75,7 +75,7 @@ impl LagReporter {
             return None;
         }
         (self.report_time, self.is_report_running, self.demand_count) = (Some(now), true, 0);
-        Some(ReportLag { is_slow, block_count })
+        Some(ReportLag { is_slow, slow_seconds: None, block_count })
     }
 
     /// Returns whether the node's disk has made progress since the previous reply.
@@ -134,6 +134,7 @@ impl Cluster {
         }
         loop {
             let (status, now) = (connection.rpc().get_flow_status(), Instant::now());
+            self.record_slowness(connection, status, group);
             let is_slow = self.is_member_slow(connection.node_id(), status, group);
             let is_slow = connection.lag_reporter().borrow_mut().confirm_slowness(is_slow, now);
             let block_count = block_indexes.len() as u32;
@@ -159,7 +160,12 @@ impl Cluster {
         }
     }
 
-    fn is_member_slow(&self, node_id: NodeId, status: FlowStatus, group: &GroupEntry) -> bool {
+    pub(crate) fn is_member_slow(
+        &self,
+        node_id: NodeId,
+        status: FlowStatus,
+        group: &GroupEntry,
+    ) -> bool {
         let is_faster = |other_id: NodeId| {
             other_id == node_id
                 || (self.get_flow_status(other_id))

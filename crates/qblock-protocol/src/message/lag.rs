@@ -12,12 +12,16 @@ define_methods! {
 
 /// Time for which a client may use the permission in a [`LagReply`].
 pub const SKIP_PERMIT_LIFETIME: Duration = Duration::from_secs(1);
+/// A node that is slow intermittently stops counting as slow after a longer gap.
+pub const MAX_SLOW_GAP: Duration = Duration::from_secs(15);
 
 /// Sent by a client whose third copies lag on the node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReportLag {
     /// Whether the node is much slower than its partners.
     pub is_slow: bool,
+    /// Time for which it has been so at least intermittently. Its link can lose earlier reports.
+    pub slow_seconds: Option<u32>,
     /// Number of blocks that the sender asks to leave to the node's repair.
     pub block_count: u32,
 }
