@@ -11,17 +11,25 @@ use qblock_protocol::{
 /// The other nodes start to keep space for a node that is down only if they have this fraction more.
 const HEADROOM_DIVISOR: u128 = 4;
 
+/// The failure domains for whose nodes, which are down, the others keep space.
+#[derive(Default)]
+pub(crate) struct Coverage {
+    domains: BTreeSet<String>,
+    /// The nodes that were not up. Any change of them changes the copies and their receivers.
+    absent_ids: Vec<NodeId>,
+}
+
 /// Returns the bytes that each node must keep free from new blocks and relocations.
 ///
 /// The copies of an absent member go to its own node as far as they fit, unless that node is gone.
 /// The rest is divided among the nodes that can replace it, in proportion to their free space.
 ///
-/// A node that is down without a hold may never return. Its failure domain is added to
-/// `covered_domains` if its copies fit elsewhere with headroom, and they keep that space from then
-/// on. Without the headroom, that would refuse the new blocks of a cluster at every restart.
+/// A node that is down without a hold may never return. Its failure domain is added to `coverage`
+/// if its copies fit elsewhere with headroom, and they keep that space until any node stops or
+/// returns. Without the headroom, that would refuse the new blocks of a cluster at every restart.
 pub(crate) fn assign_missing_copies<'a>(
     state: &ClusterState,
-    covered_domains: &mut BTreeSet<String>,
+    coverage: &mut Coverage,
     get_report: impl Fn(NodeId) -> Option<&'a NodeReport>,
 ) -> BTreeMap<NodeId, u64> {
     let mut missing_bytes = BTreeMap::<Member, u64>::new();
@@ -33,7 +41,11 @@ pub(crate) fn assign_missing_copies<'a>(
         }
     }
     let mut assigned_bytes = BTreeMap::new();
-    let previous_domains = mem::take(covered_domains);
+    let absent_nodes = state.iter_nodes().filter(|node| node.liveness != Liveness::Up);
+    let absent_ids = absent_nodes.map(|node| node.node_id).collect();
+    let previous = mem::replace(coverage, Coverage { domains: BTreeSet::new(), absent_ids });
+    let previous_domains =
+        if previous.absent_ids == coverage.absent_ids { previous.domains } else { BTreeSet::new() };
     if missing_bytes.is_empty() {
         return assigned_bytes;
     }
@@ -94,7 +106,7 @@ pub(crate) fn assign_missing_copies<'a>(
             && (previous_domains.contains(&domain) || needed_bytes <= total_bytes)
         {
             size_bytes = covered_bytes;
-            covered_domains.insert(domain);
+            coverage.domains.insert(domain);
         }
         for (node_id, free) in free_bytes.into_iter().filter(|&(_, free)| free > 0) {
             let share_bytes = (u128::from(size_bytes) * u128::from(free)).div_ceil(total_bytes);

@@ -1,6 +1,6 @@
 //! What the leader concludes from heartbeats: liveness, failed racks and the cluster's fill.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::leader::Leader;
 use super::node_processes::NodeProcesses;
 use super::rates::RateEstimator;
-use crate::missing_copies::assign_missing_copies;
+use crate::missing_copies::{Coverage, assign_missing_copies};
 use crate::replacement_budget::ReplacementBudget;
 
 #[derive(Default)]
@@ -24,8 +24,7 @@ pub(super) struct NodeMonitor {
     space_summary: Option<SpaceSummary>,
     /// Computed together with `space_summary`.
     missing_copy_bytes: BTreeMap<NodeId, u64>,
-    /// The failure domains for whose nodes, which are down, the others keep space (R18).
-    covered_domains: BTreeSet<String>,
+    coverage: Coverage,
     pub processes: NodeProcesses,
     pub stored_revisions: BTreeMap<NodeId, Revision>,
     pub rates: RateEstimator,
@@ -152,15 +151,15 @@ impl Leader {
     }
 
     fn compute_space_summary(&self) -> SpaceSummary {
-        let mut covered_domains = mem::take(&mut self.nodes.borrow_mut().covered_domains);
+        let mut coverage = mem::take(&mut self.nodes.borrow_mut().coverage);
         let missing_copy_bytes = {
             let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
-            assign_missing_copies(machine.cluster(), &mut covered_domains, |node_id| {
+            assign_missing_copies(machine.cluster(), &mut coverage, |node_id| {
                 monitor.get_report(node_id)
             })
         };
         self.nodes.borrow_mut().missing_copy_bytes = missing_copy_bytes;
-        self.nodes.borrow_mut().covered_domains = covered_domains;
+        self.nodes.borrow_mut().coverage = coverage;
         let (candidates, is_report_missing) = self.list_candidates();
         let spaces = || candidates.iter().map(|candidate| candidate.space);
         let capacity_bytes: f64 = spaces().map(|space| space.capacity_bytes as f64).sum();

@@ -2,14 +2,15 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
+use qblock_protocol::message::change::ConfirmPurge;
+use qblock_protocol::message::control::{AdminCommand, Heartbeat, Setting, VolumeCommand};
 use qblock_protocol::{BLOCKS_PER_STRIPE, PAGES_PER_BLOCK};
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
-    OBSERVATION_PERIOD, VOLUME, WRITER, get_usage, set_slot_count, sum_counters, wait_until_true,
-    write_block,
+    OBSERVATION_PERIOD, TIMEOUT, VOLUME, WRITER, get_usage, set_slot_count, sum_counters,
+    wait_until_true, write_block,
 };
 
 const IMAGE_PAGES: u64 = 48 * PAGES_PER_BLOCK as u64;
@@ -103,6 +104,53 @@ fn purges_tombstones_at_once_after_flatten() {
         sleep(OBSERVATION_PERIOD).await;
 
         cluster.flatten_volume("flatten", "clone").await.unwrap();
+
+        wait_until_true(|| sum_counters(&cluster, "drops_purged") >= 3 * 48).await;
+    });
+}
+
+#[test]
+fn accepts_new_blocks_after_second_node_of_rack_stops_later_than_first() {
+    let options =
+        ClusterOptions { rack_count: 4, group_count: 256, ..create_options(vec![200; 8]) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let command = VolumeCommand::Resize { size_bytes: 1 << 40 };
+        cluster.administer_volume(VOLUME, command).await.unwrap();
+        let mut block_indexes = (0..).step_by(BLOCKS_PER_STRIPE);
+        for block_index in block_indexes.by_ref().take(390) {
+            write_block(&cluster, block_index).await;
+        }
+        sleep(OBSERVATION_PERIOD).await;
+
+        for name in ["node-0", "node-4"] {
+            cluster.kill_process(name);
+            sleep(OBSERVATION_PERIOD).await;
+        }
+
+        for block_index in block_indexes.take(16) {
+            write_block(&cluster, block_index).await;
+        }
+    });
+}
+
+#[test]
+fn purges_tombstones_at_once_after_unclean_mark_is_cleared() {
+    let options = ClusterOptions { silence_timeout: TIMEOUT, ..create_options(vec![80; 3]) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.write(WRITER, VOLUME, 0..IMAGE_PAGES).await.unwrap();
+        let network = cluster.network();
+        let purge_rule = network.add_rule(RuleAction::Drop, Message::is_request::<ConfirmPurge>);
+        cluster.discard(WRITER, VOLUME, 0..IMAGE_PAGES).await.unwrap();
+        // The controllers clear the mark only once every node has reported the volume as resolved.
+        network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+        cluster.end_attachment(VOLUME).await;
+        network.remove_rule(purge_rule);
+        sleep(OBSERVATION_PERIOD).await;
+        assert_eq!(sum_counters(&cluster, "drops_purged"), 0);
+
+        network.remove_faults();
 
         wait_until_true(|| sum_counters(&cluster, "drops_purged") >= 3 * 48).await;
     });
