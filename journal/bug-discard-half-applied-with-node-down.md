@@ -13,7 +13,12 @@ A refused discard was divided, on the assumption that each part returns its rows
 ## Fix
 
 Before the first part, the client asks every member for a vote, and divides the discard only if all reply. Otherwise the request fits as a whole, or gets `ENOSPC`.
-A member that fails between two parts can still cause `EIO`.
+
+## What remains
+
+A member that stops between two parts still leaves the discard half applied, with `EIO`. An independent model-run test showed it:
+`tests/bugs/history/divided_trim_half_applied.py`, an expected failure. Never dividing would refuse large discards on every full cluster, and a longer wait only postpones the error.
+A fix needs [a tombstone that takes over the row of the key that it replaces](bug-overwrites-refused-with-node-down.md); that was not built.
 
 ## Test
 

@@ -12,7 +12,11 @@ The controllers counted on the absent node's own space until the grace period en
 
 ## Fix
 
-If the other nodes have the space for the copies of a node that is down without a hold, and a quarter more, they keep it until that node returns or is replaced.
+If the other nodes have the space for the copies of a node that is down without a hold, and a quarter more, they keep it.
+
+The first version remembered that decision per rack. An independent model-run test stopped a second node of that rack 10 s later, whose copies were then kept
+without the test, and a cluster that was 75% full refused every new block. The controllers now decide again whenever any node stops or returns
+(`tests/bugs/history/second_stop_in_rack_keeps_all_space.py`, and `limited_space::accepts_new_blocks_after_second_node_of_rack_stops_later_than_first`).
 
 ## What remains
 

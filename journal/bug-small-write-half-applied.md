@@ -28,6 +28,9 @@ If A and B have reserved, C cannot store the block even in its reserve, and A fa
 `EIO`. The gateway cannot tell that from an accept whose reply was lost, so it cannot report that nothing changed. Requiring three
 reservations would refuse the overwrites that promise 4 keeps. The same holds if A falls silent before the gateway has learned that C is full.
 
+An independent model-run test showed it with a clean stop of A under load: `tests/bugs/history/clean_stop_fails_write_lacking_space.py`, an expected failure.
+The argument does not cover that case. A node that gets SIGTERM could refuse new reservations and serve the accepts of its earlier ones before it exits; that was not built.
+
 ## Test
 
 `tests/bugs/history/small_write_half_applied.py`, and both `partial_writes::refuses_patches_*` in the simulator.
