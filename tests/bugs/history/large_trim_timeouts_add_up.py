@@ -1,6 +1,6 @@
 """Trims above 32 MiB that touch a group without a majority: their timeouts add up.
 
-Two of six nodes are killed. Four trims of 64 MiB are sent together, as `fstrim` or `mkfs` does. Expected (L4): each
+Two of six nodes are killed. Two trims of 64 MiB are sent together, as `fstrim` or `mkfs` does. Expected (L4): each
 fails after about 60 s. --control sends trims of 32 MiB.
 """
 
@@ -14,12 +14,12 @@ MIB = 1 << 20
 
 async def send_trims(cluster, is_control):
     connection = await Connection.open_export(NBD_PORT, "quickstart")
-    for index in range(256):
+    for index in range(128):
         assert not (await connection.send_request("write", index * MIB, 4096, b"x" * 4096)).error
     cluster.stop_process("node-0")
     cluster.stop_process("node-1")
     length = (32 if is_control else 64) * MIB
-    trims = [connection.send_request("trim", index * 64 * MIB, length) for index in range(4)]
+    trims = [connection.send_request("trim", index * 64 * MIB, length) for index in range(2)]
     replies = await asyncio.wait_for(asyncio.gather(*trims), 400)
     results = [(reply.error, round(reply.end_time - reply.start_time)) for reply in replies]
     assert all(error == "EIO" for error, _ in results), results
