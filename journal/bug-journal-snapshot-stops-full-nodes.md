@@ -25,4 +25,4 @@ refused before it enters the log, and the node waits for the space instead of ex
 ## Cost
 
 The files take up to four times the state's size instead of 2.5 times, and earlier. While a member is down, the catalog can grow only
-to the size that it last reported.
+to the size that it last reported, which is [below the documented limit](bug-catalog-limit-with-node-down.md).

@@ -17,4 +17,4 @@ and use each group's outage, as reads and writes do.
 
 ## Test
 
-`tests/bugs/history/large_trim_timeouts_add_up.py`.
+`tests/bugs/history/large_trim_timeouts_add_up.py`, with two trims.

@@ -22,6 +22,8 @@ Cost: one small write for each idle node every 10 s.
 `status` does not name a node that loses only large packets, and nothing replaces it. Padded heartbeats were considered: they
 stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
 
+The check also [ignores the links](bug-maintenance-check-ignores-links.md) between followers, and from gateways to nodes.
+
 ## Test
 
 `tests/bugs/recovery/maintenance_check_ignores_down_node.py`, `tests/bugs/recovery/maintenance_check_ignores_idle_hung_disk.py`, `tests/bugs/reports/mtu_black_hole_node_stays_up.py`.

@@ -27,7 +27,8 @@ earlier version are not called.
 
 ## What cannot be fixed
 
-The old data is still served if neither a controller nor one of those eight nodes reaches the removed nodes or the gateway.
+The old data is still served if no other process reaches the removed nodes or the gateway. It is also served if only nodes other
+than those eight do, which [can be fixed, and is open](bug-removed-nodes-not-informed.md).
 Take the execution in which A and B stop, nobody removes them, and they start again with a gateway while every other process
 is down. A and B are a majority, so promise 3 requires the read to succeed, also without controllers and after any delay. Now let
 the operator remove A and B while they are stopped, rebuild the group and write to it. A, B and the gateway have the same disks

@@ -21,7 +21,8 @@ The discard first ran as part of a resolution, which a node leaves to a reader t
 succeeded, so the discard now precedes that check.
 
 If the last frame itself is invalid, torn and damaged frames can have the same bytes. With the other holder down, promise 3 requires an
-answer in the torn case, so no rule is right for both. A stop with SIGTERM is the way to avoid it, because a proof then follows the write.
+answer in the torn case, so no rule is right for both. That does not cover a reachable holder, with which the write is
+[lost too](bug-upgrade-after-crash.md), and the fix above already gives up that answer for a torn block. A stop with SIGTERM is the way to avoid it, because a proof then follows the write.
 
 ## Test
 
@@ -29,4 +30,5 @@ answer in the torn case, so no rule is right for both. A stop with SIGTERM is th
 
 ## Cost
 
-After an upgrade that follows a crash, a block whose last write was torn can need all three members before it is readable.
+After an upgrade that follows a crash, a block whose last write was torn can need all three members before it is readable
+([open](bug-upgrade-after-crash.md)).

@@ -2,7 +2,7 @@
 
 Default: the eight nodes with the next identifiers, as on one host, are down too; two other nodes run.
 With --upgrade, QBLOCK_PREVIOUS removed the nodes, and two of the three current members run.
-Expected (promise 1): the latest write, or a failure.
+Expected (promise 2): the latest write, or a failure.
 With --control, one of the eight nodes runs, or QBLOCK has removed the nodes.
 """
 
