@@ -20,6 +20,7 @@ leader delays the registration of a node that is up until it has listened for th
 Cost: after a crash that closes no connection, a node's first heartbeat can wait 2.5 s.
 
 A copy that starts while the leader cannot hear the original is indistinguishable from a moved disk, and succeeds it.
+By reading the code, a new leader also accepts whichever process sends the first heartbeat; that has not been reproduced.
 
 ## Test
 

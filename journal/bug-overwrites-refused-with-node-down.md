@@ -26,6 +26,9 @@ falls only after a day, so a backup's snapshot does not make the table shrink an
 A node provides the rows only while it runs and has free slots. A volume's first snapshot that is deleted during the outage, or on a full cluster, is not covered.
 The write is refused without any change.
 
+The script, which stops the node 5 s after the deletion, passed its first three runs, and then failed in three of seven on a
+loaded machine, at 187 to 191 of 200 MiB. The cause is not diagnosed, so it is an expected failure again.
+
 ## Test
 
 `tests/bugs/pressure/overwrites_refused_with_node_down.py`, and `layer_space::overwrites_blocks_of_deleted_snapshots_while_member_is_down`.
