@@ -12,12 +12,15 @@ use tokio::sync::{Mutex, RwLock};
 
 use super::files::{Extent, group_adjacent_extents};
 use super::unreadable_pages::UnreadablePages;
+use crate::format::DATA_FILE_NAME;
 
 /// A device can report a lost write to only one sync or durable write. An overlapping sync could
 /// therefore succeed, and be acted on, before the task that receives the error runs.
 pub(super) struct StoreFile {
     pub name: &'static str,
     pub unreadable_pages: UnreadablePages,
+    /// Reads of its superblocks distinguish a bad sector from a read outage of the device.
+    pub data_file: Rc<dyn File>,
     file: Rc<dyn File>,
     started_sync_count: Cell<u64>,
     successful_sync_count: Mutex<u64>,
@@ -31,6 +34,7 @@ impl StoreFile {
         Ok(Self {
             name,
             unreadable_pages: RefCell::default(),
+            data_file: disk.open_file(DATA_FILE_NAME)?,
             file: disk.open_file(name)?,
             started_sync_count: Cell::new(0),
             successful_sync_count: Mutex::new(0),

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_disk::MemoryDisk;
-use qblock_protocol::RecordKind;
-use qblock_store::{RecoveryOutcome, Store};
+use qblock_protocol::{BlockKey, PAGE_BYTES, RecordKind};
+use qblock_store::{RecoveryOutcome, Store, TABLE_FILE_NAME};
 use rand::Rng;
 use tokio::time::sleep;
 
 use crate::restore::wrap_log;
 use crate::support::{
-    create_block, create_key, create_record, create_store, create_version, list_all_entries,
-    open_store, read_block, restart_store, run_seeded_test, run_test, write_block,
+    create_block, create_config, create_key, create_record, create_store, create_version,
+    list_all_entries, open_store, read_block, restart_store, run_seeded_test, run_test,
+    write_block,
 };
 use crate::workload::Workload;
 
@@ -100,5 +101,85 @@ fn keeps_unreadable_copies_through_resolution_and_compaction() {
         for key in keys {
             assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)), "{key}");
         }
+    });
+}
+
+/// Longer than the retries of a metadata page.
+const OUTAGE_DURATION: Duration = Duration::from_secs(10);
+
+/// Returns a store whose rows of `keys` are only in the table, and not in its cache.
+async fn create_store_with_cold_table(keys: &[BlockKey]) -> (Store, MemoryDisk) {
+    let (store, disk) = create_store(64).await;
+    for &key in keys {
+        write_block(&store, key, 1).await.unwrap();
+    }
+    wrap_log(&store).await;
+    (restart_store(store, &disk).await.0, disk)
+}
+
+async fn assert_blocks_intact_after_crash(disk: &MemoryDisk, keys: &[BlockKey]) {
+    disk.crash();
+    let (store, recovery) = open_store(disk, create_config(64)).await;
+    assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+    for &key in keys {
+        assert!(read_block(&store, key, 1).await == Some(create_block(key, 1)), "{key}");
+    }
+}
+
+#[test]
+fn keeps_checksums_when_compacting_during_read_outage() {
+    run_test(async {
+        let keys = Vec::from_iter((0..30).map(create_key));
+        let (store, disk) = create_store_with_cold_table(&keys).await;
+
+        disk.set_reads_failing(true);
+        assert_eq!(read_block(&store, keys[0], 1).await, None);
+        for sequence in 1..400 {
+            write_block(&store, create_key(40), sequence).await.ok();
+        }
+        sleep(OUTAGE_DURATION).await;
+        drop(store);
+        disk.set_reads_failing(false);
+
+        assert_blocks_intact_after_crash(&disk, &keys).await;
+    });
+}
+
+#[test]
+fn loses_nothing_to_read_outage_that_starts_while_opening() {
+    run_test(async {
+        let keys = Vec::from_iter((0..30).map(create_key));
+        let (store, disk) = create_store_with_cold_table(&keys).await;
+        drop(store);
+        let latency = Duration::from_millis(1);
+        disk.set_latency(latency..=latency);
+        for operation_count in 0..20 {
+            disk.crash();
+            let fail_reads = async {
+                sleep(operation_count * latency).await;
+                fail_reads_for(&disk, OUTAGE_DURATION).await;
+            };
+            drop(join(fail_reads, Store::open(Rc::new(disk.clone()), create_config(64))).await);
+
+            assert_blocks_intact_after_crash(&disk, &keys).await;
+        }
+    });
+}
+
+#[test]
+fn compacts_over_unreadable_table_page_of_readable_device() {
+    run_test(async {
+        let keys = Vec::from_iter((0..30).map(create_key));
+        let (store, disk) = create_store_with_cold_table(&keys).await;
+        for page_index in 0..2 {
+            disk.make_page_unreadable(TABLE_FILE_NAME, page_index * PAGE_BYTES as u64);
+        }
+
+        write_block(&store, keys[0], 2).await.unwrap();
+        for sequence in 1..400 {
+            write_block(&store, create_key(40), sequence).await.unwrap();
+        }
+
+        assert!(read_block(&store, keys[0], 2).await == Some(create_block(keys[0], 2)));
     });
 }
