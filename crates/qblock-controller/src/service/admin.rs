@@ -8,7 +8,7 @@ use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, BeginRebuild, ControlError, MAX_CONTROL_WAIT,
     NodeCommand, PrepareRebuild, RestoreState, VolumeCommand,
 };
-use qblock_protocol::{GroupId, NodeEntry, NodeMode, Revision, Role};
+use qblock_protocol::{GroupId, Liveness, NodeEntry, NodeMode, Revision, Role};
 use qblock_rpc::{PeerIdentity, ServerConnection};
 use tokio::time::Instant;
 
@@ -235,8 +235,9 @@ impl Leader {
             node.mode != NodeMode::Removed && machine.state().get_group_count(node.node_id) > 0
         };
         for node in machine.cluster().iter_nodes().filter(is_member) {
-            let report = monitor.get_report(node.node_id);
-            // A new leader has no report of a node that is down. It stores twice this if it must.
+            // A node that is down cannot raise its reported limit, and a new leader has no report of it.
+            let report = monitor.get_report(node.node_id).filter(|_| node.liveness == Liveness::Up);
+            // A node stores twice this if it must.
             let default_bytes = (node.quota_bytes / 8).min(MAX_STATE_BYTES);
             let max_bytes =
                 report.and_then(|report| report.max_state_bytes).unwrap_or(default_bytes);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::control::{
     AdminCommand, Administer, ControlError, FetchLatestState, NodeCommand, Setting, VolumeCommand,
 };
-use qblock_protocol::{LayerId, MAX_VOLUME_BYTES, Role};
+use qblock_protocol::{LayerId, Liveness, MAX_VOLUME_BYTES, Role};
 use qblock_rpc::{Refusal, RpcError};
 
 use crate::harness::{GIB, Peer, TestCluster, TestNode, build_creation, describe_node, run_test};
@@ -95,6 +95,23 @@ async fn waits_for_node_to_raise_its_state_limit() {
                 tokio::time::sleep(std::time::Duration::from_secs(2)).await;
                 report_limit(1 << 20).await;
             });
+
+        assert!(result.is_ok(), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn creates_volume_beyond_last_reported_state_limit_of_down_member() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        cluster.nodes[0].stop_tasks().await;
+        let mut heartbeat = cluster.nodes[0].create_heartbeat(Default::default());
+        heartbeat.report.max_state_bytes = Some(1);
+        cluster.nodes[0].peer.call_leader(&heartbeat).await.unwrap();
+        cluster.wait_for_liveness(0, Liveness::Down).await;
+
+        let result = cluster.run_command(build_creation("disk", false)).await;
 
         assert!(result.is_ok(), "result={result:?}");
     })
