@@ -9,17 +9,19 @@ deleting volumes or adding space, not starting the node.
 
 ## Cause
 
-`check_state_size` keeps the last allocated size that a node reported, which only a running node raises. A new leader uses a share of
+`check_state_size` kept the last allocated size that a node reported, which only a running node raises. A new leader uses a share of
 the quota for the same node. By reading the code, nodes of 256 GiB or more are unaffected.
 
-## State
+## Fix
 
-Open.
-
-## Suggested fix
-
-Limit a node that is down by its quota, as for one without a report.
+A node's report limits the catalog only while the node is up. Otherwise its quota does, as for a node without a report.
 
 ## Test
 
-`tests/bugs/transport/catalog_limit_with_node_down.py`, an expected failure.
+`catalog::creates_volume_beyond_last_reported_state_limit_of_down_member` in `crates/qblock-controller/tests/controller/`;
+`tests/bugs/transport/catalog_limit_with_node_down.py`.
+
+## Cost
+
+The catalog can outgrow the space that a stopped node has allocated. If that node returns on a full filesystem, it may have to wait for
+space, as it already did after a leader change.

@@ -24,5 +24,5 @@ refused before it enters the log, and the node waits for the space instead of ex
 
 ## Cost
 
-The files take up to four times the state's size instead of 2.5 times, and earlier. While a member is down, the catalog can grow only
-to the size that it last reported, which is [below the documented limit](bug-catalog-limit-with-node-down.md).
+The files take up to four times the state's size instead of 2.5 times, and earlier. The first version
+[limited the catalog too much](bug-catalog-limit-with-node-down.md) while a member was down.

@@ -12,15 +12,21 @@ It showed in 2 of 2 runs with an outage of 25 s, in 2 of 3 with 8 to 10 s, and n
 
 After two failed reads of a table page, `load_row` queues its rows as lost, which makes the page dirty. If a compaction falls into the
 outage, `write_table_page` takes the page for zeros after 2 s, and overwrites its intact rows with `Checksums::LOST`.
+Recovery had the same fault if an outage began after it had read the superblocks.
 
-## State
+## Fix
 
-Open.
+A metadata page counts as zeros only if a superblock is readable directly before and after its last failed read. Otherwise the store
+stops, and leaves the page and the log as they are.
 
-## Suggested fix
-
-Never overwrite an unreadable table page while other reads of the disk fail too, or keep those rows in the log.
+The first attempt probed the first and last page of the same file. A small table with bad sectors in both then never opened, which
+failed `reports_damage_or_returns_correct_data_when_random_pages_are_unreadable`.
 
 ## Test
 
-`tests/bugs/recovery/read_outage_destroys_checksums.py`, an expected failure.
+`read_errors::*_read_outage*` in `crates/qblock-store/tests/store/`; `tests/bugs/recovery/read_outage_destroys_checksums.py`.
+
+## Cost
+
+A node exits if it needs a metadata page during a read outage of more than 2 s, and can start only after the outage. A page that fails
+for 2 s while the superblocks are readable still counts as a bad sector, even if the error would have ended.

@@ -31,4 +31,4 @@ that 0.2.0 flagged.
 
 A possibly acknowledged version on a permanently bad sector gives `EIO` until it is overwritten, where its predecessor was returned.
 A start takes 2 s more for a bad metadata page. One that is unreadable for longer still counts as damage,
-which [can destroy intact blocks](bug-read-outage-destroys-checksums.md).
+unless [the whole device is unreadable](bug-read-outage-destroys-checksums.md).
