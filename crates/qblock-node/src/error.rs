@@ -43,7 +43,7 @@ pub enum NodeError {
          groups; correct the file and keep the data directory"
     )]
     WrongGroupCount { group_count: u32, expected: u32 },
-    #[error("cannot read the witness file {path:?}")]
+    #[error("cannot read or write the witness file {path:?}; its directory must be writable")]
     WitnessFile { path: std::path::PathBuf, source: std::io::Error },
     #[error(
         "this node has the cluster map of other controllers than the running ones, and no volume; \

@@ -1,4 +1,4 @@
-"""As restored_node_votes_without_witnesses.py, but node-0's witness file is on a full filesystem.
+"""As restored_node_votes_without_witnesses.py, but node-0's credentials directory is on a full filesystem.
 
 node-2 is down for maintenance. node-0 is stopped, copied and started. node-0 and node-1 acknowledge
 an overwrite. `cluster down` stops everything, and node-0 is restored from the copy. node-0, node-2
@@ -33,6 +33,20 @@ def read_block(cluster):
     return error or {OLD_ID: "old", NEW_ID: "new"}.get(values[0], "wrong")
 
 
+def mount_system_disk(directory):
+    """Puts the credentials in `directory` on a small filesystem. Returns the new directory of the other files."""
+    other_directory = f"{os.path.dirname(directory)}/other"
+    os.rename(directory, other_directory)
+    os.mkdir(directory)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "none", directory], check=True)
+    for name in os.listdir(other_directory):
+        transfer_file = os.symlink if name in ("data", "log", "pid") else shutil.move
+        transfer_file(f"{other_directory}/{name}", f"{directory}/{name}")
+    with open(f"{directory}/filler", "wb") as file:
+        file.write(bytes(0 if options.control else shutil.disk_usage(directory).free))
+    return other_directory
+
+
 def run_scenario():
     with TestCluster("--nodes", "3", "--quota", "128MiB") as cluster:
         data_directory, image_directory = cluster.get_data_directory("node-0"), f"{cluster.directory}/image"
@@ -43,13 +57,9 @@ def run_scenario():
         cluster.stop_processes(["node-0"])
         shutil.copytree(data_directory, image_directory)
         # The first start after an upgrade finds no witness file.
-        mount_directory = f"{cluster.directory}/system"
-        os.mkdir(mount_directory)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4k", "none", mount_directory], check=True)
-        with open(f"{mount_directory}/filler", "wb") as file:
-            file.write(bytes(0 if options.control else 4096))
-        os.remove(f"{data_directory}/../witness")
-        os.symlink(f"{mount_directory}/witness", f"{data_directory}/../witness")
+        mount_directory = os.path.dirname(data_directory)
+        os.remove(f"{mount_directory}/witness")
+        data_directory = f"{mount_system_disk(mount_directory)}/data"
         cluster.start_processes(["node-0"])
         write_pages(connection, 0, 16, NEW_ID)
         connection.close()

@@ -7,6 +7,7 @@ use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::WitnessFile;
 use super::metadata::{MetadataChange, Registration};
+use super::witness_file::WitnessWriter;
 use crate::NodeError;
 use crate::identity::IdentityEvent;
 use crate::replica::Replica;
@@ -104,12 +105,18 @@ pub(crate) fn check_witness(replica: &Replica, witness: Witness) {
 /// Compares the log with the node's witness file, which is kept current from then on.
 pub(crate) fn check_witness_file(replica: &Replica, recovery: &Recovery) -> Result<(), NodeError> {
     let Some(path) = &replica.config.witness_path else { return Ok(()) };
-    let (file, witness) = WitnessFile::open(path, replica.config.store.cluster_id)
-        .map_err(|source| NodeError::WitnessFile { path: path.clone(), source })?;
+    let convert_error = |source| NodeError::WitnessFile { path: path.clone(), source };
+    let (mut writer, witnesses) =
+        WitnessWriter::open(path, replica.config.store.cluster_id).map_err(convert_error)?;
     // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
-    if let (Some(witness), RecoveryOutcome::Intact) = (witness, recovery.outcome) {
-        check_witness(replica, witness);
+    if recovery.outcome == RecoveryOutcome::Intact {
+        witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
     }
+    if let Some(member) = replica.identity.get_member() {
+        let witness = Witness { member, position: replica.identity.get_position() };
+        writer.write_witness(witness).map_err(convert_error)?;
+    }
+    let file = WitnessFile::start_writer(writer).map_err(convert_error)?;
     replica.log.set_witness_file(file, replica.identity.clone());
     Ok(())
 }

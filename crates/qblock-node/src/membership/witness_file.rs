@@ -1,13 +1,17 @@
 //! The node's own witness, in a file that a restore of its data directory leaves unchanged (R9).
+//!
+//! While that file cannot be written, the witness is in the name of a hard link beside it. A link
+//! needs neither a block nor an inode, so a full filesystem permits it.
 
 use std::cell::Cell;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use qblock_disk::OperationCounts;
 use qblock_protocol::ClusterId;
@@ -18,6 +22,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// One sector, which is overwritten atomically and without allocation.
 const FILE_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
+/// The rest of a link's name is its witness in hexadecimal.
+const LINK_NAME_PREFIX: &str = "witness-";
+const WRITE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A thread writes the file, and covers all waiting requests with one sync.
 pub(crate) struct WitnessFile {
@@ -28,32 +35,15 @@ pub(crate) struct WitnessFile {
 }
 
 impl WitnessFile {
-    /// Returns the file with its witness. A missing or damaged file holds none, and neither does
-    /// that of another cluster. One that cannot be read is an error, because it may hold one.
-    pub fn open(path: &Path, cluster_id: ClusterId) -> io::Result<(Self, Option<Witness>)> {
-        let mut bytes = Vec::new();
-        match File::open(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            file => _ = file?.take(FILE_BYTES as u64).read_to_end(&mut bytes)?,
-        }
-        let witness = (bytes.split_first_chunk::<CHECKSUM_BYTES>())
-            .filter(|(checksum, body)| **checksum == xxh3_64(body).to_le_bytes())
-            .and_then(|(_, body)| postcard::from_bytes::<(ClusterId, Witness)>(body).ok())
-            .and_then(|(stored_id, witness)| (stored_id == cluster_id).then_some(witness));
-
+    pub fn start_writer(writer: WitnessWriter) -> io::Result<Self> {
         let (requests, receiver) = mpsc::channel();
         let (sender, stored_sequence) = watch::channel(0);
-        let has_failed = Arc::<AtomicBool>::default();
-        let writer =
-            Writer { path: path.into(), cluster_id, file: None, has_failed: has_failed.clone() };
+        let has_failed = writer.has_failed.clone();
         thread::Builder::new().name("witness".into()).spawn(|| writer.run(receiver, sender))?;
-        Ok((
-            Self { requests, requested_sequence: Cell::new(0), stored_sequence, has_failed },
-            witness,
-        ))
+        Ok(Self { requests, requested_sequence: Cell::new(0), stored_sequence, has_failed })
     }
 
-    /// Returns whether the latest write failed, so that a restore could go undetected.
+    /// Returns whether the latest write of the file failed, even if a link holds its witness.
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Ordering::Relaxed)
     }
@@ -81,29 +71,86 @@ impl WitnessFile {
     }
 }
 
-struct Writer {
+pub(crate) struct WitnessWriter {
     path: PathBuf,
     cluster_id: ClusterId,
     file: Option<File>,
+    link_paths: Vec<PathBuf>,
     has_failed: Arc<AtomicBool>,
 }
 
-impl Writer {
+impl WitnessWriter {
+    /// Also returns the witnesses in the file and the links. A missing or damaged file holds none, and
+    /// neither does that of another cluster. One that cannot be read is an error: it may hold one.
+    pub fn open(path: &Path, cluster_id: ClusterId) -> io::Result<(Self, Vec<Witness>)> {
+        let mut bytes = Vec::new();
+        match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            file => _ = file?.take(FILE_BYTES as u64).read_to_end(&mut bytes)?,
+        }
+        let decode_witness = |body: &[u8]| {
+            let (stored_id, witness) = postcard::from_bytes::<(ClusterId, Witness)>(body).ok()?;
+            (stored_id == cluster_id).then_some(witness)
+        };
+        let (mut witnesses, link_paths): (Vec<_>, _) = (list_sibling_paths(path)?.into_iter())
+            .filter_map(|path| Some((decode_witness(&decode_link_name(&path)?)?, path)))
+            .unzip();
+        witnesses.extend(
+            (bytes.split_first_chunk::<CHECKSUM_BYTES>())
+                .filter(|(checksum, body)| **checksum == xxh3_64(body).to_le_bytes())
+                .and_then(|(_, body)| decode_witness(body)),
+        );
+        let has_failed = Arc::default();
+        Ok((Self { path: path.into(), cluster_id, file: None, link_paths, has_failed }, witnesses))
+    }
+
     fn run(mut self, requests: mpsc::Receiver<Witness>, stored_sequence: watch::Sender<u64>) {
         while let Ok(first) = requests.recv() {
             let witness = requests.try_iter().last().unwrap_or(first);
-            // A full filesystem must not stop the node, and an outdated witness is still true.
-            let result = self.write_witness(witness);
-            if let (Err(error), false) =
-                (&result, self.has_failed.swap(result.is_err(), Ordering::Relaxed))
-            {
-                tracing::warn!(path = ?self.path, %error, "cannot write the witness file");
+            // The votes wait meanwhile, and the disk watchdog takes the node out of service.
+            while self.write_witness(witness).is_err() {
+                if stored_sequence.is_closed() {
+                    return;
+                }
+                thread::sleep(WRITE_RETRY_DELAY);
             }
             stored_sequence.send_replace(witness.position.sequence);
         }
     }
 
-    fn write_witness(&mut self, witness: Witness) -> io::Result<()> {
+    /// Makes `witness` durable in the file, or else in a link.
+    pub fn write_witness(&mut self, witness: Witness) -> io::Result<()> {
+        let result = self.write_file(witness);
+        let had_failed = self.has_failed.swap(result.is_err(), Ordering::Relaxed);
+        if let Err(error) = result {
+            if !had_failed {
+                tracing::warn!(path = ?self.path, %error, "cannot write the witness file");
+            }
+            return self.write_link(witness);
+        }
+        // A link that remains is outdated, but still true.
+        self.link_paths.drain(..).for_each(|path| _ = fs::remove_file(path));
+        Ok(())
+    }
+
+    fn write_link(&mut self, witness: Witness) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(self.cluster_id, witness)).expect("a witness serializes");
+        let digits = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
+        let path = self.path.with_file_name(format!("{LINK_NAME_PREFIX}{digits}"));
+        self.link_paths.retain(|path| path.exists());
+        if let Some(previous_path) = self.link_paths.last() {
+            fs::rename(previous_path, &path)?;
+            self.link_paths.pop();
+        } else {
+            // The content is irrelevant. The first file is the authority's public certificate.
+            let files = list_sibling_paths(&self.path)?.into_iter().filter(|path| path.is_file());
+            fs::hard_link(files.min().ok_or(io::ErrorKind::NotFound)?, &path)?;
+        }
+        self.link_paths.push(path);
+        self.sync_directory()
+    }
+
+    fn write_file(&mut self, witness: Witness) -> io::Result<()> {
         let mut bytes = [0; FILE_BYTES];
         let (checksum, body) = bytes.split_at_mut(CHECKSUM_BYTES);
         postcard::to_slice(&(self.cluster_id, witness), body).expect("a witness fits a sector");
@@ -123,7 +170,22 @@ impl Writer {
             .truncate(false)
             .mode(0o600)
             .open(&self.path)?;
-        File::open(self.path.with_file_name("."))?.sync_all()?;
+        self.sync_directory()?;
         Ok(file)
     }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        File::open(self.path.with_file_name("."))?.sync_all()
+    }
+}
+
+fn list_sibling_paths(path: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(path.with_file_name("."))?.map(|entry| Ok(entry?.path())).collect()
+}
+
+fn decode_link_name(path: &Path) -> Option<Vec<u8>> {
+    let digits = path.file_name()?.to_str()?.strip_prefix(LINK_NAME_PREFIX)?;
+    ((0..digits.len()).step_by(2))
+        .map(|index| u8::from_str_radix(digits.get(index..index + 2)?, 16).ok())
+        .collect()
 }
