@@ -8,17 +8,53 @@ With the controllers down, two removed nodes served old data although running no
 
 ## Cause
 
-Only the eight nodes with the next identifiers call a removed node, and they can share a host or rack. A node that 0.2.0 or 0.1.0
-removed has the liveness `Dead`, so no node calls it.
+Only the eight nodes with the next identifiers called a removed node, and they can share a host or rack. No node called one that
+0.2.0 or 0.1.0 had removed. Three more processes with the same knowledge did not pass it on: a gateway; a node that the removed
+one could connect to, but not the reverse; and any caller that reached only the first of the two nodes, if its removal had needed no `--force`.
 
-## State
+## Fix
 
-Open.
+`quorum/src/removed_nodes.rs` covers both directions.
 
-## Suggested fix
+- Every node and every client calls each such node every 200 ms, unless a current node answers at its address. A gateway cannot
+  sign the entry, so its call only ends the node's incarnation, as its witness could. The node then never votes again.
+- A starting node that reaches no majority of the controllers calls every node of its map before it votes. It abstains if one refuses
+  its certificate.
+- The mark is inverted: the liveness `Down` of a removed node now means that no call is needed. The removals of earlier releases
+  have `Dead`, so they need no migration. A forced removal also marks the nodes that were removed earlier from the same groups.
 
-Select the calling nodes per rack, or let every node call. At the upgrade, treat every removed node as `may_return_unaware`.
+## Cost
+
+Five connection attempts per second from each node and gateway thread to each such address, until another node takes it. That
+includes every node that an earlier release removed. Without controllers, a starting node opens one connection to every other
+node, and votes up to 1 s later if one that is not its partner is silent.
+
+Rejected: callers selected per rack, or only those without a leader. Either leaves a running process that knows and does not tell.
+
+## What cannot be fixed
+
+Two removed nodes A and B and a gateway G with their map still serve old data if they exchange no message in time with a
+controller, node or gateway that knows of the removal. Take a group with the members A, B and C.
+
+1. A, B and G stop. Nothing else happens. All other processes stop. A, B and G start, and G reads a block.
+2. The same, but while A, B and G are stopped, the operator removes A and B by force, rebuilds the group, and a guest overwrites the block.
+
+In execution 1, two of three members are reachable, so promise 3 requires the stored content, without controllers and after any
+delay. In execution 2, A, B and G have the same disks, the same clocks and the same messages, so they return that content too,
+which breaks promise 2. Every way out changes one of the premises:
+
+| Change | Why it fails |
+| --- | --- |
+| A lease, or a confirmation by C or a controller after a start | Execution 1 gets no answer, against promise 3 |
+| A file on the gateway, or a wait before the rebuild | G was stopped throughout, for any length of time |
+| The rebuild waits for every gateway, or revokes the silent ones | A and B do not learn of the revocation, so they still serve G. G can also be new, with credentials that `credentials issue` made without the controllers |
+| The rebuild waits for A or B | It exists for the case in which both are lost, and a lost node looks like a stopped one |
+
+So `--force` is the operator's statement that the disk will not return. The monitor and the commands also know of a removal, and
+call nobody: the monitor's role may change nothing, and a command does not keep running.
 
 ## Test
 
-`tests/bugs/recovery/removed_nodes_not_informed.py`, also with `--upgrade`. Both are expected failures.
+`tests/bugs/recovery/removed_nodes_not_informed.py`, also with `--upgrade`; `removed_nodes_serve_old_data.py --isolated`, in
+which only a gateway knows; `tests/bugs/history/removed_nodes_behind_firewall.py`. All fail without the fix.
+`removed_nodes_serve_old_data.py --isolated --without-gateway` is execution 2, and an expected failure.

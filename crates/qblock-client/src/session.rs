@@ -125,6 +125,7 @@ impl Session {
             biased;
             () = self.ended.notified() => {}
             _ = join3(self.poll_controllers(), report_changes, self.leader_contact.run_ticks()) => {}
+            never = self.context.cluster.inform_removed_nodes() => match never {},
         }
         self.report_open_volumes().await;
     }

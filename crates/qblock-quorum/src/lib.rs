@@ -17,6 +17,7 @@ mod proofs;
 mod read;
 mod refresh;
 mod relay;
+mod removed_nodes;
 mod replica_lag;
 mod resolve;
 mod slow_history;

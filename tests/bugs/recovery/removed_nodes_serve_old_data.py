@@ -3,7 +3,7 @@
 
 Their groups were rebuilt and written afterwards. A gateway that was stopped since before the removal then reads.
 Expected (docs/guarantees.md): the read returns the latest write, or fails. With --control, the current member stays up.
-With --isolated, every node that knows of the removal is down too.
+With --isolated, every node that knows of the removal is down too, and with --without-gateway also the gateway that does.
 """
 
 import sys
@@ -43,6 +43,8 @@ def run_test():
         print_progress("gateway-0 reads generations", set(read_generations(handle, 4)))
         if "--isolated" in sys.argv and not IS_CONTROL:
             cluster.kill_processes("node-3", "node-4")
+        if "--without-gateway" in sys.argv:
+            cluster.kill_processes("gateway-0", "monitor-0")
         for name in [*REMOVED_NODES, "gateway-1"]:
             cluster.run_command("cluster", "start-process", name, check=False)
         time.sleep(2)

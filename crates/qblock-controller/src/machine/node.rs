@@ -141,14 +141,16 @@ impl StateMachine {
                     Some(reason) if !is_forced => {
                         return Err(ControlError::NodeRequired { name: node.name, reason });
                     }
-                    Some(_) if self.is_version_3 => Liveness::Down,
+                    None if self.is_version_3 => Liveness::Down,
                     _ => Liveness::Dead,
                 };
                 node.mode = NodeMode::Removed;
             }
         }
         let (member, mode) = (node.to_member(), node.mode);
-        self.state.publish_nodes(vec![node]);
+        let mut nodes = self.mark_removed_partners(&node);
+        nodes.push(node);
+        self.state.publish_nodes(nodes);
         if mode == NodeMode::Removed {
             self.state.publish_revocation(Role::Node, name);
         }
@@ -157,6 +159,21 @@ impl StateMachine {
 
     pub fn is_member_up(&self, member: Member) -> bool {
         self.get_current_node(member).is_some_and(|node| node.liveness == Liveness::Up)
+    }
+
+    /// Returns the nodes that were removed earlier and form a majority of a group with `node`, changed
+    /// so that they are told of their removal too.
+    fn mark_removed_partners(&self, node: &NodeEntry) -> Vec<NodeEntry> {
+        let is_partner = |other: &NodeEntry| {
+            (self.cluster().iter_groups()).any(|(_, group)| {
+                group.involves_node(node.node_id) && group.involves_node(other.node_id)
+            })
+        };
+        (self.cluster().iter_nodes())
+            .filter(|other| other.mode == NodeMode::Removed && !other.may_return_unaware())
+            .filter(|other| node.may_return_unaware() && is_partner(other))
+            .map(|other| NodeEntry { liveness: Liveness::Dead, ..other.clone() })
+            .collect()
     }
 
     fn find_removal_risk(&self, node: &NodeEntry) -> Option<String> {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::rc::Rc;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use qblock_protocol::message::change::CompareWitnesses;
 use qblock_protocol::message::control::FetchWitnesses;
 use qblock_protocol::message::session::{LogPosition, Witness};
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::identity::{check_witness, check_witness_durably};
 use super::metadata::MetadataChange;
+use super::removal::abstain_if_removed;
 use super::retry_on_timeout;
 use crate::identity::IdentityEvent;
 use crate::member_health::{MemberHealth, get_member_health};
@@ -44,7 +45,12 @@ pub(crate) async fn run_rollback_check(
     wait_for_witnesses(replica, member).await;
     probe_passed.notified().await;
     let comparisons = compare_with_partners(replica, list_current_partners(replica));
-    join(compare_with_controllers(replica, member), comparisons).await;
+    join3(
+        compare_with_controllers(replica, member),
+        comparisons,
+        abstain_if_removed(replica, member.node_id),
+    )
+    .await;
     replica.identity.handle_event(IdentityEvent::CheckEnded(member));
     loop {
         let partners_changed = replica.events.partners_changed.notified();

@@ -7,6 +7,7 @@ use qblock_protocol::{
 use qblock_rpc::PeerIdentity;
 use tokio::task::yield_now;
 
+use crate::membership::request_incarnation;
 use crate::replica::Replica;
 
 pub(super) async fn handle_fetch_state(replica: &Replica, request: FetchState) -> SignedUpdate {
@@ -31,6 +32,13 @@ pub(super) async fn handle_push_state(
     PushState { mut update }: PushState,
 ) {
     if peer.role == Role::Gateway {
+        // Like a gateway's witness, this only ends the incarnation. The controllers decide the rest.
+        if let Some(member) = replica.identity.get_member()
+            && update.nodes.iter().any(|it| it.node_id == member.node_id && it.may_return_unaware())
+        {
+            tracing::warn!(gateway = ?peer.name, "a gateway reports that this node was removed");
+            request_incarnation(replica, Some(member));
+        }
         if !is_safe_update(&replica.cluster.state(), &update) {
             return tracing::debug!(peer = ?peer.name, "ignored unsigned entries");
         }

@@ -50,10 +50,10 @@ impl NodeEntry {
         self.rack.eq_ignore_ascii_case(rack)
     }
 
-    /// Returns whether the node was removed by force while its groups needed it. Its liveness then
-    /// stays `Down`; that of any other removed node is `Dead`.
+    /// Returns whether the node was removed, and one of its groups may have been rebuilt without it.
+    /// The liveness `Down` of a removed node rules that out; earlier releases never set it.
     pub fn may_return_unaware(&self) -> bool {
-        (self.mode, self.liveness) == (NodeMode::Removed, Liveness::Down)
+        self.mode == NodeMode::Removed && self.liveness != Liveness::Down
     }
 
     pub fn to_member(&self) -> Member {

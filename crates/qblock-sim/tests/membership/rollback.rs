@@ -7,6 +7,7 @@ use futures::future::join;
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::change::{CompareWitnesses, OfferGroups};
 use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
+use qblock_protocol::message::session::PushState;
 use qblock_protocol::message::session::{Hello, ReportWitnesses};
 use qblock_protocol::timeouts::WITNESS_TIMEOUT;
 use qblock_quorum::ClusterConfig;
@@ -162,6 +163,7 @@ fn abstains_after_restart_if_controllers_refuse_it_as_removed() {
         // No node learns of the removal.
         cluster.network().add_rule(RuleAction::Drop, |message| {
             message.is_request::<Heartbeat>()
+                || message.is_request::<PushState>()
                 || (message.receiver.starts_with("node") && message.sender.starts_with("admin"))
         });
         cluster.remove_node(&name).await.unwrap();
@@ -287,6 +289,8 @@ fn reports_vote_after_rollback_whose_witness_is_reachable() {
     };
     let result = Cluster::try_run(options, async |cluster| {
         let (name, _) = lose_write(&cluster, Cluster::kill_process).await;
+        // The writer's commit marks would reconnect it within the node's first round trips.
+        sleep(Duration::from_millis(50)).await;
         cluster.start_process(&name);
         sleep(OBSERVATION_PERIOD).await;
     });
