@@ -1,7 +1,7 @@
 """Every read of the nodes' files fails with EIO for OUTAGE_SECONDS, while a guest reads and writes elsewhere.
 
 No stored byte is damaged. Default: all three nodes, as with a shared storage path.
---idle: the guest only reads.
+--idle: the guest only reads. --table: only the reads of store.table fail.
 Expected (promise 3): every acknowledged block is readable after the outage. --control injects no error.
 """
 
@@ -28,6 +28,7 @@ from local_cluster import (
 MIB_COUNT, OUTAGE_SECONDS = 16, 25
 os.environ["QBLOCK_DISK_BACKEND"] = "thread_pool"
 NODES = ["node-0", "node-1", "node-2"]
+FILE_NAMES = ["store.table"] if "--table" in sys.argv else ["store.data", "store.table"]
 
 
 def count_results(cluster, timeout_seconds):
@@ -76,7 +77,7 @@ def run_test():
                     "-e",
                     "trace=pread64",
                 ]
-                for file_name in ("store.data", "store.table"):
+                for file_name in FILE_NAMES:
                     command += ["-P", cluster.directory / name / "data" / file_name]
                 tracers.append(subprocess.Popen(command + ([] if IS_CONTROL else ["-e", "inject=pread64:error=EIO"])))
             time.sleep(0.5)

@@ -138,6 +138,11 @@ impl MemoryDisk {
         self.get_image(name).unreadable_pages.insert((offset_bytes / PAGE_BYTES as u64) as u32);
     }
 
+    /// Ends the errors of [`Self::make_page_unreadable`] in the file `name`. Its contents are intact.
+    pub fn make_pages_readable(&self, name: &str) {
+        self.get_image(name).unreadable_pages.clear();
+    }
+
     fn get_image(&self, name: &str) -> RefMut<'_, FileImage> {
         RefMut::filter_map(self.get_device(), |device| device.files.get_mut(name))
             .unwrap_or_else(|_| panic!("no file has name={name:?}"))

@@ -7,15 +7,19 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::slice;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all, try_join3};
-use qblock_disk::{AlignedBuffer, Durability};
-use qblock_protocol::PAGE_BYTES;
+use qblock_disk::{AlignedBuffer, Durability, is_medium_error};
+use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
+use tokio::sync::MutexGuard;
 use tokio::task::yield_now;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Engine;
 use super::files::{Extent, group_adjacent_extents};
+use super::unreadable_pages::RETRY_DELAYS_MS;
 use crate::StoreFailed;
 use crate::format::{Layout, LogBoundary, Row, RowHeader};
 use crate::state::{PatchWrite, State, TablePageWrite};
@@ -182,9 +186,45 @@ impl Engine {
         Ok(())
     }
 
+    /// Locks the page of `write` and returns its content. A read error can end after any time, so an
+    /// unreadable page is not overwritten before repair has replaced each of its rows. Until then, this
+    /// keeps the rows of `write` in the log and returns `None`.
+    ///
+    /// If they do not fit, the store stops, and its next start decides whether the page is a bad sector.
+    async fn prepare_table_write(
+        &self,
+        write: &TablePageWrite,
+    ) -> Result<Option<(MutexGuard<'_, ()>, Bytes)>, StoreFailed> {
+        let offset_bytes = Layout::get_table_page_offset(write.page_index);
+        let mut delays_ms = RETRY_DELAYS_MS.into_iter();
+        loop {
+            let (guard, result) = self.lock_table_page(write.page_index).await;
+            let is_unreadable = result.as_ref().is_err_and(is_medium_error);
+            let Some(delay_ms) = delays_ms.next().filter(|_| is_unreadable) else {
+                return Ok(Some((guard, self.check_io("record table read", result)?)));
+            };
+            let is_replaced = self.state().replaces_all_rows(write);
+            if !is_replaced && self.update_state(|state| state.defer_table_write(write)) {
+                return Ok(None);
+            }
+            let is_bad_sector =
+                self.files.table.unreadable_pages.borrow_mut().remove(&offset_bytes);
+            if is_replaced || is_bad_sector {
+                // Recovery must not need a row of this page that has just been freed.
+                let sequence = self.state().log.get_last_sequence();
+                self.wait_until_durable(sequence).await?;
+                return Ok(Some((guard, Bytes::from_static(&ZERO_PAGE))));
+            }
+            drop(guard);
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+    }
+
     async fn write_table_page(&self, write: &TablePageWrite) -> Result<(), StoreFailed> {
         let (page_index, salt) = (write.page_index, self.files.salt);
-        let (_guard, old_page) = self.lock_table_page(page_index).await?;
+        let Some((_guard, old_page)) = self.prepare_table_write(write).await? else {
+            return Ok(());
+        };
         let mut page = AlignedBuffer::from_slice(&old_page);
         for &(row_index, row) in &write.rows {
             let checksums =

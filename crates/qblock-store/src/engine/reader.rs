@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join;
-use qblock_disk::{AlignedBuffer, is_medium_error};
+use qblock_disk::is_medium_error;
 use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask, Pages, Version, ZERO_PAGE};
 use tokio::sync::MutexGuard;
 
 use super::Engine;
+use crate::ReadError;
 use crate::format::{Layout, SlotIndex};
 use crate::state::{ReadMode, ReadPlan, ReadStep};
-use crate::{ReadError, StoreFailed};
 
 /// Pages that were read from a slot before their checksums were known.
 struct EarlyRead {
@@ -101,52 +101,40 @@ impl Engine {
             let data = self.files.data.read(offset_bytes, pages.len() * PAGE_BYTES).await.ok()?;
             Some(EarlyRead { slot_index, pages, data: data.into_bytes() })
         };
-        // An unreadable page is not cached, so its rows are intact again if the error ends.
-        let read_page =
-            async |offset_bytes| match self.files.table.read(offset_bytes, PAGE_BYTES).await {
-                Err(error) if is_medium_error(&error) => {
-                    self.files.table.read(offset_bytes, PAGE_BYTES).await
-                }
-                result => result,
-            };
-        let load_page =
-            async { self.lock_and_read_table_page(page_index, read_page).await.map(drop) };
+        let load_page = async { self.lock_table_page(page_index).await.1 };
         let (result, early_read) = join(load_page, read_slot).await;
-        if result.as_ref().is_err_and(is_medium_error) {
-            self.queue_lost_rows(page_index, &ZERO_PAGE);
-        }
-        result.map(|()| early_read)
+        result.map(|_| early_read)
     }
 
-    /// Locks a table page and returns its content, which is then also in the table cache. A page that
-    /// stays unreadable counts as zeros.
+    /// Locks a table page and returns its content, which is then also in the table cache. An
+    /// unreadable page is not cached, so its rows are intact again if the error ends.
     pub(super) async fn lock_table_page(
         &self,
         page_index: u32,
-    ) -> Result<(MutexGuard<'_, ()>, Bytes), StoreFailed> {
-        let read_page =
-            async |offset_bytes| self.files.table.read_metadata(offset_bytes, PAGE_BYTES).await;
-        self.check_io(
-            "record table read",
-            self.lock_and_read_table_page(page_index, read_page).await,
-        )
+    ) -> (MutexGuard<'_, ()>, io::Result<Bytes>) {
+        let guard = self.table_locks[page_index as usize % self.table_locks.len()].lock().await;
+        let result = self.read_table_page(page_index).await;
+        if result.as_ref().is_err_and(is_medium_error) {
+            self.queue_lost_rows(page_index, &ZERO_PAGE);
+        }
+        (guard, result)
     }
 
-    async fn lock_and_read_table_page(
-        &self,
-        page_index: u32,
-        read_page: impl AsyncFn(u64) -> io::Result<AlignedBuffer>,
-    ) -> io::Result<(MutexGuard<'_, ()>, Bytes)> {
-        let guard = self.table_locks[page_index as usize % self.table_locks.len()].lock().await;
+    async fn read_table_page(&self, page_index: u32) -> io::Result<Bytes> {
         if let Some(page) = self.state.borrow_mut().table_cache.get(&page_index) {
-            return Ok((guard, page.clone()));
+            return Ok(page.clone());
         }
-        let page = read_page(Layout::get_table_page_offset(page_index)).await?.into_bytes();
+        let read_page =
+            || self.files.table.read(Layout::get_table_page_offset(page_index), PAGE_BYTES);
+        let page = match read_page().await {
+            Err(error) if is_medium_error(&error) => read_page().await?.into_bytes(),
+            result => result?.into_bytes(),
+        };
         self.queue_lost_rows(page_index, &page);
         let mut state = self.state.borrow_mut();
         state.counters.table_read_count += 1;
         state.table_cache.insert(page_index, page.clone());
-        Ok((guard, page))
+        Ok(page)
     }
 
     fn queue_lost_rows(&self, page_index: u32, page: &[u8]) {

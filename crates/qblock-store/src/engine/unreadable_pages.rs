@@ -16,7 +16,7 @@ use crate::format::SUPERBLOCK_OFFSETS;
 /// the store stops instead of discarding them.
 const MAX_UNREADABLE_PAGES: usize = 128;
 /// The store overwrites a page that counts as zeros, so a transient error must have time to end.
-const RETRY_DELAYS_MS: [u64; 4] = [0, 100, 400, 1500];
+pub(super) const RETRY_DELAYS_MS: [u64; 4] = [0, 100, 400, 1500];
 
 /// The offsets of a file's metadata pages whose read has failed since the store was opened.
 pub(super) type UnreadablePages = RefCell<BTreeSet<u64>>;

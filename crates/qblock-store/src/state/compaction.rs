@@ -17,6 +17,9 @@ const MIN_BATCH_WRITES: usize = 2;
 const MAX_BATCH_WRITES: usize = 96;
 /// A table page with fewer dirty rows is not worth a write while they can be logged again.
 const MIN_DIRTY_ROWS_PER_WRITE: usize = ROWS_PER_PAGE as usize / 2;
+const MAX_ROW_ENTRY_BYTES: u64 = 256;
+/// Log space that a deferred table write leaves for padding, a proof and a recovery's frames.
+const DEFERRAL_SLACK_BYTES: u64 = 6 * PAGE_BYTES as u64;
 
 /// Committed pages to write to their slot.
 pub(crate) struct PatchWrite {
@@ -188,17 +191,51 @@ impl State {
                 continue;
             }
             drop(page_rows);
-            for (row_index, Row { header, checksums, .. }) in expiring {
-                self.log.append(match header {
-                    Some(header) => LogEntry::PutRow { row_index, header, checksums },
-                    None => LogEntry::ClearRow { row_index },
-                });
-            }
+            expiring.iter().for_each(|&(row_index, _)| self.log_row_again(row_index));
         }
         writes
     }
 
+    fn log_row_again(&mut self, row_index: RowIndex) {
+        let Some(dirty) = self.log.overlay.rows.get(&row_index) else { return };
+        let Row { header, checksums, .. } = *dirty.row;
+        self.log.append(match header {
+            Some(header) => LogEntry::PutRow { row_index, header, checksums },
+            None => LogEntry::ClearRow { row_index },
+        });
+    }
+
+    /// Returns whether `write` has every used row of its page, each with all its checksums.
+    pub fn replaces_all_rows(&self, write: &TablePageWrite) -> bool {
+        let is_complete = |row: &Row| {
+            row.checksums.known == PageMask::ALL
+                || row.header.is_none_or(|header| header.slot_index.is_none())
+        };
+        (write.page_index * ROWS_PER_PAGE..(write.page_index + 1) * ROWS_PER_PAGE).all(|index| {
+            !self.rows.is_used(index)
+                || write
+                    .rows
+                    .iter()
+                    .any(|(row_index, row)| row_index.0 == index && is_complete(row))
+        })
+    }
+
+    /// Logs the rows of `write` again, because their page is unreadable. Returns `false` if the log
+    /// has no space for them, or if so many rows could keep compaction due forever.
+    pub fn defer_table_write(&mut self, write: &TablePageWrite) -> bool {
+        self.deferred_table_pages.insert(write.page_index);
+        let required_bytes = write.rows.len() as u64 * MAX_ROW_ENTRY_BYTES + DEFERRAL_SLACK_BYTES;
+        let is_possible = required_bytes <= self.log.count_free_bytes()
+            && self.deferred_table_pages.len() * ROWS_PER_PAGE as usize
+                <= self.get_dirty_row_budget();
+        if is_possible {
+            write.rows.iter().for_each(|&(row_index, _)| self.log_row_again(row_index));
+        }
+        is_possible
+    }
+
     pub fn complete_table_write(&mut self, write: &TablePageWrite) {
+        self.deferred_table_pages.remove(&write.page_index);
         let dirty_rows = &mut self.log.overlay.rows;
         for (row_index, written) in &write.rows {
             let Some(dirty) = dirty_rows.get_mut(row_index) else { continue };

@@ -185,6 +185,7 @@ impl StateLoader {
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),
             damaged_table_pages: Default::default(),
+            deferred_table_pages: Default::default(),
             payload_cache: PayloadCache::new(config.payload_cache_bytes),
             counters: StoreCounters::default(),
             config,

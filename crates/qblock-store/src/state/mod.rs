@@ -58,6 +58,8 @@ pub(crate) struct State {
     pub table_cache: TableCache,
     /// Indexes of the table pages that have lost a row which the index still holds.
     pub damaged_table_pages: BTreeSet<u32>,
+    /// Unreadable table pages whose dirty rows stay in the log.
+    deferred_table_pages: BTreeSet<u32>,
     pub payload_cache: PayloadCache,
     pub counters: StoreCounters,
 }

@@ -183,3 +183,24 @@ fn compacts_over_unreadable_table_page_of_readable_device() {
         assert!(read_block(&store, keys[0], 2).await == Some(create_block(keys[0], 2)));
     });
 }
+
+#[test]
+fn keeps_checksums_of_table_pages_that_are_unreadable_during_many_compactions() {
+    run_test(async {
+        let keys = Vec::from_iter((0..30).map(create_key));
+        let (store, disk) = create_store_with_cold_table(&keys).await;
+        for page_index in 0..3 {
+            disk.make_page_unreadable(TABLE_FILE_NAME, page_index * PAGE_BYTES as u64);
+        }
+        assert_eq!(read_block(&store, keys[0], 1).await, None);
+        for sequence in 1..400 {
+            write_block(&store, create_key(40), sequence).await.unwrap();
+            sleep(OUTAGE_DURATION / 100).await;
+        }
+        drop(store);
+
+        disk.make_pages_readable(TABLE_FILE_NAME);
+
+        assert_blocks_intact_after_crash(&disk, &keys).await;
+    });
+}
