@@ -4,12 +4,12 @@ Found by a model-run review of the journal of 965defd.
 
 ## Symptom
 
-A node exits on a full copy-on-write filesystem; a controller exits on a full one, and does not start with an unreadable database.
+A node exits on a full copy-on-write filesystem. The controller had [a similar fault](bug-controller-exits-on-disk-fault.md).
 
 ## Cause
 
 With ZFS, reflinks, filesystem snapshots, or btrfs without `chattr +C`, an overwrite of allocated space needs free space. The store
-treats every failed write as fatal. A controller allocates only 16 MiB in advance, and cannot tell a transient read error from damage.
+treats every failed write as fatal.
 
 ## State
 
@@ -21,4 +21,4 @@ Open. No code was changed; these designs were considered for the node:
 
 ## Test
 
-`tests/bugs/disks/exit_on_full_filesystem.py` shows the node's exit. The controller's cases have no test.
+`tests/bugs/disks/exit_on_full_filesystem.py` shows the node's exit.

@@ -14,6 +14,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use qblock_disk::is_medium_error;
 use redb::{ReadableTable, TableDefinition};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
@@ -35,6 +36,10 @@ const SNAPSHOT_KEY: &str = "snapshot";
 pub(super) enum DatabaseError {
     /// The content cannot be trusted, and the controller must rejoin without it.
     Damaged(String),
+    /// The device reports an error, which can be permanent or not.
+    Unreadable(io::Error),
+    /// The filesystem is full, or the previous Raft instance has yet to close the file.
+    Unavailable(io::Error),
     Io(io::Error),
 }
 
@@ -42,6 +47,8 @@ impl From<io::Error> for DatabaseError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             ErrorKind::InvalidData | ErrorKind::UnexpectedEof => Self::Damaged(error.to_string()),
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Unavailable(error),
+            _ if is_medium_error(&error) => Self::Unreadable(error),
             _ => Self::Io(error),
         }
     }
@@ -52,6 +59,7 @@ impl From<redb::Error> for DatabaseError {
         match error {
             redb::Error::Corrupted(reason) => Self::Damaged(reason),
             redb::Error::Io(error) => error.into(),
+            redb::Error::DatabaseAlreadyOpen => Self::Unavailable(io::Error::other(error)),
             error => Self::Io(io::Error::other(error)),
         }
     }

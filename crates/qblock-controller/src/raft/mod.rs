@@ -10,6 +10,7 @@ mod log;
 mod log_store;
 mod membership;
 mod network;
+mod outage;
 mod peers;
 mod state_store;
 mod storage;
@@ -22,7 +23,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
-use std::{fmt, io};
+use std::{fmt, io, mem};
 
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
@@ -36,6 +37,7 @@ use self::log::RaftLog;
 use self::log_store::LogStore;
 use self::membership::{JoinRefusal, Membership};
 use self::network::{NetworkFactory, add_raft_routes};
+use self::outage::{is_state_kept_by_others, wait_before_reopening};
 use self::peers::Peers;
 use self::state_store::StateStore;
 use self::storage::Storage;
@@ -103,29 +105,46 @@ pub async fn run_controller(
         return Err(ControllerError::InvalidGroupCount(config.group_count));
     }
     let address = listener.local_address().to_owned();
-    let listener = SharedListener { address, listener: Rc::new(RefCell::new(listener)) };
+    let mut listener = SharedListener { address, listener: Rc::new(RefCell::new(listener)) };
     let convert_error =
         |source| ControllerError::Storage { data_directory: config.data_directory.clone(), source };
+    let mut was_unreadable = false;
     loop {
-        let reason = match Storage::open(&config.data_directory).and_then(StateStore::new) {
+        let error = match Storage::open(&config.data_directory).and_then(StateStore::new) {
             Ok(state_store) => {
-                run_until_rollback(&network, listener.clone(), &config, state_store).await?;
-                "another controller has seen a later state of this disk".to_owned()
+                run_until_rollback(&network, listener.clone(), &config, state_store).await?
             }
-            Err(DatabaseError::Damaged(reason)) => reason,
-            Err(DatabaseError::Io(source)) => return Err(convert_error(source)),
+            Err(error) => error,
+        };
+        let is_repeated =
+            mem::replace(&mut was_unreadable, matches!(error, DatabaseError::Unreadable(_)));
+        let reason = match error {
+            DatabaseError::Damaged(reason) => reason,
+            DatabaseError::Unreadable(error)
+                if is_repeated
+                    && is_state_kept_by_others(&network, &mut listener, &config).await =>
+            {
+                error.to_string()
+            }
+            DatabaseError::Unreadable(error) | DatabaseError::Unavailable(error) => {
+                tracing::error!(%error, directory = ?config.data_directory, "cannot use the database; retrying");
+                wait_before_reopening(&mut listener).await;
+                continue;
+            }
+            DatabaseError::Io(source) => return Err(convert_error(source)),
         };
         tracing::warn!(reason, "discarding the database and rejoining as a new learner");
         discard_database(&config.data_directory).map_err(convert_error)?;
     }
 }
 
+/// Also returns if the filesystem is full. The result says why the database must be opened again.
 async fn run_until_rollback(
     network: &Rc<dyn Network>,
     listener: SharedListener,
     config: &ControllerConfig,
     state_store: StateStore,
-) -> Result<(), ControllerError> {
+) -> Result<DatabaseError, ControllerError> {
     let storage = state_store.storage().clone();
     let peers =
         Rc::new(Peers::new(network.clone(), storage.clone(), config.advertised_address.clone()));
@@ -149,10 +168,11 @@ async fn run_until_rollback(
     };
     let service = Service::new(service_config, log, network.clone());
     let wait = raft.wait(None);
-    let mut is_superseded = false;
+    let (mut is_superseded, mut space_error) = (false, None);
     select! {
         biased;
         () = peers.wait_for_rollback() => {}
+        error = storage.wait_for_space_error() => space_error = Some(error),
         _ = wait.metrics(|metrics| metrics.running_state.is_err(), "fatal error") => {}
         () = service.serve_with_router(router, Box::new(listener)) => {}
         refusal = membership.run_maintenance() => match refusal {
@@ -163,12 +183,17 @@ async fn run_until_rollback(
         },
         never = storage.run_disk_probes() => match never {},
     }
-    // Only a rollback may return `Ok`, because the caller then discards the database.
+    if let Some(error) = space_error {
+        raft.try_shutdown().await.ok();
+        return Ok(error);
+    }
+    // Only a rollback may return `Damaged`, because the caller then discards the database.
     if !peers.is_rolled_back() && !is_superseded {
         let error = raft.is_initialized().await.err().unwrap_or(Fatal::Stopped);
         return Err(ControllerError::Raft(error.into()));
     }
-    raft.try_shutdown().await.map_err(|error| ControllerError::Raft(error.into()))
+    raft.try_shutdown().await.map_err(|error| ControllerError::Raft(error.into()))?;
+    Ok(DatabaseError::Damaged("another controller has seen a later state of this disk".into()))
 }
 
 fn create_raft_config() -> Config {

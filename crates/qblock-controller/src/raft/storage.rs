@@ -12,7 +12,7 @@ use std::{io, mem};
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use qblock_protocol::message::session::LogPosition;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{Instant, sleep};
 
@@ -49,6 +49,7 @@ pub(super) struct Storage {
     queue: RefCell<WriteQueue>,
     /// Set while a transaction runs.
     transaction_start_time: Cell<Option<Instant>>,
+    failure_kind: SetOnce<io::ErrorKind>,
 }
 
 #[derive(Default)]
@@ -82,6 +83,7 @@ impl Storage {
             contents: RefCell::new(contents),
             queue: RefCell::default(),
             transaction_start_time: Cell::default(),
+            failure_kind: SetOnce::new(),
         }))
     }
 
@@ -127,6 +129,14 @@ impl Storage {
         }
     }
 
+    /// Returns once a transaction has failed for lack of space. Raft stops after any other failure.
+    pub async fn wait_for_space_error(&self) -> DatabaseError {
+        match io::Error::from(*self.failure_kind.wait().await).into() {
+            error @ DatabaseError::Unavailable(_) => error,
+            _ => std::future::pending().await,
+        }
+    }
+
     pub fn is_disk_hung(&self) -> bool {
         self.transaction_start_time.get().is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
     }
@@ -156,6 +166,7 @@ impl Storage {
             if self.queue.borrow().failure.is_none()
                 && let Err(error) = self.write_queued_mutations().await
             {
+                let _ = self.failure_kind.set(error.kind());
                 self.queue.borrow_mut().failure = Some(Arc::new(error));
             }
             let failure = self.queue.borrow().failure.clone();
@@ -174,7 +185,10 @@ impl Storage {
             spawn_blocking(move || database.write_batch(&encoded_metadata, mutations));
         self.transaction_start_time.set(Some(Instant::now()));
         // A failed transaction leaves it set, because no later one succeeds.
-        transaction.await?.map_err(io::Error::other)?;
+        transaction.await?.map_err(|error| match error {
+            redb::Error::Io(error) => error,
+            error => io::Error::other(error),
+        })?;
         self.transaction_start_time.set(None);
         self.durable_metadata.replace(metadata);
         Ok(())
