@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use qblock_client::ClusterDirectory;
@@ -13,18 +13,22 @@ use qblock_rpc::{PeerIdentity, Router};
 use tokio::time::Instant;
 
 use super::client::get_authority_address;
-use super::token::parse_enrolled_role;
+use super::token::{parse_creation_seconds, parse_enrolled_role};
 use crate::process_report::ProcessReporter;
 use crate::provisioning::Provisioner;
-use crate::units::parse_label;
+use crate::units::{convert_to_unix_seconds, parse_label};
 
 /// Only the handshake checks a token's expiry time, so an open connection must not outlast it.
 const MAX_CONNECTION_AGE: Duration = Duration::from_secs(30);
+/// Covers the time between the start of this process and its first reading of the clock.
+const START_MARGIN: Duration = Duration::from_secs(1);
 
 struct Authority {
     provisioner: Provisioner,
     admin: Admin,
     lifetime: Duration,
+    /// Unix time of the start of this process, less `START_MARGIN`.
+    start_seconds: u64,
 }
 
 /// Serves until the authority's own certificate is revoked. New certificates last for `lifetime`.
@@ -33,12 +37,14 @@ pub async fn serve_authority(
     listen_address: Option<&str>,
     lifetime: Duration,
 ) -> Result<()> {
+    let start_seconds = convert_to_unix_seconds(SystemTime::now() - START_MARGIN);
     let directory = provisioner.directory().clone();
     let default_address = choose_listen_address(get_authority_address(&directory)?);
     let listener = directory.open_network()?.listen(listen_address.unwrap_or(&default_address))?;
     tracing::info!(address = listener.local_address(), "the authority is listening");
     let cluster = directory.connect(None)?;
-    let authority = Authority { provisioner, admin: Admin::new(cluster.clone()), lifetime };
+    let authority =
+        Authority { provisioner, admin: Admin::new(cluster.clone()), lifetime, start_seconds };
     let router = Router::new(|connection| (connection.peer().clone(), Instant::now())).route(
         async move |session: Rc<(PeerIdentity, Instant)>, request: RequestCertificate| {
             let (peer, connect_time) = &*session;
@@ -119,6 +125,13 @@ impl Authority {
             return Ok(());
         }
         ensure!(parse_enrolled_role(&peer.name) == Some(role), "the token is for another role");
+        // Without a map, an older token can be from before a restore that has lost its revocation.
+        ensure!(
+            state.group_count() > 0
+                || parse_creation_seconds(&peer.name) >= Some(self.start_seconds),
+            "the cluster has no map yet, and the token is older than the authority's latest start; \
+             create a new one with `qblock credentials create-token`"
+        );
         ensure!(parse_label(name).as_deref() == Ok(name), "invalid name {name:?}");
         let is_running = (processes.iter())
             .any(|process| (process.role, &*process.name) == (role, name) && process.is_running);

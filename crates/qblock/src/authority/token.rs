@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow};
 use qblock_protocol::Role;
@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::client::get_authority_address;
 use crate::output::write_output_file;
 use crate::provisioning::Provisioner;
+use crate::units::convert_to_unix_seconds;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,7 +26,8 @@ impl EnrollmentToken {
     /// Creates a token that enrolls any number of processes with `role` until it expires.
     pub fn create(provisioner: &Provisioner, role: Role, lifetime: Duration) -> Result<Self> {
         let authority = get_authority_address(provisioner.directory())?.into();
-        let name = format!("{role}-{:08x}", rand::random::<u32>());
+        let unix_seconds = convert_to_unix_seconds(SystemTime::now());
+        let name = format!("{role}-{unix_seconds:x}{:08x}", rand::random::<u32>());
         let Credentials { authority_pem, identity_pem } =
             provisioner.issue_credentials(Role::Token, &name, lifetime)?;
         Ok(Self { authority, authority_pem, identity_pem })
@@ -52,6 +54,11 @@ impl EnrollmentToken {
             identity_pem: self.identity_pem.clone(),
         }
     }
+}
+
+/// Returns the Unix time at which a token was created, which is zero for one of an earlier release.
+pub(super) fn parse_creation_seconds(token_name: &str) -> Option<u64> {
+    Some(u64::from_str_radix(token_name.split_once('-')?.1, 16).ok()? >> u32::BITS)
 }
 
 /// Returns the role that a token enrolls. It is part of the name, which the certificate protects.
