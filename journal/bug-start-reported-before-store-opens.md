@@ -10,10 +10,10 @@ Found by a CI run in which a test failed under load.
 
 The command waits for a TLS handshake, and a node completes handshakes while it still opens its store.
 
-## State
+## Fix
 
-Open. The command should wait for a reply to `GetNodeReport`. The test of the wrong `group_count` depended on this race, and now
-checks the node's own exit and message.
+The command waits for a reply to `GetNodeReport`, which a node serves only once its store is open. The test of the wrong
+`group_count` checks the command's failure again.
 
 ## Test
 

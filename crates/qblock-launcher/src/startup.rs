@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use qblock_client::admin::{Admin, NodeState, NodeSummary};
 use qblock_protocol::Role;
+use qblock_protocol::message::inspect::GetNodeReport;
 use qblock_rpc::Connection;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -145,6 +146,10 @@ impl LocalCluster {
             let network = self.directory.open_network()?;
             let connection = Connection::connect(&network, &address.to_string(), process.role());
             connection.wait_until_connected().await?;
+            // A node completes handshakes while it still opens its store.
+            if process.role() == Role::Node {
+                connection.call(&GetNodeReport).await?;
+            }
         }
         Ok(())
     }

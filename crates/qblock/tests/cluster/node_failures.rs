@@ -212,12 +212,7 @@ fn refuses_other_group_count_and_keeps_data_until_it_is_corrected() {
     cluster.kill_process("node-0");
     std::fs::write(&path, text.replace("group_count = 64", "group_count = 256")).unwrap();
 
-    // The command's own result is unreliable; see journal/bug-start-reported-before-store-opens.md.
-    cluster.create_command("cluster start-process node-0").output().unwrap();
-
-    let node = cluster.find_process("node-0");
-    wait_until(|| node.is_running(), |&is_running| !is_running);
-    assert!(node.describe_exit().contains("correct the file"), "{}", node.describe_exit());
+    cluster.assert_fails("cluster start-process node-0", "correct the file");
 
     std::fs::write(&path, text).unwrap();
     cluster.start_process("node-0");
