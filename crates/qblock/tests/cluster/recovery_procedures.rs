@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::support::{MIB, TestCluster, generate_data, wait_until};
+use crate::support::{MIB, TestCluster, generate_data, generate_loopback_address, wait_until};
 
 const CONTROLLER_NAMES: [&str; 3] = ["controller-0", "controller-1", "controller-2"];
 /// These share a rack, and are as many as a new cluster needs for its placement.
@@ -107,6 +107,24 @@ impl Procedure {
     }
 
     fn rebuild_controllers(&mut self) {
+        self.recover_controllers("controller rebuild --yes");
+    }
+
+    /// Gives the stopped process a new address, also in every `cluster.toml` that has its old one.
+    fn change_address(&self, name: &str) {
+        let process = self.cluster.find_process(name);
+        let [old, new] =
+            [process.read_address().unwrap(), generate_loopback_address()].map(|it| it.to_string());
+        let directories = (self.cluster.list_processes().into_iter())
+            .map(|other| other.directory().to_owned())
+            .chain([self.cluster.path().to_owned()]);
+        for path in directories.map(|it| it.join("cluster.toml")).chain([process.get_config_path()])
+        {
+            fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old, &new)).unwrap();
+        }
+    }
+
+    fn recover_controllers(&mut self, arguments: &str) {
         let read_status = || self.cluster.create_command("status").output().unwrap().stdout;
         wait_until(
             || String::from_utf8(read_status()).unwrap(),
@@ -114,7 +132,7 @@ impl Procedure {
         );
         // A leader delays the command during its first five seconds, where a kill disturbs nothing.
         sleep(Duration::from_secs(5));
-        self.run_disturbed("controller rebuild --yes", "nothing to rebuild");
+        self.run_disturbed(arguments, "nothing to rebuild");
     }
 }
 
@@ -176,6 +194,29 @@ fn rebuilds_controllers_that_were_restored_from_an_image() {
         procedure.rebuild_controllers();
 
         procedure.cluster.wait_for_health("ok");
+    });
+}
+
+#[test]
+fn restores_controllers_at_new_addresses_from_backup_that_lacks_later_volumes() {
+    Procedure::run_with_seeds(|procedure| {
+        procedure.cluster.run("volume create deleted --size 1MiB");
+        procedure.cluster.run("controller backup state.backup");
+        procedure.cluster.run("volume delete deleted --yes");
+        procedure.write_exports();
+        procedure.cluster.kill_all_processes();
+        procedure.erase_disks(&CONTROLLER_NAMES);
+        let node_name = format!("node-{}", procedure.random.random_range(0..6));
+        CONTROLLER_NAMES
+            .iter()
+            .chain([&&*node_name])
+            .for_each(|name| procedure.change_address(name));
+
+        procedure.start_in_random_order(&[]);
+        procedure.recover_controllers("controller restore state.backup --yes");
+
+        procedure.cluster.wait_for_health("ok");
+        assert!(!procedure.cluster.run("volume list").contains("deleted"));
     });
 }
 
