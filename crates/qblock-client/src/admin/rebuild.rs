@@ -14,8 +14,8 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, ReplicaSetChange, Revision,
-    STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
+    ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, NodeId, ReplicaSetChange,
+    Revision, STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
@@ -99,11 +99,25 @@ impl Admin {
             let state = self.cluster.state();
             state.get_group(group_id).copied().filter(|group| state.is_majority_lost(group))
         };
+        // The lost members' own nodes that have failed to collect the copies, as on a smaller disk.
+        let (mut failed_ids, mut last_error) = (BTreeSet::new(), None);
         while let Some(group) = find_lost_group() {
             let (change_epoch, outcome) = match group.change {
                 Some(change) => (group.epoch, self.find_outcome(group_id, &group, change).await?),
                 None => {
-                    self.prepare_member(group_id, &group).await?;
+                    let Some(change) = self.choose_change(&group, &failed_ids).await? else {
+                        return Err(last_error.unwrap_or(RebuildError::NoReceiver));
+                    };
+                    match self.prepare_member(group_id, &group, change).await {
+                        Err(error @ RebuildError::Collection(_))
+                            if change.joining.node_id == change.leaving.node_id =>
+                        {
+                            failed_ids.insert(change.joining.node_id);
+                            last_error = Some(error);
+                            continue;
+                        }
+                        result => result?,
+                    }
                     (group.epoch.next(), ChangeOutcome::Activate)
                 }
             };
@@ -141,8 +155,8 @@ impl Admin {
         &self,
         group_id: GroupId,
         group: &GroupEntry,
+        change: ReplicaSetChange,
     ) -> Result<(), RebuildError> {
-        let change = self.choose_change(group).await?;
         let changes = vec![ChangeRequest { group_id, expected_epoch: group.epoch, change }];
         let reply = self.call_leader(&BeginChanges { changes }).await?;
         self.cluster.merge_state(reply.update.clone());
@@ -154,19 +168,23 @@ impl Admin {
     }
 
     /// Prefers the lost member's own node, and then the emptiest one.
-    async fn choose_change(&self, group: &GroupEntry) -> Result<ReplicaSetChange, RebuildError> {
+    async fn choose_change(
+        &self,
+        group: &GroupEntry,
+        excluded_ids: &BTreeSet<NodeId>,
+    ) -> Result<Option<ReplicaSetChange>, RebuildError> {
         let candidates = self.call_leader(&ListCandidates).await?;
         let state = self.cluster.state();
         let domains = FailureDomains::new(&state);
-        (candidates.iter())
+        Ok((candidates.iter())
+            .filter(|candidate| !excluded_ids.contains(&candidate.member.node_id))
             .flat_map(|candidate| {
                 group.members.map(|leaving| ReplicaSetChange { leaving, joining: candidate.member })
             })
             .filter(|&change| {
                 state.is_member_lost(change.leaving) && domains.permits_change(group, change)
             })
-            .min_by_key(|change| change.leaving.node_id != change.joining.node_id)
-            .ok_or(RebuildError::NoReceiver)
+            .min_by_key(|change| change.leaving.node_id != change.joining.node_id))
     }
 }
 

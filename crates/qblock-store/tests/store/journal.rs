@@ -88,6 +88,19 @@ fn promises_larger_state_after_slots_have_released_space_on_full_filesystem() {
 }
 
 #[test]
+fn counts_snapshot_files_in_min_quota() {
+    run_test(async {
+        let (store, _disk) = create_store(100).await;
+        let initial_bytes = store.get_min_quota_bytes();
+
+        store.reserve_state_space(60 << 10);
+
+        wait_until(|| store.get_max_state_bytes() == 120 << 10).await;
+        assert_eq!(store.get_min_quota_bytes(), initial_bytes + 2 * (120 << 10));
+    });
+}
+
+#[test]
 fn refuses_record_and_snapshot_above_their_limits() {
     run_test(async {
         let (store, _disk) = create_store(32).await;

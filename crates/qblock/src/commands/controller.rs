@@ -155,9 +155,13 @@ async fn remove_controller(name: &str, options: &GlobalOptions) -> Result<()> {
     let cluster = admin.cluster();
     let mut controllers = fetch_controllers(cluster, options).await?;
     controllers.retain(|controller| controller.name == name);
+    // After an interrupted removal, the controller is no member, but its reports are still accepted.
+    let is_reporting = (admin.fetch_processes().await?.iter())
+        .any(|process| process.role == Role::Controller && process.name == name);
     ensure!(
-        !controllers.is_empty(),
-        "no controller is named {name:?}; see `qblock controller list`"
+        !controllers.is_empty() || is_reporting,
+        "no controller is named {name:?}; see `qblock controller list`. If its removal was \
+         interrupted, finish it with `qblock credentials revoke controller`"
     );
     // Otherwise a quick series of replacements could remove all controllers that a node knows.
     let spinner = start_spinner("Waiting until all processes know the current controllers");

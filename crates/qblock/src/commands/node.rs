@@ -80,8 +80,8 @@ async fn check_min_quota(options: &GlobalOptions, name: &str, quota_bytes: u64) 
         nodes.iter().rfind(|node| node.name == name).map_or(0, |node| node.min_quota_bytes);
     ensure!(
         quota_bytes >= min_bytes,
-        "node {name:?} needs a quota of at least {}MiB, because its log, record table and recovery \
-         reserve cannot shrink; `qblock node drain` moves all its copies",
+        "node {name:?} needs a quota of at least {}MiB, because its log, record table, catalog \
+         and recovery reserve cannot shrink; `qblock node drain` moves all its copies",
         min_bytes.div_ceil(1 << 20)
     );
     Ok(())
