@@ -9,7 +9,7 @@ use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::credits::Fullness;
-use super::round::{Round, Voter, VoterStatus};
+use super::round::{Persistence, Round, Voter, VoterStatus};
 use super::space_wait::{Prospect, SpaceRefusal};
 
 /// Returns the slots that all of `rounds` take on `node_id`, if it holds the bases of the patches.
@@ -23,13 +23,14 @@ pub(super) fn count_slot_demand(rounds: &[Round], node_id: NodeId) -> SlotDemand
     demand
 }
 
-/// Waits for the third members that may be full. A silent one then counts as absent.
+/// Waits for the third members that may be full. A silent one counts as absent for later writes.
 pub(super) async fn wait_for_space_checks(rounds: &mut [Round]) {
     let mut reply_timeout = None;
     for round in rounds.iter() {
         for voter in round.iter_unchecked_voters() {
             let config = &round.context.config;
-            reply_timeout = reply_timeout.max(Some(match round.is_exhausted(voter) {
+            let can_veto = round.has_new_block() && round.is_exhausted(voter);
+            reply_timeout = reply_timeout.max(Some(match can_veto {
                 true => config.exhausted_member_timeout,
                 false => config.third_reservation_timeout,
             }));
@@ -42,8 +43,15 @@ pub(super) async fn wait_for_space_checks(rounds: &mut [Round]) {
         if is_waiting { Poll::Pending } else { Poll::Ready(()) }
     });
     timeout(reply_timeout, replies).await.ok();
+    for round in rounds.iter_mut() {
+        if round.iter_unchecked_voters().any(|voter| voter.is_full(&round.context)) {
+            round.persistence = Persistence::Required;
+        }
+    }
     for round in rounds.iter() {
-        for voter in round.iter_unchecked_voters() {
+        // An overwrite has not waited for the timeout of an exhausted member.
+        let is_overdue = |voter: &&Voter| round.has_new_block() || !round.is_exhausted(voter);
+        for voter in round.iter_unchecked_voters().filter(is_overdue) {
             voter
                 .connection
                 .iter()
@@ -65,12 +73,17 @@ impl Round {
             && !self.voters.iter().any(|voter| is_full(voter) || self.needs_space_check(voter))
     }
 
+    fn has_new_block(&self) -> bool {
+        self.blocks.iter().any(|block| !block.is_overwrite)
+    }
+
     /// New blocks may do without a third member only while the cluster has free space for their
-    /// third copy. A responsive member that may be full must therefore be asked.
+    /// third copy, and a block for which it has no space must be persisted first. A responsive
+    /// member that may be full must therefore be asked.
     fn needs_space_check(&self, voter: &Voter) -> bool {
         !voter.credit_use.is_covered
             && voter.connection.is_some()
-            && self.blocks.iter().any(|block| !block.is_overwrite)
+            && (self.has_new_block() || self.unconfirmed_mask != 0)
             && voter.get_fullness(&self.context) != Fullness::Free
             && (self.is_exhausted(voter)
                 || !self.context.cluster.is_node_suspected(voter.member.node_id))
@@ -80,6 +93,18 @@ impl Round {
         self.voters.iter().filter(|voter| voter.is_waiting() && self.needs_space_check(voter))
     }
 
+    /// Has the members persist the staged blocks, if one of them may lack the space for a block.
+    pub fn start_persistence(&mut self) {
+        let has_refused = |voter: &Voter| {
+            matches!(voter.status, VoterStatus::Replied(_))
+                && self.unconfirmed_mask & !voter.staged_mask != 0
+        };
+        if self.persistence == Persistence::Required || self.voters.iter().any(has_refused) {
+            self.persistence = Persistence::Started;
+            self.start_calls();
+        }
+    }
+
     fn is_exhausted(&self, voter: &Voter) -> bool {
         voter.get_fullness(&self.context) == Fullness::Exhausted
             && voter.connection.as_ref().is_some_and(|connection| connection.is_ready())
@@ -87,6 +112,9 @@ impl Round {
 
     /// Returns the refusal with the worst prospect among those that keep a block from proceeding.
     pub fn find_space_refusal(&self) -> Option<SpaceRefusal> {
+        if self.persistence == Persistence::Started && self.is_complete() {
+            return None;
+        }
         (0..self.blocks.len()).filter_map(|index| self.find_block_refusal(index)).min()
     }
 

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::StripeWrite;
 use super::reserve::{count_slot_demand, wait_for_space_checks};
-use super::round::{Health, Round};
+use super::round::{Health, Persistence, Round};
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
 use super::third_member::CommittedWrite;
 use super::voter_call::StageRequest;
@@ -158,11 +158,16 @@ impl<'a> Write<'a> {
         self.rounds.iter_mut().for_each(|round| round.start_phase(None));
     }
 
-    /// Admits the write once a majority has staged each block, and no third member objects.
+    /// Admits the write once a majority has staged or persisted each block, and no third member objects.
     async fn finish_staging(&mut self) -> Result<(), Failure> {
-        let health = self.collect_votes(Health::Waiting).await.err();
-        if health.is_none() {
+        let mut health = self.collect_votes(Health::Waiting).await.err();
+        let is_persisting = |round: &Round| round.persistence == Persistence::Started;
+        if health.is_none() && !self.rounds.iter().any(is_persisting) {
             wait_for_space_checks(&mut self.rounds).await;
+            if self.rounds.iter().all(|round| round.find_space_refusal().is_none()) {
+                self.rounds.iter_mut().for_each(Round::start_persistence);
+                health = self.collect_votes(Health::Waiting).await.err();
+            }
         }
         let refusal = self.rounds.iter().filter_map(Round::find_space_refusal).min();
         let has_stalled = self.retries.as_ref().is_some_and(|retries| retries.has_stalled);

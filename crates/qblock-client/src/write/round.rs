@@ -31,8 +31,20 @@ pub(super) struct Round {
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
     is_retry: bool,
     is_two_phase: bool,
+    /// The blocks that need space, and whose base a member may lack.
+    pub unconfirmed_mask: BlockMask,
+    pub persistence: Persistence,
     /// The voters that were waiting when the commit marks were queued; `None` before that.
     pub late_voter_mask: Option<u8>,
+}
+
+/// A step between staging and the votes, for a round whose third member may lack space. Once a majority
+/// has persisted the blocks, that member can vote without their payload if another one stops (R2).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Persistence {
+    Skipped,
+    Required,
+    Started,
 }
 
 pub(super) struct Voter {
@@ -106,16 +118,19 @@ impl Voter {
         matches!(self.get_fullness(context), Fullness::Low | Fullness::Exhausted)
     }
 
-    fn record_result(&mut self, result: Result<WriteReply, CallError>, is_stage: bool) {
+    fn record_result(&mut self, result: Result<WriteReply, CallError>, request: Request) {
         if let Ok(reply) = &result {
             let results = reply.results.iter().enumerate();
             let mask = results
                 .fold(0, |mask, (index, result)| mask | BlockMask::from(result.is_ok()) << index);
-            if is_stage {
-                self.staged_mask = mask;
-            } else {
-                self.stored_mask |= mask;
-                self.accepted_mask |= if reply.is_persisted_only { 0 } else { mask };
+            match request {
+                Request::Stage(_) => self.staged_mask = mask,
+                // The member may have voted without the payload.
+                Request::Accept(Admission::Repair, _) => self.accepted_mask |= mask,
+                Request::Accept(..) => {
+                    self.stored_mask |= mask;
+                    self.accepted_mask |= if reply.is_persisted_only { 0 } else { mask };
+                }
             }
         }
         self.status = result.map_or_else(VoterStatus::Failed, VoterStatus::Replied);
@@ -162,6 +177,9 @@ impl Round {
             |block: &&BlockWrite| block.needs_space() && !(relies_on_bases && block.is_patch());
         let credit_count = blocks.iter().filter(needs_credit).count();
         voters.iter_mut().for_each(|voter| voter.spend_credits(context, credit_count));
+        let unconfirmed_mask = (blocks.iter().enumerate())
+            .filter(|(_, block)| block.needs_space() && !is_base_confirmed(block))
+            .fold(0, |mask, (index, _)| mask | 1 << index);
         Ok(Self {
             context: Rc::clone(context),
             votes: Votes::new(&context.cluster, header),
@@ -172,6 +190,8 @@ impl Round {
             stage: None,
             is_retry,
             is_two_phase: false,
+            unconfirmed_mask,
+            persistence: Persistence::Skipped,
             late_voter_mask: None,
         })
     }
@@ -184,9 +204,13 @@ impl Round {
         BlockMask::MAX >> (BlockMask::BITS as usize - self.blocks.len())
     }
 
-    /// Returns the blocks that `voter` has staged or accepted, depending on the phase.
+    /// Returns the blocks that `voter` has staged, persisted or accepted, depending on the phase.
     fn get_granted_mask(&self, voter: &Voter) -> BlockMask {
-        if self.stage.is_some() { voter.staged_mask } else { voter.accepted_mask }
+        match self.stage {
+            Some(_) if self.persistence == Persistence::Started => voter.stored_mask,
+            Some(_) => voter.staged_mask,
+            None => voter.accepted_mask,
+        }
     }
 
     fn get_quorum_mask(&self) -> BlockMask {
@@ -201,7 +225,7 @@ impl Round {
     pub fn confirm_bases(&self) {
         let has_all_votes = |&(index, _): &(usize, _)| {
             let voters = self.voters.iter().filter(|voter| voter.accepted_mask & (1 << index) != 0);
-            voters.count() == REPLICA_COUNT
+            voters.filter(|voter| voter.has_stored(index)).count() == REPLICA_COUNT
         };
         let mut versions = self.context.versions.borrow_mut();
         for (_, block) in self.iter_blocks().filter(has_all_votes) {
@@ -222,6 +246,10 @@ impl Round {
     /// Starts staging or, for `None`, accepting.
     pub fn start_phase(&mut self, stage: Option<StageRequest>) {
         self.stage = stage;
+        self.start_calls();
+    }
+
+    pub fn start_calls(&mut self) {
         (0..self.voters.len()).for_each(|voter_index| self.start_call(voter_index));
     }
 
@@ -242,19 +270,29 @@ impl Round {
         }
     }
 
-    fn start_call(&mut self, voter_index: usize) {
-        let voter = &self.voters[voter_index];
-        let Some(connection) = voter.connection.clone() else { return };
+    fn select_request(&self, voter: &Voter) -> Request {
         let is_reserved = self.is_retry
             || (voter.credit_use.is_covered && voter.credit_use.update.attached_count > 0)
             || voter.staged_mask == self.get_full_mask();
-        let request = match self.stage {
+        let admission = if is_reserved { Admission::Reserved } else { Admission::Unreserved };
+        let is_persisted_first = self.persistence == Persistence::Started;
+        match self.stage {
+            Some(_) if is_persisted_first => Request::Accept(admission, AcceptMode::PersistOnly),
             Some(stage) => Request::Stage(stage),
+            None if is_persisted_first && voter.stored_mask != self.get_full_mask() => {
+                Request::Accept(Admission::Repair, AcceptMode::Replicated)
+            }
             None => Request::Accept(
-                if is_reserved { Admission::Reserved } else { Admission::Unreserved },
+                admission,
                 if self.is_replicated() { AcceptMode::Replicated } else { AcceptMode::Limited },
             ),
-        };
+        }
+    }
+
+    fn start_call(&mut self, voter_index: usize) {
+        let voter = &self.voters[voter_index];
+        let Some(connection) = voter.connection.clone() else { return };
+        let request = self.select_request(voter);
         let call = VoterCall {
             context: Rc::clone(&self.context),
             header: self.header,
@@ -277,14 +315,16 @@ impl Round {
     pub fn record_results(&mut self) -> bool {
         let mut has_result = false;
         while let Some((member, result)) = self.votes.take_result() {
-            let voter = self.voters.iter_mut().find(|voter| voter.member == member);
-            let voter = voter.expect("only voters are asked");
+            let index = self.voters.iter().position(|voter| voter.member == member);
+            let index = index.expect("only voters are asked");
+            let request = self.select_request(&self.voters[index]);
+            let voter = &mut self.voters[index];
             let result = match mem::replace(&mut voter.status, VoterStatus::Waiting(None)) {
                 VoterStatus::Waiting(Some(call)) => call.handle_result(&mut self.votes, result),
                 _ => Some(result),
             };
             if let Some(result) = result {
-                voter.record_result(result, self.stage.is_some());
+                voter.record_result(result, request);
                 has_result = true;
             }
         }

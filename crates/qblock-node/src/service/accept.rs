@@ -295,14 +295,17 @@ impl Acceptance<'_> {
             (&self.session.acceptor, self.header);
         let has_payload = |proposal: &&Proposal| proposal.record.kind == RecordKind::Payload;
         let version_count = proposals.iter().filter(has_payload).count() as u32;
+        let persist_only =
+            || AcceptKind::PersistOnly { floor: acceptor.journal.get_floor(volume_id, group_id) };
         match self.mode {
             AcceptMode::Replicated => AcceptKind::Replicated,
             AcceptMode::Limited
                 if version_count > 0
                     && !acceptor.pending_limits.permits_versions(group_id, version_count) =>
             {
-                AcceptKind::PersistOnly { floor: acceptor.journal.get_floor(volume_id, group_id) }
+                persist_only()
             }
+            AcceptMode::PersistOnly => persist_only(),
             AcceptMode::Limited | AcceptMode::Unconditional => AcceptKind::Ordinary,
         }
     }

@@ -271,8 +271,8 @@ pub enum Admission {
     Unreserved,
     /// A write-back (R4) that may use the slots retained for the holder of its version.
     WriteBack(LimitSuspension),
-    /// A write-back that leaves the retained slots free. With [`AcceptMode::Replicated`] the node
-    /// may accept the record without payload (R1).
+    /// A write-back, or a write that a majority has persisted. It leaves the retained slots free.
+    /// With [`AcceptMode::Replicated`] the node may accept the record without payload (R1).
     Repair,
 }
 
@@ -286,6 +286,8 @@ pub enum AcceptMode {
     /// The payload is durable on a majority: the record is committed, a member reports it as
     /// replicated, or a majority has stored it under the same ballot and group epoch.
     Replicated,
+    /// The node only persists, so that the write can still be refused as a whole (R2).
+    PersistOnly,
 }
 
 /// Paxos phase 2 for blocks of one stripe. Record and payload are durable before the reply (R1).

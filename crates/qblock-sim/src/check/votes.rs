@@ -46,6 +46,7 @@ pub(crate) struct VoteLog {
     request_times: FxHashMap<(u64, u64), Instant>,
     /// The first version that was proposed with each written value in each block.
     first_versions: BTreeMap<(u64, BlockIndex), Version>,
+    persisted_values: BTreeMap<(BlockKey, Version), Vec<u64>>,
     /// The highest version for which each node has voted in each block, in any layer.
     voted_versions: FxHashMap<(VolumeId, BlockIndex), BTreeMap<Rc<str>, Version>>,
     /// The highest attach epoch in which each process has sent an accept of its own write, or has
@@ -82,7 +83,7 @@ impl VoteLog {
     pub(crate) fn observe_message(&mut self, message: &Message) -> Vec<Acceptance> {
         let call_id = message.get_call_id().unwrap_or_default();
         if let Some(Accept { header, admission, mode, proposals, .. }) = message.decode_request() {
-            self.record_values(&proposals);
+            self.record_values(&proposals, mode);
             if !matches!(admission, Admission::WriteBack(_) | Admission::Repair) {
                 self.record_writer_epoch(&message.sender, header.volume_id, header.attach_epoch);
             }
@@ -131,9 +132,17 @@ impl VoteLog {
         self.request_times[&reply.get_call_id().unwrap_or_default()]
     }
 
-    fn record_values(&mut self, proposals: &[Proposal]) {
+    /// A persisted value counts from the first request for a vote, which can omit its content.
+    fn record_values(&mut self, proposals: &[Proposal], mode: AcceptMode) {
         for Proposal { key, record, content, .. } in proposals {
-            for value in list_values(content) {
+            let mut values =
+                self.persisted_values.remove(&(*key, record.version)).unwrap_or_default();
+            values.extend(list_values(content));
+            if mode == AcceptMode::PersistOnly {
+                self.persisted_values.insert((*key, record.version), values);
+                continue;
+            }
+            for value in values {
                 self.first_versions.entry((value, key.block_index)).or_insert(record.version);
             }
         }

@@ -10,33 +10,38 @@ use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Stage};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
 use qblock_sim::{Cluster, ClusterOptions};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, create_clone, create_config,
-    create_options, create_snapshot, create_volume, generate_data, get_error_kind, record_requests,
-    run_on_three_nodes, run_scenario, write_data,
+    create_options, create_snapshot, create_volume, generate_data, get_error_kind, open_as,
+    record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 
 const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 const IMAGE_BYTES: u64 = 16 * STRIPE;
 
+/// Stores the first 32 even blocks on all nodes, and block 1 on all but `node-2`, which is full.
+async fn write_block_that_full_member_lacks(cluster: &Rc<Cluster>, volume: &Volume) {
+    for index in 0..32 {
+        write_data(volume, 2 * index * BLOCK, BLOCK, index).await;
+    }
+    cluster.wait_until_healed().await;
+    let quota_bytes = cluster.compute_quota_bytes(40);
+    cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_process("node-2");
+    write_data(volume, BLOCK, BLOCK, 1).await;
+    cluster.start_process("node-2");
+    sleep(Duration::from_secs(10)).await;
+}
+
 /// Patches two blocks while `node-0` is silent and the full `node-2` lacks the second one.
 /// The earlier overwrites decide whether the client holds credits.
 fn check_patches_without_majority(overwrite_count: u64, overwrite_bytes: u64) {
     run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
-        for index in 0..32 {
-            write_data(&volume, 2 * index * BLOCK, BLOCK, index).await;
-        }
-        cluster.wait_until_healed().await;
-        let quota_bytes = cluster.compute_quota_bytes(40);
-        cluster.administer_node("node-2", NodeCommand::SetQuota { quota_bytes }).await.unwrap();
-        sleep(Duration::from_secs(5)).await;
-        cluster.kill_process("node-2");
-        write_data(&volume, BLOCK, BLOCK, 1).await;
-        cluster.start_process("node-2");
-        sleep(Duration::from_secs(10)).await;
+        write_block_that_full_member_lacks(cluster, &volume).await;
         for index in 0..overwrite_count {
             write_data(&volume, 2 * index * BLOCK, overwrite_bytes, 2).await;
         }
@@ -58,6 +63,50 @@ fn refuses_patches_while_one_member_is_silent_and_full_member_lacks_one_base() {
 #[test]
 fn refuses_patches_despite_credits_of_silent_member_while_third_member_is_full() {
     check_patches_without_majority(8, BLOCK);
+}
+
+/// Writes across blocks 0 and 1, and stops `node-0` when it is sent one request more than
+/// `request_count`. Returns the kind of the error.
+fn write_while_member_stops(
+    inject_fault: fn(&Cluster, &str),
+    request_count: usize,
+    length: u64,
+) -> Option<ErrorKind> {
+    let mut error_kind = None;
+    run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
+        write_block_that_full_member_lacks(cluster, &volume).await;
+        let (offset, new_data) = (BLOCK - length / 2, generate_data(3, length));
+        let old_data = volume.read_bytes(offset, length as usize).await.unwrap();
+        let mut indexes = 0..;
+        let request = cluster.network().wait_for_message(move |message| {
+            message.is_to("node-0")
+                && (message.is_request::<Stage>() || message.is_request::<Accept>())
+                && indexes.next() == Some(request_count)
+        });
+        let fault = timeout(TIMEOUT, request).map(|_| inject_fault(cluster, "node-0"));
+
+        let (result, ()) = join(volume.write(offset, new_data.clone()), fault).await;
+
+        error_kind = get_error_kind(result);
+        let expected_data = if error_kind.is_none() { new_data } else { old_data };
+        assert_content(&volume, offset, &expected_data).await;
+        cluster.restore_process("node-0");
+        cluster.kill_process("node-1");
+        assert_content(&open_as(cluster, "second", "disk").await, offset, &expected_data).await;
+    });
+    error_kind
+}
+
+#[test]
+fn applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lacks_one_block() {
+    for inject_fault in [Cluster::kill_process, Cluster::pause_process] {
+        for length in [2 * PAGE, 2 * BLOCK] {
+            let kinds =
+                [0, 1, 2].map(|count| write_while_member_stops(inject_fault, count, length));
+
+            assert_eq!(kinds, [Some(ErrorKind::OutOfSpace), Some(ErrorKind::OutOfSpace), None]);
+        }
+    }
 }
 
 #[test]
