@@ -46,11 +46,11 @@ pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infalli
         };
         // The first heartbeat would redirect all clients to this process, and its position would
         // retire the original. A clone can advertise the original's address.
-        let probe_passed = Notify::new();
+        let (probe_passed, reply_applied) = (Notify::new(), Notify::new());
         let heartbeats = async {
             check_for_duplicate(replica, member.node_id).await?;
             probe_passed.notify_one();
-            send_heartbeats(sender, member).await
+            send_heartbeats(sender, member, &reply_applied).await
         };
         tokio::select! {
             biased;
@@ -58,7 +58,16 @@ pub(crate) async fn run_incarnations(sender: &HeartbeatSender) -> Result<Infalli
             () = replica.identity.member_lost.notified() => {}
             Err(error) = heartbeats => return Err(error),
             never = run_rollback_check(replica, member, &probe_passed) => match never {},
+            never = run_outcome_reports(replica, &reply_applied) => match never {},
         }
+    }
+}
+
+/// Runs beside the heartbeats, because a new leader needs those before it records an outcome.
+async fn run_outcome_reports(replica: &Replica, reply_applied: &Notify) -> Infallible {
+    loop {
+        reply_applied.notified().await;
+        record_outcomes(replica).await;
     }
 }
 
@@ -150,6 +159,7 @@ async fn wait_after_failure(replica: &Replica, error: &dyn std::error::Error) {
 async fn send_heartbeats(
     sender: &HeartbeatSender,
     member: Member,
+    reply_applied: &Notify,
 ) -> Result<Infallible, NodeError> {
     let replica = &*sender.replica;
     let mut is_first_reply = true;
@@ -177,7 +187,7 @@ async fn send_heartbeats(
                 if std::mem::take(&mut is_first_reply) {
                     schedule_release(replica, replica.store.list_group_ids());
                 }
-                record_outcomes(replica).await;
+                reply_applied.notify_one();
                 None
             }
             Ok(Err(error)) => Some(handle_refusal(replica, member, error)?),

@@ -1,5 +1,7 @@
 //! Steps 1 to 4 of a replica set change (R6 to R8).
 
+use std::time::Duration;
+
 use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCopy, Stage, VoteError};
 use qblock_protocol::message::change::{FetchCurrentBlock, OfferGroups, VoteOnChanges};
 use qblock_protocol::message::control::{
@@ -8,7 +10,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::repair::{FindSettledGroups, ListEntries};
 use qblock_protocol::{AttachEpoch, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
     GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
@@ -294,5 +296,26 @@ fn completes_activation_that_only_isolated_joining_node_knows_to_be_decided() {
 
         wait_until_member(&cluster, &roles.joining).await;
         assert_eq!(sum_counters(&cluster, "aborted_changes"), 0);
+    });
+}
+
+#[test]
+fn confirms_restarted_controllers_while_members_report_outcome_of_change() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        let network = cluster.network();
+        let rule_id = network.add_rule(RuleAction::Drop, Message::is_request::<RecordOutcomes>);
+        let outcome_reported = network.wait_for_message(Message::is_request::<RecordOutcomes>);
+        drain_node(&cluster, &roles.leaving).await;
+        outcome_reported.await;
+        // Each member reports the outcome after its next heartbeat.
+        sleep(Duration::from_secs(2)).await;
+
+        kill_controllers(&cluster);
+        network.remove_rule(rule_id);
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+
+        let creation = timeout(Duration::from_secs(5), cluster.create_volume("other", false));
+        creation.await.expect("the nodes confirm the leader").unwrap();
     });
 }
