@@ -134,7 +134,9 @@ impl Leader {
         };
         let processes = &mut self.nodes.borrow_mut().processes;
         // A new leader has yet to hear the running processes.
-        let is_unknown = boot_id.is_none()
+        let witnesses = machine.witnesses().iter_member(node.to_member());
+        let known_ids = Vec::from_iter(witnesses.map(|witness| witness.position.boot_id));
+        let is_unknown = boot_id.is_none_or(|id| !known_ids.is_empty() && !known_ids.contains(&id))
             && machine.are_groups_placed()
             && node.liveness == Liveness::Up
             && !processes.has_process(node.node_id)

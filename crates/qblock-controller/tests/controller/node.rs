@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use qblock_protocol::Liveness;
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, FetchWitnesses, ListCandidates, NodeCommand, RegisterNode, Setting,
     SpaceReport,
 };
 use qblock_protocol::message::session::LogPosition;
+use qblock_protocol::{Liveness, Role};
 use tokio::time::sleep;
 
-use crate::harness::{GIB, GROUP_COUNT, TestCluster, describe_node, run_test};
+use crate::harness::{GIB, GROUP_COUNT, Peer, TestCluster, describe_node, run_test};
 
 async fn start_with_short_grace_period() -> TestCluster {
     let cluster = TestCluster::start(3, 4).await;
@@ -197,6 +197,29 @@ async fn removes_member_only_when_it_is_silent_and_its_partners_are_up() {
         let result = cluster.nodes[0].peer.cluster.call_controller(&request).await;
         let expected = qblock_rpc::Refusal::CertificateRevoked { name: "node-0".into() };
         assert_eq!(result.unwrap_err().refusal, Some(expected));
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_cloned_node_whose_heartbeat_reaches_new_leader_first() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        sleep(Duration::from_secs(5)).await;
+        let position = LogPosition { boot_count: 1, sequence: 0, boot_id: 1 };
+        let heartbeat = cluster.nodes[0].create_heartbeat(position);
+        let clone = Peer::new(&cluster.network, Role::Node, "node-0");
+        cluster.nodes[0].stop_tasks().await;
+        cluster.log.rotate_leader();
+        let reconnect_original = async {
+            sleep(Duration::from_secs(1)).await;
+            cluster.nodes[0].start_tasks();
+        };
+
+        let (result, ()) = tokio::join!(clone.call_leader(&heartbeat), reconnect_original);
+
+        let error = result.map(drop).unwrap_err();
+        assert!(error.to_string().contains("is already running"), "error={error}");
     })
     .await;
 }
