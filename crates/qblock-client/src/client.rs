@@ -93,7 +93,7 @@ impl Client {
             let request = FenceSilentHolder { volume_id: volume.volume_id, attach_epoch };
             tokio::select! {
                 biased;
-                () = self.session.wait_until_leader_silent() => {}
+                () = self.session.wait_until_leader_unreachable() => {}
                 result = self.cluster().call_controller(&request) => match result {
                     Ok(Ok(update)) => _ = self.cluster().merge_signed_state(update),
                     Ok(Err(ControlError::VolumeInUse { .. })) => {}

@@ -16,6 +16,8 @@ const MIN_PAUSE_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
 pub(crate) struct LeaderContact {
     /// The latest reply, or the end of the latest pause.
     silence_start_time: Cell<Instant>,
+    /// The latest reply of a leader that the nodes have not confirmed, which counts as silent.
+    unconfirmed_reply_time: Cell<Instant>,
     last_tick_time: Cell<Instant>,
     pause_count: Cell<u64>,
 }
@@ -25,6 +27,7 @@ impl LeaderContact {
         let now = Instant::now();
         Self {
             silence_start_time: now.into(),
+            unconfirmed_reply_time: now.into(),
             last_tick_time: now.into(),
             pause_count: Cell::new(0),
         }
@@ -32,6 +35,10 @@ impl LeaderContact {
 
     pub fn record_reply(&self) {
         self.silence_start_time.set(Instant::now());
+    }
+
+    pub fn record_unconfirmed_reply(&self) {
+        self.unconfirmed_reply_time.set(Instant::now());
     }
 
     /// Returns the number of pauses so far. It ticks, because its caller can run before the timer.
@@ -53,6 +60,18 @@ impl LeaderContact {
     pub async fn wait_until_silent(&self) {
         while !self.is_silent() {
             sleep_until(self.silence_start_time.get() + LEADER_SILENCE_TIMEOUT).await;
+        }
+    }
+
+    /// Waits until no unconfirmed leader replies either.
+    pub async fn wait_until_unreachable(&self) {
+        loop {
+            self.wait_until_silent().await;
+            let deadline = self.unconfirmed_reply_time.get() + LEADER_SILENCE_TIMEOUT;
+            if Instant::now() >= deadline {
+                return;
+            }
+            sleep_until(deadline).await;
         }
     }
 

@@ -112,6 +112,10 @@ impl Session {
         self.leader_contact.wait_until_silent().await;
     }
 
+    pub async fn wait_until_leader_unreachable(&self) {
+        self.leader_contact.wait_until_unreachable().await;
+    }
+
     /// Runs until `ended`, and then reports the closes. The connection can outlast the session, so
     /// the controllers have no other evidence of them.
     pub async fn run(self: Rc<Self>) {
@@ -208,11 +212,15 @@ impl Session {
                         sleep(POLL_RETRY_DELAY).await;
                         continue;
                     }
+                    requests = reply.requests;
+                    requests.iter().for_each(|&request| self.start_request(request));
+                    if reply.is_unconfirmed {
+                        self.leader_contact.record_unconfirmed_reply();
+                        continue;
+                    }
                     self.leader_contact.record_reply();
                     self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
-                    requests = reply.requests;
-                    requests.iter().for_each(|&request| self.start_request(request));
                     self.expire_closed_volumes();
                 }
                 Err(error) => {

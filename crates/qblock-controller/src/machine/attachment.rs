@@ -8,6 +8,9 @@ use qblock_protocol::{Revision, VolumeEntry, VolumeId};
 use super::open_volumes::Usage;
 use super::{CommandResult, StateMachine};
 
+/// The value in `unclean_revisions` of a mark that no update carries yet. No report resolves it.
+const UNPUBLISHED_REVISION: Revision = Revision::MAX;
+
 impl StateMachine {
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<&VolumeEntry, ControlError> {
         let volume = self.cluster().get_volume(volume_id);
@@ -59,6 +62,30 @@ impl StateMachine {
             self.raise_attach_epoch(&mut volume);
         }
         self.state.publish_volumes([volume]);
+    }
+
+    pub(super) fn fence_without_revision(&mut self, request: &Detach) {
+        let Some(mut volume) = self.get_attached_volume(request).cloned() else { return };
+        self.raise_attach_epoch(&mut volume);
+        self.unclean_revisions.insert(volume.volume_id, UNPUBLISHED_REVISION);
+        self.state.replace_volume(volume);
+    }
+
+    pub fn has_unpublished_fence(&self) -> bool {
+        self.unclean_revisions.values().any(|&revision| revision == UNPUBLISHED_REVISION)
+    }
+
+    pub(super) fn publish_fences(&mut self) {
+        let mut volumes = Vec::new();
+        for (&volume_id, revision) in &mut self.unclean_revisions {
+            if *revision == UNPUBLISHED_REVISION
+                && let Some(volume) = self.state.cluster().get_volume(volume_id)
+            {
+                *revision = self.state.get_next_revision();
+                volumes.push(VolumeEntry::clone(volume));
+            }
+        }
+        self.state.publish_volumes(volumes);
     }
 
     pub(super) fn renew_attachment<R>(

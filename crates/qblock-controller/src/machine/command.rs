@@ -119,6 +119,11 @@ pub(crate) enum Command {
     ClearReleasedNames(Revision),
     /// Records that two members of one group have all changes up to this revision.
     SetDistributedRevision(Revision),
+    /// Ends the attachment uncleanly, and keeps the entry's revision. A leader that may have been
+    /// rolled back thereby hides no evidence of that.
+    FenceWithoutRevision(Detach),
+    /// Gives the results of `FenceWithoutRevision` a revision, so that every process receives them.
+    PublishFences,
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

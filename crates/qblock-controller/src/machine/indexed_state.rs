@@ -137,6 +137,13 @@ impl IndexedState {
         self.publish_update(StateUpdate { volumes: volumes.collect(), ..StateUpdate::default() });
     }
 
+    /// Stores an entry that has a later attach epoch, and issues no revision.
+    pub(super) fn replace_volume(&mut self, volume: VolumeEntry) {
+        let update = StateUpdate { volumes: vec![volume.into()], ..StateUpdate::default() };
+        assert_valid_update(&self.cluster, &update);
+        self.merge_update(update);
+    }
+
     pub(super) fn publish_deletion(&mut self, volume_id: VolumeId) {
         let clone = self.iter_clones(volume_id).next();
         assert!(clone.is_none(), "volume_id={volume_id} is deleted and has clone={clone:?}");

@@ -118,6 +118,8 @@ impl StateMachine {
             }
             Command::Attach(request) => self.attach_volume(request)?,
             Command::Detach(request) => self.detach_volume(&request),
+            Command::FenceWithoutRevision(request) => self.fence_without_revision(&request),
+            Command::PublishFences => self.publish_fences(),
             Command::RenewAttachment { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;
             }

@@ -85,7 +85,7 @@ impl Leader {
     ) -> HandlerResult<SignedUpdate> {
         self.authenticate_holder(connection, &request.holder)?;
         let volume_id = request.volume_id;
-        self.commit(Command::Detach(request)).await?;
+        self.commit_detach(request).await?;
         Ok(self.select_volume(volume_id))
     }
 
@@ -118,7 +118,9 @@ impl Leader {
             deadline: Instant::now() + MAX_CONTROL_WAIT,
         };
         self.borrow_machine().check_not_lost()?;
-        self.wait_for_revision_check().await?;
+        if !self.is_confirmation_overdue() {
+            self.wait_for_revision_check().await?;
+        }
         self.end_attachment(wait).await?;
         Ok(self.select_volume(volume_id))
     }
@@ -128,9 +130,19 @@ impl Leader {
         let HolderWait { volume_id, attach_epoch, .. } = wait;
         if let Some(holder) = self.wait_for_holder(wait).await? {
             let detach = Detach { volume_id, holder, attach_epoch, is_clean: false };
-            self.commit(Command::Detach(detach)).await?;
+            self.commit_detach(detach).await?;
         }
         Ok(())
+    }
+
+    /// Readers wait for the end of the attachment (R5), so it must not need the members of other
+    /// groups to confirm this leader.
+    async fn commit_detach(&self, detach: Detach) -> HandlerResult<()> {
+        let command = match self.is_confirmation_overdue() {
+            true => Command::FenceWithoutRevision(detach),
+            false => Command::Detach(detach),
+        };
+        self.commit(command).await.map(drop)
     }
 
     pub fn select_volume(&self, volume_id: VolumeId) -> SignedUpdate {

@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT, PollReply, PollSession};
+use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT};
 use qblock_protocol::{ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE};
-use qblock_rpc::ServerConnection;
 use tokio::time::{Instant, timeout_at};
 
 use super::HandlerResult;
@@ -153,23 +152,10 @@ impl Leader {
     }
 
     /// Returns whether the leader has waited longer than any leader does whose nodes are running.
-    fn is_confirmation_overdue(&self) -> bool {
+    pub fn is_confirmation_overdue(&self) -> bool {
         let confirmation = self.confirmation.borrow();
         !confirmation.is_confirmed
             && confirmation.start_time.elapsed() > REVISION_CHECK_TIMEOUT + MAX_CONTROL_WAIT
-    }
-
-    /// Refuses polls while the confirmation is overdue, so that clients read as they do without a
-    /// leader.
-    pub async fn handle_poll_if_serving(
-        &self,
-        connection: &ServerConnection,
-        request: PollSession,
-    ) -> HandlerResult<PollReply> {
-        if self.is_confirmation_overdue() {
-            self.wait_for_revision_check().await?;
-        }
-        self.handle_poll_session(connection, request).await
     }
 
     pub fn confirm_revision(&self) {

@@ -93,7 +93,7 @@ impl Leader {
         Ok(())
     }
 
-    /// Gives the sessions, whose polls were refused, as much time as a new leader does.
+    /// Gives the sessions, which report nothing to an unconfirmed leader, the time that a new one does.
     pub fn restart_session_timers(&self) {
         self.restart_silence_timers();
         self.session_report_deadline.set(Instant::now() + self.replica.config.holder_timeout);
@@ -117,6 +117,7 @@ impl Leader {
                 | Command::CheckHistory { .. }
                 | Command::BeginRebuild { .. }
                 | Command::Restore(_)
+                | Command::FenceWithoutRevision(_)
         ) {
             self.wait_for_revision_check().await?;
         }

@@ -136,7 +136,7 @@ impl Service {
             .add_leader_route(Leader::handle_record_outcomes)
             .add_leader_route(Leader::handle_raise_epochs)
             .add_leader_route(Leader::handle_report_resolved)
-            .add_leader_route(Leader::handle_poll_if_serving)
+            .add_leader_route(Leader::handle_poll_session)
             .add_leader_route(Leader::handle_report_open_volumes)
             .add_leader_route(Leader::handle_list_open_volumes)
             .add_leader_route(Leader::handle_attach)

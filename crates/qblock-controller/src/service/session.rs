@@ -187,7 +187,9 @@ impl Leader {
         let open_targets = self.borrow_machine().open_volumes().list_targets(&holder);
         let check_id = self.sessions.borrow().checks.latest_check_id;
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
-        Ok(PollReply { update, requests: self.list_requests(&holder), open_targets, check_id })
+        let (requests, is_unconfirmed) =
+            (self.list_requests(&holder), self.is_confirmation_overdue());
+        Ok(PollReply { update, requests, open_targets, check_id, is_unconfirmed })
     }
 
     /// The session keeps the connection of its poll, whose close is evidence of its end.

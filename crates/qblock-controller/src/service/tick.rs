@@ -19,6 +19,7 @@ impl Leader {
             Self::plan_placement,
             Self::plan_liveness,
             Self::plan_distributed_revision,
+            Self::plan_fence_publication,
             Self::plan_mark_clearing,
             Self::plan_name_clearing,
             Self::plan_witnesses,
@@ -61,6 +62,10 @@ impl Leader {
     fn plan_liveness(&self) -> Option<Command> {
         let changes = self.compute_liveness_changes();
         (!changes.is_empty()).then_some(Command::SetLiveness(changes))
+    }
+
+    fn plan_fence_publication(&self) -> Option<Command> {
+        self.borrow_machine().has_unpublished_fence().then_some(Command::PublishFences)
     }
 
     fn plan_mark_clearing(&self) -> Option<Command> {

@@ -104,7 +104,7 @@ fn is_safe_group(state: &ClusterState, known: &GroupEntry, pushed: &GroupEntry) 
 
 /// Attaching or taking a snapshot is safe. Reverting or deleting a snapshot is not.
 fn is_safe_volume(known: &VolumeEntry, pushed: &VolumeEntry) -> bool {
-    pushed.revision <= known.revision
+    pushed.get_version() <= known.get_version()
         || (pushed.snapshots.starts_with(&known.snapshots)
             && pushed.head_layer_id >= known.head_layer_id
             && (&pushed.branches, pushed.parent) == (&known.branches, known.parent))

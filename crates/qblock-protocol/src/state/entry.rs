@@ -1,7 +1,7 @@
 //! Identifiers and versions of the entries on which a vote can depend.
 
-use super::{ClusterState, StateUpdate};
-use crate::{GroupEpoch, GroupId, NodeId, Revision, VolumeId};
+use super::{ClusterState, GroupEntry, StateUpdate, VolumeEntry};
+use crate::{AttachEpoch, GroupEpoch, GroupId, NodeId, Revision, VolumeId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum EntryId {
@@ -10,13 +10,25 @@ pub enum EntryId {
     Volume(VolumeId),
 }
 
-/// Orders the values of one entry. Only a group has an epoch, which can rise without its revision.
+/// Orders the values of one entry. A group epoch or an attach epoch can rise without the revision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EntryVersion(GroupEpoch, Revision);
+pub struct EntryVersion(GroupEpoch, Revision, AttachEpoch);
 
 impl From<Revision> for EntryVersion {
     fn from(revision: Revision) -> Self {
-        Self(GroupEpoch::ZERO, revision)
+        Self(GroupEpoch::ZERO, revision, AttachEpoch::ZERO)
+    }
+}
+
+impl GroupEntry {
+    fn get_version(&self) -> EntryVersion {
+        EntryVersion(self.epoch, self.revision, AttachEpoch::ZERO)
+    }
+}
+
+impl VolumeEntry {
+    pub fn get_version(&self) -> EntryVersion {
+        EntryVersion(GroupEpoch::ZERO, self.revision, self.attach_epoch)
     }
 }
 
@@ -25,12 +37,8 @@ impl StateUpdate {
         let nodes = self.nodes.iter();
         let (groups, volumes) = (self.groups.iter(), self.volumes.iter());
         (nodes.map(|node| (EntryId::Node(node.node_id), node.revision.into())))
-            .chain(groups.map(|&(group_id, group)| {
-                (EntryId::Group(group_id), EntryVersion(group.epoch, group.revision))
-            }))
-            .chain(
-                volumes.map(|volume| (EntryId::Volume(volume.volume_id), volume.revision.into())),
-            )
+            .chain(groups.map(|&(group_id, group)| (EntryId::Group(group_id), group.get_version())))
+            .chain(volumes.map(|volume| (EntryId::Volume(volume.volume_id), volume.get_version())))
     }
 }
 
@@ -38,11 +46,9 @@ impl ClusterState {
     pub fn get_version(&self, entry_id: EntryId) -> Option<EntryVersion> {
         match entry_id {
             EntryId::Node(node_id) => self.get_node(node_id).map(|node| node.revision.into()),
-            EntryId::Group(group_id) => {
-                self.get_group(group_id).map(|group| EntryVersion(group.epoch, group.revision))
-            }
+            EntryId::Group(group_id) => self.get_group(group_id).map(GroupEntry::get_version),
             EntryId::Volume(volume_id) => {
-                self.get_volume(volume_id).map(|volume| volume.revision.into())
+                self.get_volume(volume_id).map(|volume| volume.get_version())
             }
         }
     }

@@ -295,7 +295,7 @@ impl ClusterState {
             let is_newer = !self.is_volume_deleted(volume.volume_id)
                 && self
                     .get_volume(volume.volume_id)
-                    .is_none_or(|old| old.revision < volume.revision);
+                    .is_none_or(|old| old.get_version() < volume.get_version());
             if is_newer {
                 self.volumes.insert(volume.volume_id, Arc::clone(volume));
             }

@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     ControlError, Heartbeat, PollSession, RenewAttachment, VolumeCommand,
 };
 use qblock_protocol::{GroupId, RecordKind};
-use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
@@ -181,8 +181,70 @@ fn hides_dead_holders_write_from_reader_that_learns_of_holder_from_nodes() {
     });
 }
 
+#[test]
+fn hides_dead_holders_write_from_reader_of_unconfirmed_leader() {
+    check_dead_holders_write_after_fault(
+        async |_| {},
+        async |cluster| {
+            restart_controllers_without_heartbeats(cluster).await;
+            obtain_credits(cluster, "disk").await;
+        },
+    );
+}
+
+#[test]
+fn fences_only_silent_holder_and_issues_no_revision_before_confirmation() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let rule_id = restart_controllers_without_heartbeats(cluster).await;
+        let revision = cluster.borrow_state().revision();
+        let reader = open_as(cluster, "second", "disk").await;
+        let data = write_data(&volume, 0, BLOCK, 2).await;
+        assert_content(&reader, 0, &data).await;
+        assert!(get_entry(cluster, &volume).holder.is_some());
+
+        isolate_first_client(cluster);
+        assert_content(&reader, 0, &data).await;
+
+        assert_eq!(get_entry(cluster, &volume).holder, None);
+        assert_eq!(cluster.borrow_state().revision(), revision);
+        cluster.network().remove_rule(rule_id);
+        sleep(Duration::from_secs(10)).await;
+        let entry = get_entry(cluster, &volume);
+        assert_eq!(entry.unclean_epoch, None);
+        for node in cluster.list_running_nodes() {
+            assert_eq!(**node.cluster().state().get_volume(entry.volume_id).unwrap(), entry);
+        }
+    });
+}
+
+/// Returns the rule that keeps the leader unconfirmed.
+async fn restart_controllers_without_heartbeats(cluster: &Rc<Cluster>) -> RuleId {
+    let rule_id = cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
+    kill_controllers(cluster);
+    cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+    sleep(Duration::from_secs(12)).await;
+    rule_id
+}
+
+/// Obtains the credits with which the next write is accepted in one round trip.
+async fn obtain_credits(cluster: &Cluster, volume_name: &str) {
+    for _ in 0..3 {
+        cluster.write("gateway-0", volume_name, 0..16).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// `delay_reader` runs before the holder attaches.
 fn check_dead_holders_write(delay_reader: impl AsyncFnOnce(&Rc<Cluster>)) {
+    check_dead_holders_write_after_fault(delay_reader, async |_| {});
+}
+
+/// `inject_fault` runs before the holder's last write.
+fn check_dead_holders_write_after_fault(
+    delay_reader: impl AsyncFnOnce(&Rc<Cluster>),
+    inject_fault: impl AsyncFnOnce(&Rc<Cluster>),
+) {
     let options = ClusterOptions {
         node_slot_counts: vec![100; 3],
         group_count: 1,
@@ -193,11 +255,8 @@ fn check_dead_holders_write(delay_reader: impl AsyncFnOnce(&Rc<Cluster>)) {
         cluster.create_volume("disk", false).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
         delay_reader(&cluster).await;
-        // These writes obtain the credits with which the next one is accepted in one round trip.
-        for _ in 0..3 {
-            cluster.write("gateway-0", "disk", 0..16).await.unwrap();
-            sleep(Duration::from_millis(100)).await;
-        }
+        obtain_credits(&cluster, "disk").await;
+        inject_fault(&cluster).await;
         network.add_rule(RuleAction::Drop, |message| {
             message.is_from("gateway-0")
                 && message.is_request::<Accept>()

@@ -33,6 +33,9 @@ pub struct PollReply {
     pub open_targets: Option<OpenTargets>,
     /// Raised by each command that requires the records of all gateways to be complete.
     pub check_id: u64,
+    /// Set while the nodes' confirmation of the leader is overdue. It then serves only `Detach`,
+    /// `DeclineRelease` and `FenceSilentHolder`.
+    pub is_unconfirmed: bool,
 }
 
 /// What a session has open of one volume. The higher value applies if it has both.
