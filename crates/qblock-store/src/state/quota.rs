@@ -15,7 +15,7 @@ impl State {
     /// The table shrinks as the node's groups move away.
     pub fn get_min_quota_bytes(&self) -> u64 {
         self.layout.compute_quota_bytes(2 * self.config.reserve_share_slots, 0)
-            + 2 * self.space.snapshot_share_bytes
+            + self.space.snapshot_share_bytes * 2
     }
 
     /// Limits the files to their length and `available_bytes`. No file may be changing its length.
