@@ -189,6 +189,20 @@ async fn save_backup(path: &Path, options: &GlobalOptions) -> Result<()> {
         backup.state.group_count() > 0,
         "the controllers have no cluster map, so {path:?} was not written; `qblock status` shows why"
     );
+    // Empty controllers and empty nodes form a second history, whose map passes the check above.
+    if path.is_file()
+        && let Ok(bytes) = fs::read(path)
+        && let Ok(Backup { state: earlier, .. }) = Backup::from_bytes(&bytes, backup.cluster_id)
+        && earlier.has_volumes()
+    {
+        ensure!(
+            backup.state.has_volumes()
+                && !earlier.is_other_history(backup.state.history_id())
+                && earlier.revision() <= backup.state.revision(),
+            "{path:?} was not replaced, because it holds state that the controllers have lost; start \
+             all nodes and see `qblock status`, or choose another file"
+        );
+    }
     write_output_file(path, &backup.to_bytes())?;
     options
         .output

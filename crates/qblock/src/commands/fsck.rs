@@ -1,7 +1,7 @@
 //! `qblock fsck`.
 
 use anyhow::{Result, ensure};
-use indicatif::ProgressBar;
+use indicatif::{ProgressBar, ProgressFinish};
 use qblock_client::admin::FsckReport;
 
 use super::GlobalOptions;
@@ -11,13 +11,7 @@ use crate::output::{format_fields, format_list};
 /// copies differ.
 pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
     let admin = options.connect_admin()?;
-    let progress_bar = ProgressBar::no_length();
-    let show_progress = |checked_count: u32, group_count: u32| {
-        progress_bar.set_length(group_count.into());
-        progress_bar.set_position(checked_count.into());
-    };
-    let report = admin.check_copies(show_progress).await?;
-    progress_bar.finish_and_clear();
+    let report = admin.check_copies(create_progress_display()).await?;
     options.output.print_report(&report, format_report)?;
     ensure!(
         report.counts.below_quorum_count == 0 && report.unchecked_group_count == 0,
@@ -33,6 +27,15 @@ pub(super) async fn check_cluster(options: &GlobalOptions) -> Result<()> {
         report.counts.mismatch_count,
     );
     Ok(())
+}
+
+/// Shows the number of checked groups, until the result is dropped.
+pub(super) fn create_progress_display() -> impl Fn(u32, u32) {
+    let progress_bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+    move |checked_count, group_count| {
+        progress_bar.set_length(group_count.into());
+        progress_bar.set_position(checked_count.into());
+    }
 }
 
 fn format_report(report: &FsckReport) -> String {

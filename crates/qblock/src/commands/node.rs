@@ -5,6 +5,7 @@ use clap::Subcommand;
 use qblock_protocol::message::control::NodeCommand;
 
 use super::GlobalOptions;
+use super::fsck::create_progress_display;
 use super::node_service::{RunArguments, run_node};
 use super::status::format_node_table;
 use crate::units::{format_size, parse_name, parse_quota};
@@ -69,7 +70,11 @@ impl Command {
                 node,
             ),
         };
-        options.connect_admin()?.change_node(&node, command).await?;
+        let admin = options.connect_admin()?;
+        if matches!(command, NodeCommand::Remove { is_forced: false }) {
+            admin.check_copies_before_removal(&node, create_progress_display()).await?;
+        }
+        admin.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)
     }
 }

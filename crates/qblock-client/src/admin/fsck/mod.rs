@@ -12,10 +12,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::LocateBlock;
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    GroupId, LayerId, NodeId, QUORUM_SIZE, REPLICA_COUNT, Record, Revision, VolumeId,
+    GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, Revision,
+    VolumeId,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -50,11 +52,51 @@ impl Admin {
         report_progress: impl Fn(u32, u32),
     ) -> Result<FsckReport, AdminError> {
         let group_count = self.fetch_state().await?.group_count();
+        let group_ids = (0..group_count).map(GroupId::new).collect();
+        Ok(self.verify_groups(group_ids, None, report_progress).await)
+    }
+
+    /// Fails unless each block in the groups of the node `name` has two intact copies on the other
+    /// members. Their liveness does not show a missed write or a damaged copy.
+    pub async fn check_copies_before_removal(
+        &self,
+        name: &str,
+        report_progress: impl Fn(u32, u32),
+    ) -> Result<(), AdminError> {
+        self.merge_leader_state().await?;
+        let node = self.cluster.state().find_node(name).cloned();
+        let Some(node) = node.filter(|node| node.mode != NodeMode::Removed) else { return Ok(()) };
+        let group_ids: Vec<_> = (self.cluster.state().iter_groups())
+            .filter_map(|(group_id, group)| group.involves_node(node.node_id).then_some(group_id))
+            .collect();
+        let reason = if node.liveness == Liveness::Up && !group_ids.is_empty() {
+            "it is up; run `qblock node drain` and wait until it is drained".to_owned()
+        } else {
+            let report = self.verify_groups(group_ids, Some(node.node_id), report_progress).await;
+            match (report.counts.below_quorum_count, report.unchecked_group_count) {
+                (0, 0) => return Ok(()),
+                (block_count, group_count) => format!(
+                    "without it, {block_count} blocks have fewer than two intact copies, and \
+                     {group_count} groups have no majority; start it if you can"
+                ),
+            }
+        };
+        Err(ControlError::NodeRequired { name: node.name, reason }.into())
+    }
+
+    async fn verify_groups(
+        &self,
+        group_ids: Vec<GroupId>,
+        ignored_node_id: Option<NodeId>,
+        report_progress: impl Fn(u32, u32),
+    ) -> FsckReport {
+        let group_count = group_ids.len() as u32;
         let checker = CopyChecker { is_payload_verified: true, ..CopyChecker::new(self) };
+        checker.unreachable_node_ids.borrow_mut().extend(ignored_node_id);
         let concurrency =
             self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
-        let mut results = stream::iter(0..group_count)
-            .map(|index| checker.check_group(GroupId::new(index)))
+        let mut results = stream::iter(group_ids)
+            .map(|group_id| checker.check_group(group_id))
             .buffer_unordered(concurrency)
             .zip(stream::iter(1..));
         let mut report = FsckReport::default();
@@ -68,7 +110,7 @@ impl Admin {
         }
         let node_ids = checker.unreachable_node_ids.take().into_iter();
         report.unreachable_nodes = node_ids.map(|node_id| self.get_node_name(node_id)).collect();
-        Ok(report)
+        report
     }
 }
 
