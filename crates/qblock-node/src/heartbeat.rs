@@ -19,7 +19,7 @@ use crate::identity::IdentityEvent;
 use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
-    request_incarnation, run_rollback_check, wait_for_removal,
+    drop_cached_copies, request_incarnation, run_rollback_check, wait_for_removal,
 };
 use crate::missing_copies::MissingCopies;
 use crate::planner::Planning;
@@ -78,6 +78,7 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
     let Some(Registration::Requested { request_id, replaces }) = registration else {
         unreachable!("the node has no member, but registration={registration:?}");
     };
+    drop_cached_copies(replica).await;
     replica.log.wait_until_metadata_durable().await;
     if let Some(replaced) = replaces {
         // Entries from before a placement can give `replaced` to a node of another history.

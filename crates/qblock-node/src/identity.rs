@@ -8,7 +8,7 @@ use qblock_store::Store;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
-use crate::membership::EarlyCallers;
+use crate::membership::{EarlyCallers, Fences};
 
 /// Progress of the check that the disk was not rolled back before this start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,6 +77,8 @@ pub(crate) struct Identity {
     eligibility: RefCell<Eligibility>,
     pub member_lost: Notify,
     pub boot: Cell<LogPosition>,
+    /// The fences that this start recovered, until the rollback check takes them.
+    pub boot_fences: Cell<Fences>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
@@ -89,6 +91,7 @@ impl Identity {
             eligibility: RefCell::default(),
             member_lost: Notify::new(),
             boot: Cell::default(),
+            boot_fences: Cell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
         }

@@ -45,14 +45,26 @@ impl Cluster {
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
+        self.resolve_with_holder(key, lower_bound, stored_epoch, None).await
+    }
+
+    /// Like [`Self::resolve_block`], but also awaits the promise of `holder`. Its record may have been
+    /// acknowledged together with a member that has since been rolled back (R9).
+    pub async fn resolve_with_holder(
+        self: &Rc<Self>,
+        key: BlockKey,
+        lower_bound: Ballot,
+        stored_epoch: Option<GroupEpoch>,
+        holder: Option<Member>,
+    ) -> Result<Resolution, QuorumError> {
         let context = self.create_vote_context(key.volume_id, key.block_index.to_stripe_index())?;
-        match self.resolve_in_context(&context, key, lower_bound, stored_epoch).await {
+        match self.run_phases(&context, key, lower_bound, stored_epoch, holder).await {
             // The caller did not know the members' promises, so this is not yet contention.
             // A writer's retry is, and the member that holds it resolves it if the writer fails.
             Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. })
                 if rejected.promise.get_rejection_count() == 0 =>
             {
-                self.resolve_in_context(&context, key, rejected.promise, stored_epoch).await
+                self.run_phases(&context, key, rejected.promise, stored_epoch, holder).await
             }
             result => result,
         }
@@ -66,6 +78,17 @@ impl Cluster {
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
+        self.run_phases(context, key, lower_bound, stored_epoch, None).await
+    }
+
+    async fn run_phases(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        key: BlockKey,
+        lower_bound: Ballot,
+        stored_epoch: Option<GroupEpoch>,
+        holder: Option<Member>,
+    ) -> Result<Resolution, QuorumError> {
         let header = context.to_header();
         let ballot = lower_bound
             .max(Ballot::from_fence(header.attach_epoch))
@@ -77,13 +100,20 @@ impl Cluster {
         let states = votes.collect_majority(key, |result| result).await;
         self.record_attempt(context.group_id, &states);
         let mut states = states?;
+        if holder.is_some_and(|holder| states.iter().all(|&(member, _)| member != holder)) {
+            let Some((member, Ok(state))) = votes.receive_vote().await else {
+                return Err(QuorumError::Undecided(key));
+            };
+            states.push((member, state));
+        }
         let result = self.commit_highest_record(context, key, ballot, &states).await;
         // A pending record whose only payload is damaged would block the register forever. The
         // other two members are also a majority, and they hold any record that was committed.
-        if let Err(QuorumError::PayloadUnavailable(_)) = result
-            && let Some((member, Ok(state))) = votes.receive_vote().await
-        {
-            states.push((member, state));
+        if let Err(QuorumError::PayloadUnavailable(_)) = result {
+            if states.len() == QUORUM_SIZE {
+                let Some((member, Ok(state))) = votes.receive_vote().await else { return result };
+                states.push((member, state));
+            }
             states.sort_by_key(|(_, state)| state.ballot);
             return self.commit_highest_record(context, key, ballot, &states[..QUORUM_SIZE]).await;
         }

@@ -7,12 +7,15 @@ All such pages have the same CRC-32C; ext4's extent tree blocks are an example. 
 its store.data and then its store.table are copied, in the order of rsync. The first page of each
 block is overwritten in between. node-0 is restored from the copy, with all other processes running.
 No read may return the old page. --control uses pages without the trailing checksum.
+--read-errors stops the controllers before the restore, so that node-0 cannot rejoin, and makes the
+other nodes' reads of store.data fail for 5 s.
 """
 
 import argparse
 import json
 import os
 import struct
+import subprocess
 import time
 
 from test_cluster import TestCluster, run_main, write_pages
@@ -20,7 +23,10 @@ from test_cluster import TestCluster, run_main, write_pages
 BLOCK_COUNT, BLOCK_BYTES, PAGE_BYTES, FILLER_PAGE = 240, 65536, 4096, 16 * 4096
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--control", action="store_true")
+parser.add_argument("--read-errors", action="store_true")
 options = parser.parse_args()
+if options.read_errors:
+    os.environ["QBLOCK_DISK_BACKEND"] = "thread_pool"
 
 
 def compute_crc32c(data):
@@ -50,9 +56,34 @@ def write_and_compact(connection, data):
         if transfer_bytes(connection, block_index * BLOCK_BYTES, data) is None:
             raise RuntimeError(f"the write to block_index={block_index} failed")
     # These writes exceed the log's length, so compaction writes the slots and rows above.
-    for _ in range(400):
+    for _ in range(1500 if options.read_errors else 400):
         write_pages(connection, FILLER_PAGE, 16, 1)
     time.sleep(2)
+
+
+def read_during_errors(cluster):
+    """Requests the first page of each block, and returns those that arrive until 5 s pass without one."""
+    command = ["strace", "-qq", "-f", "-o", os.devnull, "-e", "trace=pread64", "-e", "inject=pread64:error=EIO"]
+    for name in ("node-1", "node-2"):
+        command += ["-p", str(cluster.get_process_id(name)), "-P", f"{cluster.get_data_directory(name)}/store.data"]
+    connection = cluster.open_volume()
+    connection.socket.settimeout(5)
+    pages = []
+    with subprocess.Popen(command) as tracer:
+        try:
+            time.sleep(1)
+            if tracer.poll():
+                raise RuntimeError(f"strace exited with {tracer.returncode}")
+            for offset in range(0, BLOCK_COUNT * BLOCK_BYTES, BLOCK_BYTES):
+                connection.socket.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 0, offset, offset, PAGE_BYTES))
+            for _ in range(BLOCK_COUNT):
+                _, error, _ = struct.unpack(">IIQ", connection.receive_bytes(16))
+                pages += [] if error else [connection.receive_bytes(PAGE_BYTES)]
+        except TimeoutError:
+            pass
+        finally:
+            tracer.terminate()
+    return pages
 
 
 def run_scenario():
@@ -69,17 +100,20 @@ def run_scenario():
         cluster.run_qblock("cluster", "up", "--detach")
         cluster.wait_until_healthy()
         connection = cluster.open_volume()
-        cluster.stop_processes(["node-0"])
+        cluster.stop_processes(["node-0", *(cluster.list_names("controller") if options.read_errors else [])])
         for file_name, content in backup.items():
             with open(f"{data_directory}/{file_name}", "wb") as file:
                 file.write(content)
         cluster.start_processes(["node-0"], check=False)
         time.sleep(3)
-        if cluster.get_process_id("node-0"):
+        pages = read_during_errors(cluster) if options.read_errors else []
+        if cluster.get_process_id("node-0") and not options.read_errors:
             cluster.wait_until_healthy()
         offsets = range(0, BLOCK_COUNT * BLOCK_BYTES, BLOCK_BYTES)
-        pages = [transfer_bytes(connection, offset, read_length=PAGE_BYTES) for offset in offsets]
+        pages += [transfer_bytes(connection, offset, read_length=PAGE_BYTES) for offset in offsets]
         wrong_count = sum(page not in (new_page, None) for page in pages)
+        if options.read_errors:
+            return not wrong_count and None not in pages, f"{pages.count(old_page)} of {len(pages)} pages are old"
         fsck = json.loads(cluster.run_qblock("fsck", "--json", check=False))
         return not wrong_count, (
             f"{wrong_count} of {BLOCK_COUNT} pages are wrong, {pages.count(old_page)} of them old; "

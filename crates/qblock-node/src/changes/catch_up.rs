@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::{CopyStatus, ReadCopy, VerifyCopy};
-use qblock_protocol::message::change::{ChangeReason, CurrentBlock, FetchCurrentBlock};
+use qblock_protocol::message::change::{
+    ChangeReason, CurrentBlock, FetchCurrentBlock, ReadUnverifiedCopy,
+};
 use qblock_protocol::message::repair::{GroupHeader, Selection};
 use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, NodeId, PageMask, Pages,
@@ -309,9 +311,14 @@ impl<'a> CatchUp<'a> {
                 return Ok(block);
             }
         }
-        let reply = self.replica.cluster.call_node(leaving.node_id, &request).await;
         let is_lost =
             get_member_health(&self.replica.cluster.state(), leaving) == MemberHealth::Lost;
+        let reply = if is_lost {
+            let request = ReadUnverifiedCopy { key, version: request.version };
+            self.replica.cluster.call_node(leaving.node_id, &request).await
+        } else {
+            self.replica.cluster.call_node(leaving.node_id, &request).await
+        };
         let has_status = async |member: Member, expected| {
             let request = VerifyCopy { key, version: request.version };
             self.replica.cluster.call_node(member.node_id, &request).await.ok() == Some(expected)

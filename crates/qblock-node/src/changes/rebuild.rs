@@ -7,14 +7,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qblock_protocol::message::block::{CopyStatus, ReadCopy, VerifyCopy};
-use qblock_protocol::message::change::CollectCopies;
+use qblock_protocol::message::block::{CopyStatus, VerifyCopy};
+use qblock_protocol::message::change::{CollectCopies, ReadUnverifiedCopy};
 use qblock_protocol::message::control::FetchLatestState;
 use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCopies};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, PageMask, Pages, Record,
-    RecordKind, Version,
+    Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, Pages, Record, RecordKind,
+    Version,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -56,11 +56,13 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .filter(|group| group.change.map(|change| change.joining) == replica.identity.get_member())
         .filter(|group| replica.cluster.state().is_majority_lost(group))
         .ok_or(JoinError::GroupChanged(group_id))?;
-    verify_local_copies(replica, header, &[]).await?;
+    let mut survivors = Vec::from(group.members);
+    survivors.retain(|&member| !replica.cluster.state().is_member_lost(member));
 
-    let has_survivor =
-        group.members.iter().any(|&member| !replica.cluster.state().is_member_lost(member));
-    let nodes: Vec<_> = replica.cluster.state().iter_nodes().cloned().collect();
+    let has_survivor = !survivors.is_empty();
+    let mut nodes: Vec<_> = replica.cluster.state().iter_nodes().cloned().collect();
+    // A survivor is the first source of a payload, because a restored disk can have other content.
+    nodes.sort_by_key(|node| !survivors.contains(&node.to_member()));
     let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
@@ -74,6 +76,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
             }
         }
     }
+    verify_local_copies(replica, header, &survivors).await?;
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
@@ -174,7 +177,7 @@ async fn fetch_block(
     version: Version,
     sources: &[Source],
 ) -> Result<Option<Pages>, JoinError> {
-    let request = ReadCopy { key, version, pages: PageMask::ALL };
+    let request = ReadUnverifiedCopy { key, version };
     for source in sources.iter().filter(|source| !replica.identity.is_own_node(source.node_id)) {
         let block = replica.cluster.call_node(source.node_id, &request).await?;
         if let Some(block) = block.filter(|block| block.verify(key).is_ok()) {

@@ -6,6 +6,7 @@ use qblock_rpc::ServerConnection;
 use qblock_store::{Recovery, RecoveryOutcome, StoreFailed};
 
 use super::WitnessFile;
+use super::adoption::list_fences;
 use super::metadata::{MetadataChange, Registration};
 use super::witness_file::WitnessWriter;
 use crate::NodeError;
@@ -52,6 +53,7 @@ pub(crate) async fn check_first_map(replica: &Replica) -> Result<(), NodeError> 
 /// Durably records this start, and the need for a new incarnation unless the disk is intact.
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {
     let identity = &replica.identity;
+    identity.boot_fences.set(list_fences(replica));
     let previous_boot = replica.journal.metadata().boots.back().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,

@@ -1,11 +1,13 @@
 //! The node's incarnation, and the detection of a rolled-back or duplicated disk (R9).
 
+mod adoption;
 mod config;
 mod history;
 mod identity;
 mod metadata;
 mod probe;
 mod removal;
+mod unverified_copies;
 mod witness;
 mod witness_file;
 
@@ -15,6 +17,7 @@ use qblock_rpc::Router;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+pub(crate) use self::adoption::Fences;
 pub use self::config::MembershipConfig;
 pub(crate) use self::history::EarlyCallers;
 pub(crate) use self::identity::{
@@ -24,6 +27,7 @@ pub(crate) use self::identity::{
 pub(crate) use self::metadata::{Decision, Metadata, MetadataChange, Registration};
 pub(crate) use self::probe::check_for_duplicate;
 pub(crate) use self::removal::wait_for_removal;
+pub(crate) use self::unverified_copies::{drop_cached_copies, is_copy_trusted};
 pub(crate) use self::witness::{
     compare_with_partner, get_position_for, load_witnesses, record_witness, run_rollback_check,
     save_witnesses,
@@ -52,6 +56,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(async move |session: Rc<Session>, request| {
             identity::handle_hello(&owner, &session.connection, request).await
         })
+        .route(bind_handler(replica, adoption::handle_list_recent_entries))
         .route(bind_handler(replica, witness::handle_compare_witnesses))
 }
 

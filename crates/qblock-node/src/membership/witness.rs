@@ -15,6 +15,7 @@ use qblock_rpc::{Refusal, RpcError};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::adoption::adopt_recent_entries;
 use super::identity::{check_witness, check_witness_durably};
 use super::metadata::MetadataChange;
 use super::removal::abstain_if_removed;
@@ -51,6 +52,7 @@ pub(crate) async fn run_rollback_check(
         abstain_if_removed(replica, member.node_id),
     )
     .await;
+    adopt_from_partners(replica).await;
     replica.identity.handle_event(IdentityEvent::CheckEnded(member));
     loop {
         let partners_changed = replica.events.partners_changed.notified();
@@ -96,6 +98,13 @@ async fn compare_with_controllers(replica: &Replica, member: Member) {
 async fn compare_with_partners(replica: &Replica, partners: Vec<Member>) {
     let node_ids = BTreeSet::from_iter(partners.iter().map(|partner| partner.node_id));
     join_all(node_ids.into_iter().map(|node_id| compare_with_partner(replica, node_id))).await;
+}
+
+async fn adopt_from_partners(replica: &Replica) {
+    let (fences, mut partners) =
+        (replica.identity.boot_fences.take(), list_current_partners(replica));
+    partners.retain(|&partner| replica.identity.is_compared(partner));
+    join_all(partners.into_iter().map(|it| adopt_recent_entries(replica, it, &fences))).await;
 }
 
 fn list_current_partners(replica: &Replica) -> Vec<Member> {

@@ -6,11 +6,13 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_protocol::message::block::{CacheCopy, CopyStatus, ReadCopy, ReadThrough, VerifyCopy};
+use qblock_protocol::message::change::ReadUnverifiedCopy;
 use qblock_protocol::{BlockKey, PageMask, Pages, Role, Version};
 use qblock_store::{ReadError, SpaceClass};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
+use crate::membership::is_copy_trusted;
 use crate::replica::Replica;
 
 /// After this time the client has turned to the members itself.
@@ -45,17 +47,29 @@ pub(super) async fn handle_read_copy(
     request: ReadCopy,
 ) -> Option<Pages> {
     let ReadCopy { key, version, pages: selection } = request;
-    // A transfer between nodes must not renew the copy or evict the payload that clients read.
+    is_copy_trusted(replica, key).then_some(())?;
     if role == Role::Node {
-        let pages =
-            replica.entries.read_block_uncached(key, version).await.ok()?.select_pages(selection);
-        replica.activity.record_transfer(&pages);
-        return Some(pages);
+        return read_for_transfer(replica, request).await;
     }
     let start_time = Instant::now();
     let pages = replica.entries.read_pages(key, version, selection).await.ok()?;
     replica.pacer.record_foreground_latency(start_time.elapsed());
     record_copy_read(replica, key, &pages);
+    Some(pages)
+}
+
+pub(super) async fn handle_read_unverified_copy(
+    replica: &Replica,
+    ReadUnverifiedCopy { key, version }: ReadUnverifiedCopy,
+) -> Option<Pages> {
+    read_for_transfer(replica, ReadCopy { key, version, pages: PageMask::ALL }).await
+}
+
+/// A transfer between nodes must not renew the copy or evict the payload that clients read.
+async fn read_for_transfer(replica: &Replica, request: ReadCopy) -> Option<Pages> {
+    let block = replica.entries.read_block_uncached(request.key, request.version).await.ok()?;
+    let pages = block.select_pages(request.pages);
+    replica.activity.record_transfer(&pages);
     Some(pages)
 }
 

@@ -54,6 +54,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
             copies::handle_read_copy(&session.acceptor, session.connection.peer().role, request)
                 .await
         })
+        .route(bind_handler(replica, copies::handle_read_unverified_copy))
         .route(bind_handler(replica, copies::handle_cache_copy))
         .route(bind_handler(replica, copies::handle_verify_copy))
         .route(bind_handler(&CopyServer::new(replica.clone()), copies::handle_read_through))

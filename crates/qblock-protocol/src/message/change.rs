@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::control::SpaceReport;
-use super::demand::describe_block_fetch;
+use super::demand::{describe_block_fetch, describe_unverified_read};
 use super::session::Witness;
 use crate::{
     AttachEpoch, Ballot, BlockKey, BlockState, ChangeOutcome, GroupEpoch, GroupId, Member, Pages,
-    ReplicaSetChange, StateUpdate, define_methods,
+    ReplicaSetChange, StateUpdate, Version, define_methods,
 };
 
 define_methods! {
@@ -19,6 +19,8 @@ define_methods! {
     255: ConfirmPurge => Option<(Witness, Vec<bool>)>, [Node];
     256: PurgeRecords => (), [Node];
     257: CollectCopies => Result<(), String>, [Admin];
+    258: ReadUnverifiedCopy => Option<Pages>, [Node], describe_unverified_read;
+    259: ListRecentEntries => RecentEntries, [Node];
 }
 
 /// Sent by a restarted node to each partner, which replies in kind. Each side compares the witness
@@ -30,6 +32,23 @@ pub struct CompareWitnesses {
     pub sender: Member,
     /// The sender's latest witness of the receiver.
     pub witness: Option<Witness>,
+}
+
+/// Sent by a restarted node before it votes. Lists the entries in its groups that are pending on the
+/// receiver, or were at the end of the receiver's log at its start (R9). The reply is no vote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListRecentEntries {
+    pub sender: Member,
+    /// The last key of the previous reply, if that had a full page.
+    pub after: Option<BlockKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecentEntries {
+    /// Durable states, in key order.
+    pub entries: Vec<(BlockKey, BlockState)>,
+    /// The receiver's entries for their groups and volumes.
+    pub update: StateUpdate,
 }
 
 /// Why a member is replaced, in descending order of priority.
@@ -122,6 +141,14 @@ pub struct CurrentBlock {
     pub state: Option<BlockState>,
     /// The whole block, if the record has an intact payload.
     pub pages: Option<Pages>,
+}
+
+/// Reads a whole block of which no other copy is left. Unlike `ReadCopy`, it also returns a copy that
+/// the node has from before a rollback (R9).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadUnverifiedCopy {
+    pub key: BlockKey,
+    pub version: Version,
 }
 
 /// A group and the epoch in which one of its changes is in progress.

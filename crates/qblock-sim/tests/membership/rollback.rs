@@ -4,9 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_protocol::message::block::{Accept, Commit};
+use qblock_protocol::message::block::{Accept, Commit, Prepare, Read};
 use qblock_protocol::message::change::{CompareWitnesses, OfferGroups};
 use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
+use qblock_protocol::message::repair::CompareDigests;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::message::session::{Hello, ReportWitnesses};
 use qblock_protocol::timeouts::WITNESS_TIMEOUT;
@@ -15,8 +16,9 @@ use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, WRITER, create_volume_and_assign_roles, drain_node,
-    kill_controllers, read_block, sum_counters, wait_until_true, write_block,
+    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, WRITER, create_volume_and_assign_roles,
+    drain_node, kill_controllers, list_states, read_block, sum_counters, wait_until_true,
+    write_block,
 };
 
 /// Receives the name of the rolled-back node.
@@ -297,4 +299,71 @@ fn reports_vote_after_rollback_whose_witness_is_reachable() {
 
     let message = result.unwrap_err().message;
     assert!(message.ends_with("its witness gateway-0 is reachable"), "message={message}");
+}
+
+/// Stops all processes directly after a write with two copies, and rolls the first member back over it.
+/// No stored witness shows that. Returns the written value.
+async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Roles, u64) {
+    let roles = create_volume_and_assign_roles(cluster).await;
+    write_block(cluster, 0).await;
+    cluster.wait_until_healed().await;
+    kill_controllers(cluster);
+    cluster.kill_process(&roles.leaving);
+    write_block(cluster, 0).await;
+    sleep(Duration::from_millis(3500)).await;
+    let snapshot = cluster.get_disk(&roles.first).take_snapshot();
+    if !is_marked {
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
+    }
+    let value = write_block(cluster, 0).await;
+    wait_until_true(|| list_states(cluster, &roles.second)[0].is_committed == is_marked).await;
+    cluster.get_node(&roles.second).unwrap().store().flush().await.unwrap();
+    cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
+    cluster.network().remove_faults();
+    cluster.roll_back_disk(&roles.first, &snapshot);
+    (roles, value)
+}
+
+fn start_processes_except(cluster: &Rc<Cluster>, excluded_name: &str) {
+    let names = cluster.list_process_names().into_iter();
+    names.filter(|name| name != excluded_name).for_each(|name| cluster.start_process(&name));
+}
+
+#[test]
+fn keeps_unwitnessed_write_whose_other_holder_is_reachable_but_casts_no_vote() {
+    for is_marked in [false, true] {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let (roles, value) = lose_unwitnessed_write(&cluster, is_marked).await;
+            let holder_name = roles.second.clone();
+            cluster.network().add_rule(RuleAction::Drop, move |message| {
+                message.is_request::<CompareDigests>()
+                    || (message.is_to(&holder_name) && message.is_request::<Read>())
+                    || ((message.is_to(&holder_name) || message.is_from(&holder_name))
+                        && message.is_request::<Prepare>())
+            });
+
+            cluster.start_process(&roles.second);
+            start_processes_except(&cluster, &roles.second);
+
+            assert_eq!(read_block(&cluster, READER, 0).await, value);
+            assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
+        });
+    }
+}
+
+#[test]
+fn keeps_unread_unwitnessed_write_whose_other_holder_returns_with_slowest_disk() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, value) = lose_unwitnessed_write(&cluster, false).await;
+        start_processes_except(&cluster, &roles.second);
+        sleep(OBSERVATION_PERIOD).await;
+        let latency = Duration::from_millis(50);
+        cluster.get_disk(&roles.second).set_latency(latency..=latency);
+
+        cluster.start_process(&roles.second);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+        assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
+    });
 }

@@ -65,7 +65,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
-        ConfirmPurge, PurgeRecords, CollectCopies;
+        ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     relay: PollRelay, DeliverPacket;
     authority: RequestCertificate;
 };

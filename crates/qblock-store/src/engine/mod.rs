@@ -69,6 +69,7 @@ pub(crate) struct Engine {
     disk: Rc<dyn Disk>,
     files: Files,
     state: RefCell<State>,
+    pub recovered_keys: Vec<BlockKey>,
     /// The superblock on disk. Locked during its update.
     superblock: Mutex<Superblock>,
     /// Held during a change of a file's length.

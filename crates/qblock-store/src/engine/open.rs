@@ -1,6 +1,7 @@
 //! Formatting and recovery.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 
@@ -102,6 +103,7 @@ pub(crate) async fn open_engine(
         disk,
         files,
         state: RefCell::new(loaded.state),
+        recovered_keys: BTreeSet::from_iter(log.recovered_keys).into_iter().collect(),
         superblock: Mutex::new(superblock),
         resize_lock: Mutex::default(),
         compaction_lock: Mutex::default(),

@@ -16,11 +16,14 @@ use crate::format::{
 use crate::state::Overlay;
 
 const MAX_CONCURRENT_READS: usize = 8;
+const MAX_RECOVERED_KEYS: usize = 16 << 10;
 
 pub(super) struct ReplayedLog {
     pub overlay: Overlay,
     /// These rows are free unless `overlay` has them.
     pub cleared_rows: Vec<RowIndex>,
+    /// The keys of the last rows that the log sets, oldest first.
+    pub recovered_keys: VecDeque<BlockKey>,
     /// From the tail to the end. Never empty.
     pub boundaries: VecDeque<LogBoundary>,
     /// Highest sequence that is known to have been synced. Only damage puts it above the end.
@@ -44,6 +47,7 @@ impl ReplayedLog {
         Self {
             overlay: Overlay::default(),
             cleared_rows: Vec::new(),
+            recovered_keys: VecDeque::new(),
             boundaries: VecDeque::from([tail]),
             proven_sequence: tail.sequence,
             open_count: tail.open_count,
@@ -71,6 +75,12 @@ impl ReplayedLog {
             let sequence = LogSequence(sequence);
             match &entry {
                 &LogEntry::ClearRow { row_index } => self.cleared_rows.push(row_index),
+                LogEntry::PutRow { header, .. } if !header.is_cached => {
+                    if self.recovered_keys.len() == MAX_RECOVERED_KEYS {
+                        self.recovered_keys.pop_front();
+                    }
+                    self.recovered_keys.push_back(header.key);
+                }
                 LogEntry::CopyBlock { slot_index, block } => {
                     self.unproven_blocks.push_back((sequence, *slot_index, block.clone()));
                 }

@@ -106,6 +106,11 @@ impl Store {
         base_version.into_iter().chain(self.list_pending_payloads(key)).collect()
     }
 
+    /// Returns, in order, the keys of the last rows that the log had set when the store was opened.
+    pub fn recovered_keys(&self) -> &[BlockKey] {
+        &self.engine.recovered_keys
+    }
+
     /// Returns whether the key's entry occupies a slot, which makes a whole block an overwrite.
     pub fn has_slot(&self, key: BlockKey) -> bool {
         self.engine.state().index.get_entry(key).is_some_and(|entry| entry.count_slots() > 0)
