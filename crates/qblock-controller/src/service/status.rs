@@ -13,6 +13,7 @@ impl Leader {
         _: &ServerConnection,
         request: FetchLatestState,
     ) -> HandlerResult<SignedUpdate> {
+        self.check_awaited_nodes()?;
         self.wait_for_revision_check().await?;
         self.confirm_state().await?;
         Ok(self.replica.create_signed_update(request.known_revision).await)

@@ -1,14 +1,16 @@
 //! Decides who receives a certificate.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use qblock_client::ClusterDirectory;
-use qblock_client::admin::Admin;
+use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
-use qblock_protocol::{Liveness, Role};
+use qblock_protocol::message::control::{ControlError, GetStatus};
+use qblock_protocol::{Liveness, NodeId, Role};
 use qblock_rpc::{PeerIdentity, Router};
 use tokio::time::Instant;
 
@@ -106,11 +108,26 @@ impl Authority {
             && self.provisioner.directory().read_node_addresses().iter().all(is_registered)
     }
 
+    /// Also accepts a leader that awaits the nodes' confirmation, because those nodes can need a
+    /// certificate. It updates no liveness, so this then returns the nodes that have reported to it.
+    async fn merge_state_of_any_leader(&self) -> Result<Option<BTreeSet<NodeId>>> {
+        match self.admin.merge_leader_state().await {
+            Err(AdminError::Refused(ControlError::NotReady { .. })) => {}
+            result => return Ok(result.map(|()| None)?),
+        }
+        let cluster = self.admin.cluster();
+        let request = GetStatus { known_revision: cluster.state().revision() };
+        let status = cluster.call_controller(&request).await??;
+        cluster.merge_state(status.update);
+        let reported = status.nodes.iter().filter(|node| node.report.is_some());
+        Ok(Some(reported.map(|node| node.node_id).collect()))
+    }
+
     /// Fails without a leader, because only the leader knows the latest revocations.
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
         let processes = self.admin.fetch_expected_processes().await?;
-        self.admin.merge_leader_state().await?;
-        if role != Role::Node || !self.is_cluster_new() {
+        let reported_ids = self.merge_state_of_any_leader().await?;
+        if reported_ids.is_none() && (role != Role::Node || !self.is_cluster_new()) {
             self.admin.fetch_state().await?;
         }
         let state = self.admin.cluster().state();
@@ -125,18 +142,21 @@ impl Authority {
             return Ok(());
         }
         ensure!(parse_enrolled_role(&peer.name) == Some(role), "the token is for another role");
-        // Without a map, an older token can be from before a restore that has lost its revocation.
+        // An older token can be from before a restore that has lost its revocation.
         ensure!(
-            state.group_count() > 0
+            (state.group_count() > 0 && !reported_ids.as_ref().is_some_and(BTreeSet::is_empty))
                 || parse_creation_seconds(&peer.name) >= Some(self.start_seconds),
-            "the cluster has no map yet, and the token is older than the authority's latest start; \
-             create a new one with `qblock credentials create-token`"
+            "no node has confirmed a cluster map, and the token is older than the authority's latest \
+             start; create a new one with `qblock credentials create-token`"
         );
         ensure!(parse_label(name).as_deref() == Ok(name), "invalid name {name:?}");
         let is_running = (processes.iter())
             .any(|process| (process.role, &*process.name) == (role, name) && process.is_running);
         let is_node_up = role == Role::Node
-            && state.find_node(name).is_some_and(|node| node.liveness == Liveness::Up);
+            && state.find_node(name).is_some_and(|node| match &reported_ids {
+                Some(node_ids) => node_ids.contains(&node.node_id),
+                None => node.liveness == Liveness::Up,
+            });
         ensure!(
             !is_running && !is_node_up,
             "a {role} named {name:?} is running; choose another name"
