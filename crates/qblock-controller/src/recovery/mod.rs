@@ -28,7 +28,7 @@ pub enum RecoveryError {
     NoClusterMap,
     #[error(
         "{group_count} group(s) have no reachable majority; start the nodes {node_names:?} and \
-         repeat the command"
+         repeat the command, with --force only if their disks are lost or were rolled back"
     )]
     NoMajority { group_count: usize, node_names: Vec<String> },
     #[error(

@@ -77,12 +77,13 @@ pub async fn rebuild_controllers(
     survey.push_update(update.clone()).await;
     let report = RebuildReport {
         revision: update.revision,
-        reachable_node_count: survey.connections.len(),
+        reachable_node_count: survey.node_names.len(),
         volume_count: update.volumes.len(),
         unconfirmed_group_count: check_majorities(&survey, options.is_forced)?,
         other_history_node_names,
     };
     cluster.call_controller(&RestoreState { state: update.into() }).await??;
+    survey.wait_for_registrations().await;
     Ok(report)
 }
 
@@ -145,7 +146,7 @@ fn find_unfenced_group(survey: &Survey, revision: Revision) -> Option<GroupId> {
 
 /// Returns the number of groups without a reachable majority, which is zero unless `is_forced`.
 fn check_majorities(survey: &Survey, is_forced: bool) -> Result<usize, RecoveryError> {
-    if survey.groups.is_empty() || survey.connections.is_empty() {
+    if survey.groups.is_empty() || survey.node_names.is_empty() {
         return Err(RecoveryError::NoClusterMap);
     }
     let groups: Vec<_> = (survey.groups.iter().map(|group| group.entry))

@@ -4,14 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::session::{FetchState, Hello, PushState};
 use qblock_protocol::{
     ClusterState, GroupEntry, HistoryId, Member, Method, Revision, Role, StateUpdate,
 };
 use qblock_rpc::{Connection, Network};
+use tokio::time::{sleep, timeout};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the number of whole cluster states in memory.
 const CONCURRENT_CALL_COUNT: usize = 32;
 
@@ -21,6 +24,9 @@ pub(super) struct Survey {
     pub state: ClusterState,
     pub groups: Vec<GroupObservation>,
     pub connections: BTreeMap<Member, Connection>,
+    /// The nodes that supplied a copy. One without an incarnation is in no majority.
+    pub node_names: BTreeSet<String>,
+    unregistered_connections: Vec<Connection>,
 }
 
 pub(super) struct GroupObservation {
@@ -55,11 +61,19 @@ impl Survey {
             let reads = stream::iter(&unvisited).map(|address| read_node(network, address));
             let mut reads = reads.buffer_unordered(CONCURRENT_CALL_COUNT);
             while let Some(read) = reads.next().await {
-                let Some((member, connection, copy)) = read else { continue };
+                let Some((name, member, connection, copy)) = read else { continue };
                 let survey = surveys.entry(copy.history_id).or_default();
                 // Two addresses can lead to one node, which must count once.
-                if survey.connections.insert(member, connection).is_none() {
-                    survey.merge_copy(Some(member), copy);
+                let is_new_name = survey.node_names.insert(name);
+                let is_new = match member {
+                    Some(member) => survey.connections.insert(member, connection).is_none(),
+                    None => {
+                        survey.unregistered_connections.push(connection);
+                        is_new_name
+                    }
+                };
+                if is_new {
+                    survey.merge_copy(member, copy);
                 }
             }
         }
@@ -67,9 +81,7 @@ impl Survey {
 
     /// Lists the reachable nodes.
     pub fn list_node_names(&self) -> Vec<String> {
-        let nodes =
-            self.connections.keys().filter_map(|member| self.state.get_node(member.node_id));
-        nodes.map(|node| node.name.clone()).collect()
+        self.node_names.iter().cloned().collect()
     }
 
     /// Sends `update` to all reachable nodes. A node that does not confirm it becomes unreachable.
@@ -83,6 +95,19 @@ impl Survey {
         );
         let confirmations: Vec<_> = pushes.buffer_unordered(CONCURRENT_CALL_COUNT).collect().await;
         self.connections = confirmations.into_iter().flatten().collect();
+    }
+
+    /// Waits briefly for the nodes without an incarnation to obtain one. Only then does the map show
+    /// the groups that need a rebuild.
+    pub async fn wait_for_registrations(&self) {
+        let registrations = self.unregistered_connections.iter().map(async |connection| {
+            while let Some(hello) = call_node(connection, &Hello::default()).await
+                && hello.witness.is_none()
+            {
+                sleep(REGISTRATION_POLL_INTERVAL).await;
+            }
+        });
+        timeout(CALL_TIMEOUT, join_all(registrations)).await.ok();
     }
 
     pub fn count_reachable_members(&self, group: &GroupEntry) -> usize {
@@ -105,22 +130,23 @@ impl Survey {
     }
 }
 
-/// Returns `None` if the node is unreachable, has no incarnation or no map, or has the member of
-/// another name than its certificate.
+/// Returns the node's name, member and copy, or `None` if the node is unreachable, has no map, or has
+/// the member of another name than its certificate.
 async fn read_node(
     network: &Rc<dyn Network>,
     address: &str,
-) -> Option<(Member, Connection, StateUpdate)> {
+) -> Option<(String, Option<Member>, Connection, StateUpdate)> {
     let connection = Connection::connect(network, address, Role::Node);
     let hello = call_node(&connection, &Hello::default()).await?;
-    let (member, name) =
-        (hello.witness?.member, connection.wait_until_connected().await.ok()?.name);
+    let member = hello.witness.map(|witness| witness.member);
+    let name = connection.wait_until_connected().await.ok()?.name;
+    let node_id = member.map(|member| member.node_id);
     let copy = call_node(&connection, &FetchState { known_revision: Revision::ZERO }).await?;
     let copy = copy.decode();
     let is_valid = !copy.groups.is_empty()
         && copy.history_id == hello.history_id
-        && copy.nodes.iter().all(|node| node.node_id != member.node_id || node.name == name);
-    is_valid.then_some((member, connection, copy))
+        && copy.nodes.iter().all(|node| Some(node.node_id) != node_id || node.name == name);
+    is_valid.then_some((name, member, connection, copy))
 }
 
 async fn call_node<M: Method>(connection: &Connection, request: &M) -> Option<M::Reply> {
