@@ -2,18 +2,24 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use qblock_protocol::message::control::{ControlError, FenceSilentHolder, OpenTarget};
 use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::spawn_local;
+use tokio::time::timeout;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::session::{Session, add_open_target};
 use crate::volume_state::VolumeState;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
+
+/// Time after which an open does without a leader that replies but commits nothing. The session
+/// repeats the report.
+const OPEN_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One session with a cluster. Clones share it, and it ends with the last clone and [`Volume`].
 #[derive(Clone)]
@@ -58,9 +64,10 @@ impl Client {
             let state = self.session.get_volume_state(&entry);
             let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot.clone());
             if has_leader {
-                self.report_open_volumes().await;
+                let is_reported =
+                    timeout(OPEN_REPORT_TIMEOUT, self.report_open_volumes()).await.is_ok();
                 // Until the report was committed, nothing prevented a rename, revert or deletion.
-                has_leader = self.session.fetch_leader_state().await;
+                has_leader = is_reported && self.session.fetch_leader_state().await;
                 let (latest, latest_snapshot) = self.find_export(export_name)?;
                 if (latest.volume_id, latest.revert_epoch, latest_snapshot)
                     != (entry.volume_id, entry.revert_epoch, snapshot)
