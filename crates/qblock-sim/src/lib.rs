@@ -28,4 +28,4 @@ mod schedule;
 pub use cluster::{Cluster, ClusterOptions, Report, RequestError, RollbackKind, RunningNode};
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};
 pub use runtime::{Failure, run_on_virtual_clock, wait_until};
-pub use schedule::{FaultKind, Schedule, format_command};
+pub use schedule::{FIRST_STRICT_SEED, FaultKind, Schedule, format_command};

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use qblock_sim::{Report, Schedule, format_command};
+use qblock_sim::{FIRST_STRICT_SEED, Report, Schedule, format_command};
 
 fn run_schedule(seed: u64) -> Report {
     let result = Schedule::generate(seed, &[]).run();
@@ -39,6 +39,14 @@ fn keeps_promises_and_reaches_recovery_paths_in_fixed_schedules() {
             "no schedule reached {name}"
         );
     }
+}
+
+#[test]
+fn times_out_no_request_and_overwrites_on_full_cluster_in_strict_schedules() {
+    let reports = Vec::from_iter((FIRST_STRICT_SEED..).take(150).map(run_schedule));
+
+    let is_full = |report: &Report| report.counters.contains_key("checks.full_cluster_refusals");
+    assert!(reports.iter().any(is_full));
 }
 
 #[test]

@@ -203,7 +203,7 @@ impl Driver {
     }
 }
 
-async fn retry_until_success<T>(
+pub(super) async fn retry_until_success<T>(
     description: &str,
     send_request: impl AsyncFn() -> Result<T, RequestError>,
 ) {

@@ -1,4 +1,4 @@
-//! Catalog commands that race with requests and faults. Any of them may be refused.
+//! Catalog commands that race with requests and faults.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,8 +43,10 @@ impl Driver {
     /// Runs the command of `kind` on a random volume, after a snapshot if it needs one.
     pub(super) async fn change_catalog(&self, kind: FaultKind) -> Option<()> {
         let volume = self.pick_volume()?;
-        let run_command =
-            async |command| self.cluster.administer_volume(&volume.name, command).await.ok();
+        let run_command = async |command| {
+            let result = self.cluster.administer_volume(&volume.name, command).await;
+            result.inspect_err(|error| self.error_checker.check_command_error(error)).ok()
+        };
         let is_forced = self.draw_bool(0.8);
         if kind == FaultKind::VolumeDeletion {
             run_command(VolumeCommand::Delete { is_forced }).await?;

@@ -201,6 +201,7 @@ impl Driver {
                 join(sleep(LONG_OUTAGE), self.hold_fault()).await;
             }
             FaultKind::FullFilesystem => {
+                self.error_checker.record_full_filesystem();
                 cluster.fill_filesystem(name, self.pick_item(&[0, 0, 4096, 100 << 10]));
                 self.hold_fault().await;
                 if self.draw_bool(0.5) {

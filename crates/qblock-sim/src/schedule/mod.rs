@@ -4,8 +4,10 @@ mod availability;
 mod catalog;
 mod compound_fault;
 mod damaged_write;
+mod errors;
 mod fault;
 mod fault_kind;
+mod full_cluster;
 mod workload;
 
 use std::cell::{Cell, RefCell};
@@ -23,11 +25,15 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::errors::ErrorChecker;
 pub use self::fault_kind::FaultKind;
 use self::workload::Workload;
 use crate::network::draw_duration;
 use crate::{Cluster, ClusterOptions, Failure, Report};
 
+/// From this seed on, requests have the production timeout, which outlasts every fault, so none may
+/// time out. After each round, overwrites and discards must succeed before any space is added.
+pub const FIRST_STRICT_SEED: u64 = 1_000_000_000;
 /// Slots of a node that is never full.
 const AMPLE_SLOT_COUNT: u32 = 600;
 /// Slots of a small store that new blocks cannot take.
@@ -48,6 +54,8 @@ pub struct Schedule {
     high_water: f64,
     /// Space is ample and only one node has faults, so no request may fail.
     is_always_available: bool,
+    /// See [`FIRST_STRICT_SEED`].
+    is_strict: bool,
 }
 
 impl Schedule {
@@ -56,6 +64,7 @@ impl Schedule {
         let rng = &mut SmallRng::seed_from_u64(!seed);
         let workload = Workload::generate(rng);
         let is_always_available = rng.random_bool(0.15);
+        let is_strict = seed >= FIRST_STRICT_SEED;
         let node_count = pick_item(rng, &[3, 4, 4, 4, 5, 5, 6]);
         let is_space_ample = is_always_available || rng.random_bool(0.4);
         let fair_share = workload.count_blocks() * 3 / node_count;
@@ -69,7 +78,7 @@ impl Schedule {
             rack_count: pick_item(rng, &[1, 3, node_count, node_count]) as usize,
             group_count: pick_item(rng, &[1, 2, 4, 4, 8]),
             gateway_count: pick_item(rng, &[2, 2, 3]),
-            request_timeout: Duration::from_millis(match is_always_available {
+            request_timeout: Duration::from_millis(match is_always_available || is_strict {
                 true => 60_000,
                 false => pick_item(rng, &[200, 200, 2_000, 8_000]),
             }),
@@ -110,6 +119,7 @@ impl Schedule {
             grace_period: Duration::from_secs(pick_item(rng, &[1, 1, 300])),
             high_water: pick_item(rng, &[0.01, 0.3, 0.96]),
             is_always_available,
+            is_strict,
         }
     }
 
@@ -118,6 +128,7 @@ impl Schedule {
             tracing::info!(schedule = ?self);
             let driver = Rc::new(Driver {
                 rng: RefCell::new(SmallRng::seed_from_u64(cluster.generate_seed())),
+                error_checker: Rc::new(ErrorChecker::new(cluster.clone(), self.clone())),
                 cluster,
                 schedule: self.clone(),
                 writer_index: Cell::new(0),
@@ -175,6 +186,7 @@ struct Driver {
     requests: RefCell<JoinSet<()>>,
     /// Number of wipes and rollbacks so far.
     disk_replacement_count: Cell<u32>,
+    error_checker: Rc<ErrorChecker>,
 }
 
 impl Driver {
@@ -190,6 +202,9 @@ impl Driver {
             self.run_round(faults).await;
             if !self.schedule.is_always_available && self.draw_bool(0.3) {
                 self.check_availability().await;
+            }
+            if self.schedule.is_strict {
+                self.check_full_cluster().await;
             }
             self.restore_cluster().await;
             self.cluster.wait_until_healed().await;

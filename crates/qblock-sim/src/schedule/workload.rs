@@ -8,8 +8,9 @@ use futures::{FutureExt, TryFutureExt};
 use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
 use qblock_protocol::{BLOCKS_PER_STRIPE, PAGE_BYTES, PAGES_PER_BLOCK};
 use rand::rngs::SmallRng;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use super::errors::StartedRequest;
 use super::{Driver, pick_item};
 use crate::RequestError;
 
@@ -18,6 +19,8 @@ const STRIPE_PAGES: u64 = BLOCK_PAGES * BLOCKS_PER_STRIPE as u64;
 
 /// A discard of this length lists the stored blocks instead of visiting each one.
 const LARGE_DISCARD_PAGES: u64 = (MAX_REQUEST_BYTES / PAGE_BYTES) as u64 + 1;
+
+type RequestFuture = LocalBoxFuture<'static, Result<(), RequestError>>;
 
 #[derive(Clone, Debug)]
 pub(super) struct Workload {
@@ -107,41 +110,31 @@ impl Driver {
     /// Starts a few requests at short intervals, and does not wait for their results.
     pub(super) async fn run_burst(&self) {
         let max_gap_milliseconds = self.pick_item(&[1, 4, 12]);
-        let is_always_available = self.schedule.is_always_available;
         for _ in 0..self.draw_range(1..=7) {
-            let Some(request) = self.start_request() else { return };
-            self.requests.borrow_mut().spawn_local(request.unwrap_or_else(move |error| {
-                let is_expected =
-                    matches!(error.get_kind(), Some(ErrorKind::NotPermitted | ErrorKind::NotFound));
-                assert!(
-                    is_expected || !is_always_available,
-                    "a request failed with one faulty node: {error}"
-                );
-            }));
+            let Some((request, result)) = self.start_request() else { return };
+            let checker = self.error_checker.clone();
+            self.requests.borrow_mut().spawn_local(
+                result.unwrap_or_else(move |error| checker.check_error(&request, &error)),
+            );
             sleep(Duration::from_millis(self.draw_range(0..=max_gap_milliseconds))).await;
         }
     }
 
     /// Returns `None` if no volume exists.
-    fn start_request(&self) -> Option<LocalBoxFuture<'static, Result<(), RequestError>>> {
+    fn start_request(&self) -> Option<(StartedRequest, RequestFuture)> {
         let (cluster, workload) = (&self.cluster, &self.schedule.workload);
-        let volume = self.pick_volume()?;
+        let (volume, start_time) = (self.pick_volume()?, Instant::now());
         if self.draw_bool(workload.read_probability) {
             let export = self.pick_export(&volume);
-            if self.draw_bool(0.05) {
-                return Some(
-                    cluster
-                        .is_hole(&self.pick_gateway(), &export, self.draw_pages(0.5).start)
-                        .map_ok(drop)
-                        .boxed_local(),
-                );
-            }
-            return Some(
-                cluster
-                    .read(&self.pick_gateway(), &export, self.draw_pages(0.6))
-                    .map_ok(drop)
-                    .boxed_local(),
-            );
+            let (is_block_status, gateway) = (self.draw_bool(0.05), self.pick_gateway());
+            let result = if is_block_status {
+                let page_index = self.draw_pages(0.5).start;
+                cluster.is_hole(&gateway, &export, page_index).map_ok(drop).boxed_local()
+            } else {
+                cluster.read(&gateway, &export, self.draw_pages(0.6)).map_ok(drop).boxed_local()
+            };
+            let request = StartedRequest { start_time, gateway, export, volume, is_write: false };
+            return Some((request, result));
         }
         if self.draw_bool(workload.handover_probability) {
             if !volume.is_multi_attach || self.draw_bool(0.3) {
@@ -151,7 +144,7 @@ impl Driver {
         }
         let gateway =
             if self.draw_bool(0.95) { self.get_writer(&volume.name) } else { self.pick_gateway() };
-        Some(match self.draw_bool(workload.discard_probability) {
+        let result = match self.draw_bool(workload.discard_probability) {
             true if self.draw_bool(0.05) => {
                 cluster.discard(&gateway, &volume.name, 0..LARGE_DISCARD_PAGES).boxed_local()
             }
@@ -160,7 +153,9 @@ impl Driver {
                 .write(&gateway, &volume.name, self.draw_pages(0.2))
                 .map_ok(drop)
                 .boxed_local(),
-        })
+        };
+        let export = volume.name.clone();
+        Some((StartedRequest { start_time, gateway, export, volume, is_write: true }, result))
     }
 
     pub(super) fn draw_pages(&self, whole_block_probability: f64) -> Range<u64> {
