@@ -17,7 +17,7 @@ use tokio::try_join;
 
 use crate::command::CommandLine;
 use crate::injection::{Process, ProcessName, Role};
-use crate::local::ClusterOptions;
+use crate::local::{ClusterOptions, REPLICA_COUNT};
 use crate::recorder::Recorder;
 use crate::run::Report;
 use crate::session::{Session, WriteKind};
@@ -25,8 +25,6 @@ use crate::workload::WorkloadOptions;
 
 const WRITER_COUNT: usize = 4;
 const VOLUME_PAGE_COUNT: u64 = 1 << 28;
-/// Live data takes one part in this many of the quotas, and three with its copies.
-const QUOTA_PARTS: u64 = 30;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum ChurnFault {
@@ -47,9 +45,11 @@ pub async fn check_churn(
     cluster: &ClusterOptions,
     &WorkloadOptions { seed, duration, .. }: &WorkloadOptions,
     fault: ChurnFault,
+    fill_percent: u64,
 ) -> Result<Report> {
     let recorder = &Recorder::new();
-    let live_bytes = cluster.quota.as_u64() * u64::from(cluster.nodes) / QUOTA_PARTS;
+    let live_bytes =
+        cluster.quota.as_u64() * u64::from(cluster.nodes) / REPLICA_COUNT * fill_percent / 100;
     let max_page_count = live_bytes / (WRITER_COUNT * PAGE_BYTES) as u64;
     let mut sessions = Vec::new();
     for index in 0..WRITER_COUNT {

@@ -19,7 +19,7 @@ use crate::injection::{FaultMix, GATEWAY_COUNT, Injector, Process, ProcessName, 
 use crate::run::{Report, run_and_check};
 use crate::workload::{Workload, WorkloadOptions};
 
-const REPLICA_COUNT: u64 = 3;
+pub const REPLICA_COUNT: u64 = 3;
 
 #[derive(Debug, clap::Parser)]
 pub struct LocalOptions {
@@ -35,6 +35,9 @@ pub struct LocalOptions {
     /// Instead, write and discard at full speed after this one fault, and fail on any refusal
     #[arg(long, value_enum, value_name = "FAULT", conflicts_with_all = ["faults", "previous_qblock"])]
     churn: Option<ChurnFault>,
+    /// Percentage of the quotas that the copies of the live data take during --churn
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..100))]
+    fill_percent: u64,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]
@@ -97,7 +100,15 @@ async fn start_and_check(
     let addresses: Vec<SocketAddr> = serde_json::from_value(addresses)?;
     let gateways: Vec<_> = addresses.into_iter().map(Address::Tcp).collect();
     if let Some(fault) = options.churn {
-        return check_churn(command_line, &gateways, cluster, workload_options, fault).await;
+        return check_churn(
+            command_line,
+            &gateways,
+            cluster,
+            workload_options,
+            fault,
+            options.fill_percent,
+        )
+        .await;
     }
     if mix.needs_volatile_disks() {
         command_line.run_command("cluster down").await?;

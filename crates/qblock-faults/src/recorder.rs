@@ -18,6 +18,8 @@ pub struct Device {
     pub export_name: String,
     pub volume_index: u32,
     pub page_count: u64,
+    /// Whether it can share blocks with a snapshot, or be reverted.
+    pub has_snapshots: bool,
 }
 
 pub struct Recorder {
@@ -78,7 +80,12 @@ impl Recorder {
         let mut export_names = self.export_names.borrow_mut();
         let volume_index = export_names.len() as u32;
         export_names.push(export_name.to_owned());
-        Device { export_name: export_name.to_owned(), volume_index, page_count }
+        Device {
+            export_name: export_name.to_owned(),
+            volume_index,
+            page_count,
+            has_snapshots: false,
+        }
     }
 
     pub fn set_initial_values(&self, device: &Device, values: &[u64]) {

@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use qblock_history::{Action, Outcome, PAGE_BYTES, Request, decode_pages, fill_pages};
+use qblock_history::{
+    Action, Outcome, PAGE_BYTES, PAGES_PER_BLOCK, Request, decode_pages, fill_pages,
+};
 use qblock_nbd::{Address, ClientError, ErrorCode, NbdClient};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +19,8 @@ use crate::recorder::{Device, Recorder};
 pub const PAGES_PER_STRIPE: u64 = 256;
 /// A gateway whose controllers are silent needs several seconds to look up an export.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Time for which a first write waits for the controllers.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteKind {
@@ -107,6 +111,7 @@ impl<'a> Session<'a> {
         let connection = self.get_connection().await?;
         let describe_request = || self.describe_request("write", &pages, &connection);
         let start = self.recorder.take_tick();
+        let start_time = Instant::now();
         self.recorder.record_writer(&self.device, &connection.address);
         let value = if kind == WriteKind::Data { start } else { 0 };
         let mut write =
@@ -128,21 +133,32 @@ impl<'a> Session<'a> {
                 connection.has_acknowledged_write.set(true);
                 (Outcome::Acknowledged, "acknowledged")
             }
-            Err((Some(ErrorCode::NoSpace), _)) => (Outcome::Refused, "enospc"),
+            Err((Some(ErrorCode::NoSpace), error)) => {
+                let is_aligned = [pages.start, pages.end]
+                    .iter()
+                    .all(|index| index.is_multiple_of(PAGES_PER_BLOCK as u64));
+                if kind != WriteKind::Data && is_aligned && !self.device.has_snapshots {
+                    bail!("promise 4: {} needs no space: {error}", describe_request());
+                }
+                (Outcome::Refused, "enospc")
+            }
             Err((Some(ErrorCode::NotPermitted), error)) => {
                 let message = error.to_string();
                 // The only writer looks for the holder's gateway, and a stale guest is started again.
                 let must_reconnect = self.is_only_writer || message.contains("open it again");
                 connection.is_broken.update(|is_broken| is_broken || must_reconnect);
                 let needs_unlock = message.contains("can be the old guest");
-                if needs_unlock && !self.recorder.has_several_writers(&self.device) {
+                let may_be_reverted = self.device.has_snapshots && !needs_unlock;
+                if !may_be_reverted && !self.recorder.has_several_writers(&self.device) {
                     bail!("{}: refused without any takeover: {error}", describe_request());
                 }
                 self.recorder.count_events("refusals_until_unlock", needs_unlock.into());
                 self.needs_unlock.set(needs_unlock);
                 (Outcome::Refused, "eperm")
             }
-            Err((Some(ErrorCode::Io), error)) => {
+            Err((Some(ErrorCode::Io), error))
+                if is_io_error_allowed(&error, start_time.elapsed()) =>
+            {
                 self.recorder.log_event(format_args!("{}: {error}", describe_request()));
                 (Outcome::Indeterminate, "eio")
             }
@@ -232,6 +248,13 @@ impl Drop for SentWrite<'_> {
         let request = Request::new(device.volume_index, self.pages.start, self.start..=end, action);
         recorder.add_request(Request { attach_epochs, ..request });
     }
+}
+
+/// No fault outlasts the quorum timeout, so only a fence or absent controllers can fail a write.
+fn is_io_error_allowed(error: &ClientError, duration: Duration) -> bool {
+    let message = error.to_string();
+    message.contains("was taken over or detached by force")
+        || (message.contains("controller") && duration >= ATTACH_TIMEOUT)
 }
 
 fn convert_to_bytes(pages: &Range<u64>) -> (u64, u32) {

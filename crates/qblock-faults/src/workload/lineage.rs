@@ -175,7 +175,7 @@ impl Lineage<'_> {
     fn add_device(&self, export_name: &str, initial_values: &[u64]) -> Device {
         let device = self.workload.recorder.add_device(export_name, MIN_VOLUME_PAGE_COUNT);
         self.workload.recorder.set_initial_values(&device, initial_values);
-        device
+        Device { has_snapshots: true, ..device }
     }
 
     fn generate_name(&self) -> String {

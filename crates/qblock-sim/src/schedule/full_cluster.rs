@@ -1,6 +1,6 @@
 //! Promise 4 after the faults of a round: overwrites and discards need no added space.
 
-use qblock_client::ErrorKind;
+use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::VolumeCommand;
 
@@ -48,6 +48,12 @@ impl Driver {
                     let _ = self.cluster.administer_volume(name, VolumeCommand::Unlock).await;
                     let _ = self.cluster.administer_volume(name, transfer.clone()).await;
                     Err(error)
+                }
+                // The holder can learn of a fence during the faults only through this write.
+                Err(RequestError::Volume(VolumeError::Indeterminate(cause)))
+                    if matches!(*cause, VolumeError::Fenced { .. }) =>
+                {
+                    Err((*cause).into())
                 }
                 result => Ok(self.is_stored(result)),
             }

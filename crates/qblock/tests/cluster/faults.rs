@@ -49,6 +49,13 @@ async fn refuses_no_write_of_churn_without_controllers() {
 }
 
 #[tokio::test]
+async fn refuses_no_write_of_churn_on_half_full_cluster() {
+    let options = "--churn none --fill-percent 55 --duration 15s --nodes 4 --quota 128MiB";
+
+    assert_events(run_harness(options).await, &["writes_acknowledged", "reads"]);
+}
+
+#[tokio::test]
 #[ignore = "requires FUSE"]
 async fn loses_no_write_when_disks_forget_unsynced_sectors() {
     let report =
