@@ -58,6 +58,12 @@ pub struct RequestStamp {
     sequence: u64,
 }
 
+impl RequestStamp {
+    pub(crate) fn is_abandoned(&self) -> bool {
+        self.handle.is_abandoned.get()
+    }
+}
+
 /// The changes of writer that this client has seen, which the catalog entry does not retain.
 #[derive(Default)]
 pub(crate) struct WriterHistory {
@@ -159,11 +165,15 @@ impl VolumeState {
             .is_ok_and(|entry| self.writer_history.is_epoch_stale(&entry, open_epoch))
     }
 
-    /// Returns the origin of the oldest handle of the head. An unlock makes a refused handle new.
+    /// Returns the origin of the oldest handle of the head.
     pub fn find_oldest_origin(&self) -> Option<HandleOrigin> {
-        let origin = self.head_origins.borrow().iter().min()?.clone();
+        Some(self.apply_unlock(self.head_origins.borrow().iter().min()?.clone()))
+    }
+
+    /// An unlock makes a refused handle new.
+    pub fn apply_unlock(&self, origin: HandleOrigin) -> HandleOrigin {
         let open_epoch = origin.open_epoch.max(self.writer_history.refused_epoch.get());
-        Some(HandleOrigin { open_epoch, ..origin })
+        HandleOrigin { open_epoch, ..origin }
     }
 
     /// Checks that the request may still write. Otherwise a guest would undo a forced detach with its
@@ -183,7 +193,7 @@ impl VolumeState {
         }
         if stamp.arrival_epoch < history.get_change_epoch(&entry)
             || stamp.sequence <= history.refused_sequence.get()
-            || stamp.handle.is_abandoned.get()
+            || stamp.is_abandoned()
         {
             let holder = entry.holder.as_ref().filter(|&holder| holder != own);
             return Err(VolumeError::StaleRequest {

@@ -25,7 +25,9 @@ use crate::volume_state::VolumeState;
 
 /// Time after which a catalog lookup does without the controllers' leader.
 const LEADER_LOOKUP_TIMEOUT: Duration = Duration::from_secs(1);
-const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Time in which a placeholder handle closes if its user has ended. It is below `MAX_CONTROL_WAIT`.
+const PLACEHOLDER_CLOSE_DELAY: Duration = Duration::from_millis(450);
+pub(crate) const POLL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(crate) struct Session {
     pub context: Rc<ClientContext>,
@@ -264,6 +266,12 @@ impl Session {
     async fn handle_request(&self, request: HolderRequest) -> Result<(), VolumeError> {
         let HolderRequest { request_id, volume_id, attach_epoch, action } = request;
         let volume = self.get_volume_state(&*self.context.get_volume(volume_id)?);
+        let handle_count = volume.open_count.get().max(1);
+        if volume.placeholder_count.get() >= handle_count
+            && matches!(action, HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused)
+        {
+            sleep(PLACEHOLDER_CLOSE_DELAY).await;
+        }
         let retained_target = self.retained_targets.borrow().get(&volume_id).copied();
         let target = volume.get_open_target().max(retained_target);
         let mode = match action {

@@ -6,18 +6,22 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::message::control::{ControlError, HandleOrigin};
+use qblock_protocol::message::control::{
+    ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
+};
 use qblock_protocol::{
-    STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId, compute_device_bytes,
+    Holder, LayerId, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId,
+    compute_device_bytes,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
 use crate::counters::RequestKind;
 use crate::read::{ChangeList, Reader, concatenate_segments, iter_earlier_snapshots};
 use crate::request_stamp::HandleState;
+use crate::session::POLL_RETRY_DELAY;
 use crate::volume_state::VolumeState;
 use crate::{ChangeExtent, Client, ErrorKind, Extent, RequestStamp, Segment, VolumeError};
 
@@ -45,6 +49,7 @@ pub struct Volume {
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
     last_change_list: Cell<Option<ChangeList>>,
+    is_placeholder: Cell<bool>,
 }
 
 impl Volume {
@@ -79,6 +84,7 @@ impl Volume {
             handle,
             is_parent_expected,
             last_change_list,
+            is_placeholder: Cell::new(false),
         }
     }
 
@@ -86,6 +92,49 @@ impl Volume {
     pub(crate) fn retain_origin(&self) {
         if !self.is_read_only() {
             self.state.head_origins.borrow_mut().push(self.origin.clone());
+        }
+    }
+
+    /// Has the controllers record this handle as open in a session of its own, which is silent. A
+    /// gateway calls this for a guest whose connection has timed out. It retries until the cached state
+    /// has the result.
+    pub async fn report_silent_user(&self) {
+        let (cluster, volume_id) = (self.client.cluster(), self.volume_id());
+        let origin = (!self.is_read_only())
+            .then(|| (volume_id, self.state.apply_unlock(self.origin.clone())));
+        let request = ReportOpenVolumes {
+            holder: Holder {
+                session_id: cluster.generate_random(),
+                ..self.client.holder().clone()
+            },
+            sequence: ReportOpenVolumes::FINAL_SEQUENCE,
+            targets: [(volume_id, self.get_open_target())].into(),
+            origins: origin.into_iter().collect(),
+        };
+        while !matches!(cluster.call_controller(&request).await, Ok(Ok(())))
+            || !self.client.fetch_leader_state().await
+        {
+            sleep(POLL_RETRY_DELAY).await;
+        }
+    }
+
+    pub(crate) fn get_open_target(&self) -> OpenTarget {
+        if self.is_read_only() { OpenTarget::Snapshot } else { OpenTarget::Head }
+    }
+
+    /// Declares that this handle is open for a disconnected user, and closes up to 300 ms after that
+    /// user has. The client allows for that time before it refuses another client's request.
+    pub fn mark_placeholder(&self) {
+        if !self.is_placeholder.replace(true) {
+            self.state.placeholder_count.update(|count| count + 1);
+        }
+    }
+
+    /// Identifies a snapshot within its volume, unlike its name, which can be reused.
+    pub fn snapshot_layer_id(&self) -> Option<LayerId> {
+        match self.target {
+            ReadTarget::Head => None,
+            ReadTarget::Snapshot(layer_id) => Some(layer_id),
         }
     }
 
@@ -379,6 +428,7 @@ impl Drop for Volume {
         } else {
             self.state.remove_head_handle(&self.origin);
         }
+        self.state.placeholder_count.update(|count| count - usize::from(self.is_placeholder.get()));
         self.state.last_close_time.set(Instant::now());
     }
 }

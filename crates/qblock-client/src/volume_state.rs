@@ -24,6 +24,8 @@ pub(crate) struct VolumeState {
     /// Number of handles of the head.
     pub open_count: Cell<usize>,
     pub snapshot_open_count: Cell<usize>,
+    /// Number of handles on which `mark_placeholder` was called.
+    pub placeholder_count: Cell<usize>,
     /// One for each handle of the head, and for each that a stopping gateway has retained.
     pub head_origins: RefCell<Vec<HandleOrigin>>,
     pub last_close_time: Cell<Instant>,
@@ -50,6 +52,7 @@ impl VolumeState {
             name: entry.name.clone(),
             open_count: Cell::new(0),
             snapshot_open_count: Cell::new(0),
+            placeholder_count: Cell::new(0),
             head_origins: RefCell::default(),
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),

@@ -1,6 +1,7 @@
 //! A volume as an NBD block device.
 
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,9 @@ pub struct VolumeDevice<'a> {
     client: &'a Client,
     volume: &'a Volume,
     predecessors: &'a Predecessors,
+    timed_out_handles: &'a RefCell<Vec<Rc<Volume>>>,
+    /// Whether the client has reconnected to a name that another snapshot has taken.
+    pub is_snapshot_replaced: bool,
     /// The start of the NBD client's process, if it is known.
     client_start_ticks: Option<BootTicks>,
     counters: &'a RefCell<NbdCounters>,
@@ -36,6 +40,7 @@ impl<'a> VolumeDevice<'a> {
         client: &'a Client,
         volume: &'a Volume,
         predecessors: &'a Predecessors,
+        timed_out_handles: &'a RefCell<Vec<Rc<Volume>>>,
         counters: &'a RefCell<NbdCounters>,
         poller: &'a RequestPoller,
     ) -> Self {
@@ -44,6 +49,8 @@ impl<'a> VolumeDevice<'a> {
             client,
             volume,
             predecessors,
+            timed_out_handles,
+            is_snapshot_replaced: false,
             client_start_ticks: None,
             counters,
             poller,
@@ -57,7 +64,22 @@ impl<'a> VolumeDevice<'a> {
         self.may_be_stale();
     }
 
+    fn check_snapshot(&self) -> Result<(), RequestError> {
+        if self.is_snapshot_replaced {
+            let message = "this process had another snapshot of this name open before the gateway's \
+                restart; start the process again";
+            return Err(self.record_error(ErrorCode::Io, message.into()));
+        }
+        Ok(())
+    }
+
     fn may_be_stale(&self) -> bool {
+        let is_stale =
+            |other: &Rc<Volume>| other.volume_id() == self.volume.volume_id() && other.is_stale();
+        if self.client_start_ticks.is_none() && self.timed_out_handles.borrow().iter().any(is_stale)
+        {
+            return true;
+        }
         let state = self.client.cluster().state();
         state.get_volume(self.volume.volume_id()).is_some_and(|entry| {
             self.predecessors.may_be_stale(entry, self.client.holder(), self.client_start_ticks)
@@ -71,8 +93,9 @@ impl<'a> VolumeDevice<'a> {
             // An unlock applies to the next write.
             Box::pin(self.client.fetch_leader_state()).await;
             if self.may_be_stale() {
-                let message = "another gateway took the volume over from this one before its restart, \
-                    and this client can be the old guest; stop the old guest, then run `qblock volume unlock`";
+                let message = "another gateway took the volume over from this one before its restart or \
+                    during a disconnection, and this client can be the old guest; stop the old guest, \
+                    then run `qblock volume unlock`";
                 return Err(self.record_error(ErrorCode::NotPermitted, message.into()));
             }
         }
@@ -130,6 +153,7 @@ impl BlockDevice for VolumeDevice<'_> {
 
     async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
         let _request = self.poller.start_request();
+        self.check_snapshot()?;
         let result = self.volume.read(offset, length as usize).await;
         let segments = result.map_err(|error| self.report_error(&error))?;
         let convert_segment = |segment| match segment {
@@ -165,6 +189,7 @@ impl BlockDevice for VolumeDevice<'_> {
     }
 
     async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {
+        self.check_snapshot()?;
         let result = self.volume.list_extents(offset, length.into()).await;
         let extents = result.map_err(|error| self.report_error(&error))?;
         Ok((extents.iter())
@@ -179,6 +204,7 @@ impl BlockDevice for VolumeDevice<'_> {
         length: u32,
         max_count: usize,
     ) -> Result<Vec<DirtyExtent>, RequestError> {
+        self.check_snapshot()?;
         let result = self.volume.list_changes(bitmap_name, offset, length.into(), max_count).await;
         let extents = result.map_err(|error| self.report_error(&error))?;
         Ok((extents.iter())

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::assignment::AssignmentTable;
 use crate::catalog::ConnectionCatalog;
 use crate::listener::bind_listener;
+use crate::local_clients::LocalClients;
 use crate::predecessors::Predecessors;
 use crate::worker::{Command, SESSION_DRAIN_TIMEOUT, WorkerHandle};
 use crate::{GatewayCounters, GatewayError};
@@ -39,6 +40,8 @@ pub struct GatewayConfig {
     pub worker_count: NonZeroUsize,
     /// The file that records when the displaced sessions of earlier processes had ended.
     pub predecessors_path: PathBuf,
+    /// The directory that records the connections to the Unix socket.
+    pub clients_directory: PathBuf,
 }
 
 pub struct Gateway {
@@ -57,25 +60,41 @@ impl Gateway {
         config: GatewayConfig,
         create_client: impl FnOnce() -> Result<Client, E> + Clone + Send + 'static,
     ) -> Result<Self, GatewayError> {
-        let GatewayConfig { addresses, tls_directory, worker_count, predecessors_path } = config;
+        let GatewayConfig {
+            addresses,
+            tls_directory,
+            worker_count,
+            predecessors_path,
+            clients_directory,
+        } = config;
         let has_tls = tls_directory.as_deref().map(load_tls_acceptor).transpose()?.is_some();
         let predecessors = Arc::new(Predecessors::load(predecessors_path));
         let listeners =
             try_join_all(addresses.iter().map(|address| bind_listener(address, has_tls))).await?;
+        let local_clients = LocalClients::load(clients_directory)
+            .map(Arc::new)
+            .map_err(|error| GatewayError::WorkerStart(error.into()))?;
         let shutdown = CancellationToken::new();
         let workers = (0..worker_count.get()).map(|index| {
             WorkerHandle::spawn(
                 index,
                 create_client.clone(),
                 Arc::clone(&predecessors),
+                Arc::clone(&local_clients),
                 shutdown.clone(),
             )
         });
+        let workers = try_join_all(workers).await.map_err(GatewayError::WorkerStart)?;
+        let assignments = AssignmentTable::new(worker_count.get());
+        for client in &local_clients.disconnected {
+            let assignment = assignments.assign_export(&client.export_name);
+            workers[assignment.worker_index].reopen_export(assignment, client.clone()).await;
+        }
         Ok(Self {
             listeners,
             tls_directory,
-            workers: try_join_all(workers).await.map_err(GatewayError::WorkerStart)?,
-            assignments: AssignmentTable::new(worker_count.get()),
+            workers,
+            assignments,
             shutdown,
             accepted_connection_count: Cell::new(0),
             failed_negotiation_count: Cell::new(0),

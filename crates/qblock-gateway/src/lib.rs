@@ -11,6 +11,7 @@ mod device;
 mod error;
 mod gateway;
 mod listener;
+mod local_clients;
 mod polling;
 mod predecessors;
 mod worker;

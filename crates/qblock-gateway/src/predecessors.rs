@@ -93,7 +93,7 @@ impl Predecessors {
     }
 }
 
-fn read_current_time() -> Option<(String, BootTicks)> {
+pub fn read_current_time() -> Option<(String, BootTicks)> {
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     // The first field has seconds with two decimals.
     let uptime = fs::read_to_string("/proc/uptime").ok()?;

@@ -3,27 +3,33 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
+use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_client::{Client, Volume};
+use qblock_client::{Client, ErrorKind, Volume};
 use qblock_nbd::{ExportInfo, Session, WriteTracker};
 use qblock_protocol::VolumeId;
 use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{interval, timeout};
+use tokio::time::{interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::assignment::Assignment;
 use crate::device::VolumeDevice;
+use crate::local_clients::{LocalClient, LocalClients};
 use crate::polling::RequestPoller;
 use crate::predecessors::{Predecessors, read_process_start};
 use crate::{GatewayError, NbdCounters, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
 const EXPORT_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Time that a client has between the close of its old socket and its next open.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
+const REOPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub const SESSION_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An export that a worker keeps open until it receives the session or `session_sender` is dropped.
@@ -37,6 +43,7 @@ pub struct OpenExport {
 /// An `Err` in a reply is a message for the NBD client.
 pub enum Command {
     OpenExport(Assignment, oneshot::Sender<Result<OpenExport, String>>),
+    ReopenExport(Assignment, LocalClient),
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
 }
@@ -52,6 +59,7 @@ impl WorkerHandle {
         worker_index: usize,
         create_client: impl FnOnce() -> Result<Client, E> + Send + 'static,
         predecessors: Arc<Predecessors>,
+        local_clients: Arc<LocalClients>,
         shutdown: CancellationToken,
     ) -> Result<Self, Box<dyn Error + Send + Sync>> {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_CAPACITY);
@@ -64,8 +72,15 @@ impl WorkerHandle {
             predecessors.add_own_session(client.holder());
             let _ = start_sender.send(Ok(()));
             let (exports, counters, poller) = Default::default();
-            let worker =
-                Rc::new(Worker { client, predecessors, shutdown, exports, counters, poller });
+            let worker = Rc::new(Worker {
+                client,
+                predecessors,
+                local_clients,
+                shutdown,
+                exports,
+                counters,
+                poller,
+            });
             runtime.block_on(worker.run(command_receiver));
         };
         std::thread::Builder::new().name(format!("worker-{worker_index}")).spawn(run_worker)?;
@@ -83,6 +98,10 @@ impl WorkerHandle {
         reply.await.map_err(|_| GatewayError::WorkerStopped)
     }
 
+    pub async fn reopen_export(&self, assignment: Assignment, client: LocalClient) {
+        let _ = self.commands.send(Command::ReopenExport(assignment, client)).await;
+    }
+
     pub async fn wait_until_stopped(&self) {
         self.commands.closed().await;
     }
@@ -98,6 +117,7 @@ fn start_client<E: Into<Box<dyn Error + Send + Sync>>>(
 
 struct Worker {
     client: Client,
+    local_clients: Arc<LocalClients>,
     predecessors: Arc<Predecessors>,
     shutdown: CancellationToken,
     /// The exports that are open, attached or recently closed, by name.
@@ -112,6 +132,8 @@ struct Export {
     /// The volume that had the name when it was last opened.
     volume_id: Cell<VolumeId>,
     write_tracker: WriteTracker,
+    /// The handles of connections that have timed out, until the controllers have recorded them.
+    timed_out_handles: RefCell<Vec<Rc<Volume>>>,
 }
 
 impl Worker {
@@ -159,9 +181,15 @@ impl Worker {
                 match self.client.open_volume(&assignment.export_name).await {
                     Ok(volume) => {
                         let export = self.register_export(assignment, volume.volume_id());
-                        self.serve_export(&export, &volume, reply).await;
+                        self.serve_export(&export, &Rc::new(volume), reply).await;
                     }
                     Err(error) => drop(reply.send(Err(error.to_string()))),
+                }
+            }
+            Command::ReopenExport(assignment, client) => {
+                self.keep_export_open(assignment, &client).await;
+                if !client.is_running() {
+                    self.local_clients.remove_client(&client);
                 }
             }
             Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
@@ -176,16 +204,51 @@ impl Worker {
         let mut exports = self.exports.borrow_mut();
         let export = exports.entry(assignment.export_name.clone()).or_insert_with(|| {
             let write_tracker = WriteTracker::default();
-            Rc::new(Export { assignment, volume_id: volume_id.into(), write_tracker })
+            Rc::new(Export {
+                assignment,
+                volume_id: volume_id.into(),
+                write_tracker,
+                timed_out_handles: RefCell::default(),
+            })
         });
         export.volume_id.set(volume_id);
         Rc::clone(export)
     }
 
+    /// Has the export open for a client of an earlier process until it reconnects or exits. For one
+    /// that has already exited, the controllers thereby see a close.
+    async fn keep_export_open(&self, assignment: Assignment, client: &LocalClient) {
+        let open_volume = async {
+            while client.is_idle() || !client.is_running() {
+                match self.client.open_volume(&client.export_name).await {
+                    Err(error) if error.kind() == ErrorKind::Io => sleep(REOPEN_RETRY_DELAY).await,
+                    result => return result.ok().filter(|volume| client.has_target(volume)),
+                }
+            }
+            None
+        };
+        let Some(Some(volume)) = self.shutdown.run_until_cancelled(open_volume).await else {
+            return;
+        };
+        volume.mark_placeholder();
+        let _export = self.register_export(assignment, volume.volume_id());
+        let wait_for_client = async {
+            while client.is_idle() && client.is_running() {
+                sleep(IDLE_CHECK_INTERVAL).await;
+            }
+            if client.is_running() {
+                sleep(RECONNECT_TIMEOUT).await;
+            }
+        };
+        if self.shutdown.run_until_cancelled(wait_for_client).await.is_none() {
+            self.client.retain_open_volume(&volume);
+        }
+    }
+
     async fn serve_export(
         &self,
         export: &Export,
-        volume: &Volume,
+        volume: &Rc<Volume>,
         reply: oneshot::Sender<Result<OpenExport, String>>,
     ) {
         let export_name = &export.assignment.export_name;
@@ -194,6 +257,7 @@ impl Worker {
             &self.client,
             volume,
             &self.predecessors,
+            &export.timed_out_handles,
             &self.counters,
             &self.poller,
         );
@@ -201,16 +265,28 @@ impl Worker {
         let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
         let Ok(mut session) = session.await else { return };
         device.set_client_start(session.get_peer_process_id().and_then(read_process_start));
+        let local_client = LocalClient::from_session(&mut session, export_name, volume);
+        device.is_snapshot_replaced =
+            local_client.as_ref().is_some_and(|client| !self.local_clients.add_client(client));
 
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
         let shutdown = self.shutdown.child_token().cancelled_owned();
-        if let Err(error) = session.serve(&device, &export.write_tracker, shutdown).await {
+        let result = session.serve(&device, &export.write_tracker, shutdown).await;
+        self.counters.borrow_mut().open_connection_count -= 1;
+        if let Err(error) = result {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
+            // Silence is no evidence that the client has ended.
+            if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+                export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
+                self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
+                export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));
+            }
         }
         if self.shutdown.is_cancelled() {
             self.client.retain_open_volume(volume);
+        } else if let Some(client) = local_client {
+            self.local_clients.remove_client(&client);
         }
-        self.counters.borrow_mut().open_connection_count -= 1;
     }
 }

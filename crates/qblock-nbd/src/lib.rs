@@ -9,6 +9,7 @@ mod device;
 mod server;
 mod socket;
 mod transport;
+mod unix_peer;
 mod wire;
 
 pub use client::{ClientError, NbdClient};
@@ -17,4 +18,5 @@ pub use server::{
     ExportCatalog, ExportInfo, Session, TlsError, WriteTracker, load_tls_acceptor, negotiate,
 };
 pub use socket::{Address, Listener, Socket};
+pub use unix_peer::query_peer_inode;
 pub use wire::MAX_PAYLOAD_BYTES;

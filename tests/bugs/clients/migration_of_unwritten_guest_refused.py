@@ -3,6 +3,7 @@
 Default: it migrates back, and the source writes during that migration.
 --cold: the first move is a stop and a start instead of a migration.
 --onward: it migrates to a third gateway, which restarts during that migration.
+--tcp: the guests use the TCP listeners.
 --control: the first gateway does not restart.
 """
 
@@ -10,6 +11,7 @@ import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, run_test
+from tcp_guest import start_guest
 
 
 def test_guest():
@@ -17,15 +19,15 @@ def test_guest():
 
         def start_destination(index):
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", f"gateway-{index}")
-            return cluster.start_qemu(index, "quickstart")
+            return start_guest(cluster, index, "quickstart")
 
-        first = cluster.start_qemu(0, "quickstart")
+        first = start_guest(cluster, 0, "quickstart")
         first.check_command("write 0 64k")
         if not IS_CONTROL:
             cluster.restart_gateway(0)
         if "--cold" in sys.argv:
             first.kill_process()
-            source = cluster.start_qemu(1, "quickstart")
+            source = start_guest(cluster, 1, "quickstart")
         else:
             source = start_destination(1)
             first.kill_process()

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{Attach, ControlError, Detach};
 use qblock_protocol::{Revision, VolumeEntry, VolumeId};
 
-use super::open_volumes::Usage;
+use super::open_volumes::OpenRecord;
 use super::{CommandResult, StateMachine};
 
 /// The value in `unclean_revisions` of a mark that no update carries yet. No report resolves it.
@@ -51,6 +51,7 @@ impl StateMachine {
         }
         self.raise_attach_epoch(&mut volume);
         (volume.holder, volume.ended_attachment) = (Some(request.holder), None);
+        volume.is_open_after_detach = false;
         Ok(Some(volume))
     }
 
@@ -107,17 +108,19 @@ impl StateMachine {
         self.attach_volume(Attach { volume_id, holder, expected_epoch })
     }
 
-    /// Locks the holder's gateway, else the recorded writers, else every gateway that has the volume
-    /// open. Only format version 2 reads `silent_names`.
+    /// Locks the holder's gateway, else the recorded writers and their transfer's destination, else
+    /// every gateway that has the volume open. Only format version 2 reads `silent_names`.
     pub(super) fn force_detach(
         &mut self,
         volume: &mut VolumeEntry,
         silent_names: BTreeSet<String>,
     ) {
-        let writers = self.list_sessions(volume.volume_id, |record| record.usage == Usage::Writer);
+        let writers = self.list_writer_names(volume.volume_id);
+        let mut destinations = self.list_names(volume.volume_id, OpenRecord::may_have_guest);
+        destinations.retain(|name| self.is_transfer_permitted(volume.volume_id, name));
         let names = match &volume.holder {
             Some(holder) => BTreeSet::from([holder.name.clone()]),
-            None if !writers.is_empty() => writers.into_iter().map(|writer| writer.name).collect(),
+            None if !writers.is_empty() => &writers | &destinations,
             None if self.is_version_3 => self.list_gateways_in_use(volume),
             None if !silent_names.is_empty() || !volume.locked_gateways.is_empty() => silent_names,
             None => self.list_gateways_in_use(volume),
@@ -148,7 +151,12 @@ impl StateMachine {
     }
 
     fn remove_holder(&self, volume: &mut VolumeEntry) {
-        if self.is_version_3 { volume.remove_holder() } else { volume.holder = None }
+        if self.is_version_3 {
+            volume.remove_holder()
+        } else {
+            volume.holder = None
+        }
+        volume.is_open_after_detach = self.is_open_after_detach(volume);
     }
 
     pub(super) fn clear_unclean_marks(&mut self, resolved_revision: Revision) {

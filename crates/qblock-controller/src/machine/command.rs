@@ -124,6 +124,10 @@ pub(crate) enum Command {
     FenceWithoutRevision(Detach),
     /// Gives the results of `FenceWithoutRevision` a revision, so that every process receives them.
     PublishFences,
+    /// Marks the records of these absent sessions, whose gateways run, as superseded.
+    SupersedeRecords(VolumeId, Vec<Holder>),
+    /// Precedes the fence of a gateway that holds the volume without an open record.
+    RecordSilentHolder(VolumeId, Holder),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

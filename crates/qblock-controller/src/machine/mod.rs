@@ -160,6 +160,12 @@ impl StateMachine {
                 self.attach_writer(request, is_gateway, silent_sessions)?
             }
             Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
+            Command::SupersedeRecords(volume_id, sessions) => {
+                self.supersede_records(volume_id, |session| sessions.contains(session))
+            }
+            Command::RecordSilentHolder(volume_id, holder) => {
+                self.record_silent_holder(volume_id, holder)
+            }
             Command::EndSessions(sessions) => {
                 self.end_sessions(|session| sessions.contains(session))
             }

@@ -31,6 +31,9 @@ pub(crate) struct OpenRecord {
     pub former_name: Option<String>,
     /// Whether the session ran the guest when the latest transfer was permitted.
     pub is_transfer_source: bool,
+    /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
+    /// record then no longer shows where the guest runs.
+    pub is_superseded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +49,22 @@ pub(crate) enum Usage {
 
 impl OpenRecord {
     pub fn new(is_gateway: bool, usage: Usage) -> Self {
-        Self { is_gateway, usage, former_name: None, is_transfer_source: false }
+        Self {
+            is_gateway,
+            usage,
+            former_name: None,
+            is_transfer_source: false,
+            is_superseded: false,
+        }
     }
 
     /// Returns whether the record prevents a command that requires `target` to be closed.
     pub fn is_blocking(&self, target: OpenTarget) -> bool {
         self.usage != Usage::Displaced && self.get_target() >= target
+    }
+
+    pub fn may_have_guest(&self) -> bool {
+        self.is_blocking(OpenTarget::Head) && !self.is_superseded
     }
 
     pub fn get_target(&self) -> OpenTarget {
@@ -71,6 +84,13 @@ impl OpenVolumeTable {
 
     pub fn get_record(&self, session: &Holder, volume_id: VolumeId) -> Option<&OpenRecord> {
         self.sessions.get(session)?.volumes.get(&volume_id)
+    }
+
+    /// Returns whether the session stands for a silent user of a gateway.
+    pub fn has_final_report(&self, session: &Holder) -> bool {
+        self.sessions
+            .get(session)
+            .is_some_and(|record| record.sequence == ReportOpenVolumes::FINAL_SEQUENCE)
     }
 
     pub fn has_records(&self, session: &Holder) -> bool {
@@ -123,7 +143,7 @@ impl OpenVolumeTable {
                 .filter(|&former_name| is_gateway && is_head && name != Some(former_name))
                 .cloned();
             let mut record = match is_head.then(|| previous.remove(&volume_id)).flatten() {
-                Some(record) => OpenRecord { is_gateway, ..record },
+                Some(record) => OpenRecord { is_gateway, is_superseded: false, ..record },
                 None if name.is_none() && former_name.is_none() => continue,
                 None if is_head => {
                     OpenRecord { former_name, ..OpenRecord::new(is_gateway, Usage::Reader) }

@@ -1,9 +1,7 @@
 //! Permissions to hand an open volume over to another gateway.
 
 use qblock_protocol::VolumeEntry;
-use qblock_protocol::message::control::OpenTarget;
 
-use super::open_volumes::Usage;
 use super::{CommandResult, Output, StateMachine, check_unlocked};
 use crate::validation::validate_label;
 
@@ -45,14 +43,12 @@ impl StateMachine {
 
     /// The guest runs on the writer or, if it has not written, on one of the readers.
     fn mark_transfer_sources(&mut self, volume: &VolumeEntry, destination_name: &str) {
-        let has_writer =
-            (self.open_volumes.iter_records(volume.volume_id)).any(|(session, record)| {
-                record.usage == Usage::Writer && session.name != destination_name
-            });
+        let mut writer_names = self.list_writer_names(volume.volume_id);
+        writer_names.remove(destination_name);
         self.open_volumes.retain_records(volume.volume_id, |session, record| {
             record.is_transfer_source = session.name != destination_name
-                && record.is_blocking(OpenTarget::Head)
-                && (record.usage == Usage::Writer || !has_writer);
+                && record.may_have_guest()
+                && (writer_names.is_empty() || writer_names.contains(&session.name));
             true
         });
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::message::control::{Attach, ControlError, OpenTarget, ReportOpenVolumes};
+use qblock_protocol::message::control::{
+    Attach, ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
+};
 use qblock_protocol::{Holder, VolumeEntry, VolumeId};
 
 use super::StateMachine;
@@ -47,6 +49,87 @@ impl StateMachine {
             .collect()
     }
 
+    /// Lists the recorded writers that may still run the guest, in that session or a later one.
+    pub(super) fn list_writer_names(&self, volume_id: VolumeId) -> BTreeSet<String> {
+        &self.list_names(volume_id, |record| record.usage == Usage::Writer)
+            & &self.list_names(volume_id, OpenRecord::may_have_guest)
+    }
+
+    pub fn list_names(
+        &self,
+        volume_id: VolumeId,
+        is_selected: impl Fn(&OpenRecord) -> bool,
+    ) -> BTreeSet<String> {
+        self.list_sessions(volume_id, is_selected).into_iter().map(|session| session.name).collect()
+    }
+
+    /// Returns the destination of the pending transfer from `source_name`. While the source writes,
+    /// the destination has yet to run the guest.
+    pub fn find_destination(&self, volume_id: VolumeId, source_name: &str) -> Option<String> {
+        let sources = self.list_names(volume_id, |record| record.is_transfer_source);
+        self.transfers.get(&volume_id).filter(|_| sources.contains(source_name)).cloned()
+    }
+
+    pub(super) fn supersede_records(
+        &mut self,
+        volume_id: VolumeId,
+        is_selected: impl Fn(&Holder) -> bool,
+    ) {
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            if record.is_gateway && is_selected(session) {
+                (record.is_superseded, record.is_transfer_source) = (true, false);
+            }
+            true
+        });
+    }
+
+    /// A silent holder that has reported a close can have opened the volume again. The record lets the
+    /// next attachment displace it.
+    pub(super) fn record_silent_holder(&mut self, volume_id: VolumeId, holder: Holder) {
+        if self.get_volume(volume_id).is_ok_and(|volume| volume.holder.as_ref() == Some(&holder)) {
+            self.open_volumes.insert_record(
+                holder,
+                volume_id,
+                OpenRecord::new(true, Usage::Displaced),
+            );
+        }
+    }
+
+    /// Gives the record of a gateway's silent user the state of that gateway's own records, and
+    /// removes its equals.
+    fn inherit_records(
+        &mut self,
+        user: &Holder,
+        volume_id: VolumeId,
+        origin: Option<&HandleOrigin>,
+    ) {
+        let Ok(mut volume) = self.get_volume(volume_id).cloned() else { return };
+        let displaced =
+            volume.displaced_sessions.iter().filter(|(session, _)| session.name == user.name);
+        let takeover_epoch = (displaced.map(|(_, &epoch)| epoch).max())
+            .filter(|&epoch| origin.is_some_and(|origin| origin.open_epoch < epoch));
+        let usage = match (origin, takeover_epoch) {
+            (None, _) => Usage::Snapshot,
+            (_, Some(_)) => Usage::Displaced,
+            _ if self.list_writer_names(volume_id).contains(&user.name) => Usage::Writer,
+            _ => Usage::Reader,
+        };
+        let mut equals = self.list_sessions(volume_id, |record| {
+            record.usage == usage && usage != Usage::Displaced && record.former_name.is_none()
+        });
+        equals.retain(|other| other.name == user.name && self.open_volumes.has_final_report(other));
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            if session == user {
+                record.usage = usage;
+            }
+            session == user || !equals.contains(session)
+        });
+        if let Some(epoch) = takeover_epoch {
+            volume.displaced_sessions.insert(user.clone(), epoch);
+            self.state.publish_volumes([volume]);
+        }
+    }
+
     pub fn is_holder_gateway(&self, volume_id: VolumeId) -> bool {
         !self.client_attached_ids.contains(&volume_id)
     }
@@ -79,6 +162,18 @@ impl StateMachine {
         let new_ids: BTreeSet<_> = report.origins.keys().copied().filter(is_new).collect();
         let closed_ids = self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
         let Some(mut closed_ids) = closed_ids else { return };
+        for &volume_id in closed_ids.iter().filter(|_| is_gateway) {
+            let mut sessions = self.list_sessions(volume_id, |_| true);
+            sessions.retain(|session| {
+                session.name == report.holder.name && !self.open_volumes.has_final_report(session)
+            });
+            self.supersede_records(volume_id, |session| sessions.contains(session));
+        }
+        if report.sequence == ReportOpenVolumes::FINAL_SEQUENCE {
+            for volume_id in report.targets.keys() {
+                self.inherit_records(&report.holder, *volume_id, report.origins.get(volume_id));
+            }
+        }
         for (volume_id, origin) in &report.origins {
             let Ok(volume) = self.get_volume(*volume_id) else { continue };
             if is_gateway && new_ids.contains(volume_id) && origin.open_epoch < volume.revert_epoch
@@ -109,17 +204,26 @@ impl StateMachine {
 
     pub(super) fn close_volume(&mut self, volume_id: VolumeId, sessions: &[Holder]) {
         self.open_volumes.retain_records(volume_id, |session, _| !sessions.contains(session));
+        self.remove_displaced_sessions([volume_id].into(), |_| false);
     }
 
     /// Ends every record of the selected sessions, which can never use a volume again.
     pub(super) fn end_sessions(&mut self, is_selected: impl Fn(&Holder) -> bool) {
         self.open_volumes.remove_sessions(&is_selected);
         let volumes = self.cluster().iter_volumes();
-        let volumes = volumes.filter(|volume| !volume.displaced_sessions.is_empty());
+        let volumes = volumes
+            .filter(|volume| volume.is_open_after_detach || !volume.displaced_sessions.is_empty());
         let volume_ids = volumes.map(|volume| volume.volume_id).collect();
         self.remove_displaced_sessions(volume_ids, is_selected);
     }
 
+    pub(super) fn is_open_after_detach(&self, volume: &VolumeEntry) -> bool {
+        (volume.ended_attachment.as_ref())
+            .and_then(|(session, _)| self.open_volumes.get_record(session, volume.volume_id))
+            .is_some_and(|record| record.is_gateway && record.is_blocking(OpenTarget::Head))
+    }
+
+    /// Also clears `is_open_after_detach` where that record has ended.
     pub(super) fn remove_displaced_sessions(
         &mut self,
         volume_ids: BTreeSet<VolumeId>,
@@ -127,11 +231,15 @@ impl StateMachine {
     ) {
         let mut volumes: Vec<VolumeEntry> = (volume_ids.into_iter())
             .filter_map(|volume_id| self.get_volume(volume_id).ok())
-            .filter(|volume| volume.displaced_sessions.keys().any(&is_selected))
+            .filter(|volume| {
+                volume.displaced_sessions.keys().any(&is_selected)
+                    || (volume.is_open_after_detach && !self.is_open_after_detach(volume))
+            })
             .cloned()
             .collect();
         for volume in &mut volumes {
             volume.displaced_sessions.retain(|session, _| !is_selected(session));
+            volume.is_open_after_detach = self.is_open_after_detach(volume);
         }
         self.state.publish_volumes(volumes);
     }
@@ -149,10 +257,7 @@ impl StateMachine {
         volume.writer_epoch = volume.attach_epoch;
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
         if !volume.is_multi_attach {
-            // While a migration's source writes, its destination has yet to run the guest.
-            let sources = self.list_sessions(volume_id, |record| record.is_transfer_source);
-            let is_source = sources.iter().any(|source| source.name == writer.name);
-            let destination_name = self.transfers.get(&volume_id).filter(|_| is_source).cloned();
+            let destination_name = self.find_destination(volume_id, &writer.name);
             if let Some(holder) = previous_holder.filter(|holder| *holder != writer) {
                 let record = OpenRecord::new(self.is_holder_gateway(volume_id), Usage::Writer);
                 self.open_volumes.insert_record(holder.clone(), volume_id, record);
@@ -161,7 +266,7 @@ impl StateMachine {
             self.open_volumes.retain_records(volume_id, |session, record| {
                 let is_silent = silent_sessions.contains(session);
                 if session.name == writer.name && record.is_gateway {
-                    record.is_transfer_source = is_source;
+                    record.is_transfer_source = destination_name.is_some();
                     return *session == writer;
                 }
                 let is_exempt =
@@ -199,7 +304,9 @@ impl StateMachine {
     pub(super) fn restore_open_records(&mut self) {
         for volume in self.state.cluster().iter_volumes().filter(|volume| !volume.is_incomplete) {
             let writer = (volume.ended_attachment.as_ref())
-                .filter(|(_, attach_epoch)| volume.unclean_epoch == Some(*attach_epoch))
+                .filter(|(_, attach_epoch)| {
+                    volume.is_open_after_detach || volume.unclean_epoch == Some(*attach_epoch)
+                })
                 .map(|(session, _)| (session, Usage::Writer));
             let displaced =
                 volume.displaced_sessions.keys().map(|session| (session, Usage::Displaced));

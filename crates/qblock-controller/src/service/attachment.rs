@@ -66,7 +66,10 @@ impl Leader {
                 self.check_writer_closed(request, is_gateway, deadline).await?;
             }
             let mut silent_sessions = self.borrow_machine().list_sessions(volume_id, |_| true);
-            silent_sessions.retain(|session| self.is_session_absent(session));
+            let migrated_sessions = self.list_migrated_sessions(request);
+            silent_sessions.retain(|session| {
+                self.is_session_absent(session) && !migrated_sessions.contains(session)
+            });
             // A new holder raises the epoch, so the compare-and-swap replaces only a silent one.
             self.commit(Command::AttachWriter {
                 request: request.clone(),
@@ -74,8 +77,31 @@ impl Leader {
                 silent_sessions,
             })
             .await?;
+            let is_attached =
+                self.find_holder(volume_id, expected_epoch.next()).as_ref() == Some(holder);
+            if is_attached && !migrated_sessions.is_empty() {
+                self.commit(Command::CloseVolume(volume_id, migrated_sessions)).await?;
+            }
         }
         self.create_attach_reply(volume_id, holder, expected_epoch)
+    }
+
+    /// If `request` completes a transfer from a running gateway, lists that writer's earlier sessions.
+    /// Their guest is the one that has migrated.
+    fn list_migrated_sessions(&self, request: &Attach) -> Vec<Holder> {
+        let (machine, volume_id) = (self.borrow_machine(), request.volume_id);
+        if !machine.is_transfer_permitted(volume_id, &request.holder.name)
+            || machine.get_volume(volume_id).is_ok_and(|volume| volume.is_multi_attach)
+        {
+            return Vec::new();
+        }
+        let writer_names = machine.list_names(volume_id, |record| record.usage == Usage::Writer);
+        let mut sessions = self.list_replaced_sessions(volume_id);
+        sessions.retain(|session| {
+            writer_names.contains(&session.name)
+                && !machine.open_volumes().has_final_report(session)
+        });
+        sessions
     }
 
     pub async fn handle_detach(
@@ -129,6 +155,11 @@ impl Leader {
     pub async fn end_attachment(&self, wait: HolderWait) -> HandlerResult<()> {
         let HolderWait { volume_id, attach_epoch, .. } = wait;
         if let Some(holder) = self.wait_for_holder(wait).await? {
+            let is_unrecorded =
+                self.borrow_machine().open_volumes().get_record(&holder, volume_id).is_none();
+            if is_unrecorded && self.borrow_machine().is_holder_gateway(volume_id) {
+                self.commit(Command::RecordSilentHolder(volume_id, holder.clone())).await?;
+            }
             let detach = Detach { volume_id, holder, attach_epoch, is_clean: false };
             self.commit_detach(detach).await?;
         }
@@ -192,8 +223,10 @@ impl Leader {
         let mut successors = machine.list_sessions(volume.volume_id, |record| {
             record.is_gateway && record.usage == Usage::Reader
         });
+        let destination_name = machine.find_destination(volume.volume_id, &request.holder.name);
         successors.retain(|session| {
             session.name != request.holder.name
+                && destination_name.as_ref() != Some(&session.name)
                 && sessions.iter().any(|writer| writer.name == session.name)
         });
         sessions.append(&mut successors);

@@ -23,7 +23,11 @@ impl Leader {
         connection: &ServerConnection,
         report: ReportOpenVolumes,
     ) -> HandlerResult<()> {
-        self.authenticate_holder(connection, &report.holder)?;
+        if report.sequence == ReportOpenVolumes::FINAL_SEQUENCE {
+            self.check_holder_name(connection, &report.holder)?;
+        } else {
+            self.authenticate_holder(connection, &report.holder)?;
+        }
         for origin in report.origins.values() {
             validate_name("volume name", &origin.name)?;
         }
@@ -65,6 +69,10 @@ impl Leader {
             VolumeCommand::Unlock => return self.close_silent_sessions(&volume).await,
             // A holder that has closed the volume is a destination, not the source.
             VolumeCommand::Transfer { gateway_name } => {
+                let sessions = self.list_replaced_sessions(volume.volume_id);
+                if !sessions.is_empty() {
+                    self.commit(Command::SupersedeRecords(volume.volume_id, sessions)).await?;
+                }
                 let holder = volume.holder.as_ref().filter(|holder| holder.name == *gateway_name);
                 let Some(holder) = holder else { return Ok(()) };
                 return self
@@ -84,6 +92,17 @@ impl Leader {
             return Ok(());
         }
         self.confirm_volume_closed(volume.volume_id, target, request.request_id).await
+    }
+
+    /// Lists the absent sessions that have the head open, and whose gateway runs.
+    pub fn list_replaced_sessions(&self, volume_id: VolumeId) -> Vec<Holder> {
+        let sessions = (self.borrow_machine()).list_sessions(volume_id, |record| {
+            record.is_gateway && record.is_blocking(OpenTarget::Head)
+        });
+        let is_replaced = |session: &Holder| {
+            self.is_session_absent(session) && self.list_gateway_names().contains(&session.name)
+        };
+        sessions.into_iter().filter(is_replaced).collect()
     }
 
     /// Asks `session` to release the volume if it is closed, so that the session's record and

@@ -239,7 +239,7 @@ impl Leader {
         Ok(())
     }
 
-    fn check_holder_name(
+    pub fn check_holder_name(
         &self,
         connection: &ServerConnection,
         holder: &Holder,
@@ -353,6 +353,7 @@ impl Leader {
     /// Returns whether the session is silent, or this leader has seen its connection close.
     pub fn is_session_absent(&self, holder: &Holder) -> bool {
         self.is_session_silent(holder)
+            || self.borrow_machine().open_volumes().has_final_report(holder)
             || self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_disconnected)
     }
 

@@ -24,6 +24,7 @@ use super::tls::{Stream, get_socket};
 use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
 use crate::socket::{reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready};
 use crate::transport::{OutputQueue, poll_input};
+use crate::unix_peer::find_peer_inode;
 use crate::wire::{RequestHeader, command};
 use crate::{BlockDevice, ErrorCode, RequestError, Socket};
 
@@ -85,6 +86,12 @@ impl Session {
     pub fn get_peer_process_id(&mut self) -> Option<i32> {
         let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
         stream.peer_cred().ok()?.pid()
+    }
+
+    /// Returns the inode of the client's Unix socket, unless it is in another network namespace.
+    pub fn find_peer_inode(&mut self) -> Option<u32> {
+        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
+        find_peer_inode(stream).ok()?
     }
 
     /// Serves requests until the client disconnects or `shutdown` completes. Every started request

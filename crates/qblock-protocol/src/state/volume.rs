@@ -84,6 +84,9 @@ pub struct VolumeEntry {
     /// The sessions that had the volume open and were silent when another gateway attached it, each
     /// with the epoch of that attachment.
     pub displaced_sessions: BTreeMap<Holder, AttachEpoch>,
+    /// Whether the gateway of `ended_attachment` still has the volume open, as after its shutdown under
+    /// a guest. A rebuild of the controllers restores that open record.
+    pub is_open_after_detach: bool,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -119,7 +119,14 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     start_heap_prefaulting();
     let termination = listen_for_termination()?;
     let predecessors_path = directory.path().join("displaced-sessions.txt");
-    let config = GatewayConfig { addresses, tls_directory, worker_count, predecessors_path };
+    let clients_directory = directory.path().join("nbd-clients");
+    let config = GatewayConfig {
+        addresses,
+        tls_directory,
+        worker_count,
+        predecessors_path,
+        clients_directory,
+    };
     let gateway = Gateway::start(config, create_client).await?;
     tracing::info!(addresses = ?address_list, worker_count, "serving NBD");
     let stop = async {

@@ -59,6 +59,12 @@ pub struct ReportOpenVolumes {
     pub origins: BTreeMap<VolumeId, HandleOrigin>,
 }
 
+impl ReportOpenVolumes {
+    /// Marks the only report of a session that a gateway creates for a user whose connection has timed
+    /// out. That session never polls, so its record is like that of an ended gateway process.
+    pub const FINAL_SEQUENCE: u64 = u64::MAX;
+}
+
 /// The attach epoch and the name that a volume had when a handle was opened.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HandleOrigin {
