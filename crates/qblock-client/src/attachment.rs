@@ -10,6 +10,7 @@ use qblock_quorum::{FailurePeriod, RetryDeadline};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::pending_set::PendingSet;
 use crate::session::fetch_latest_state;
 use crate::volume_state::VolumeState;
 use crate::{RequestStamp, VolumeError};
@@ -55,6 +56,9 @@ pub(crate) struct AttachmentState {
     /// Shared by each write from before it attaches until it ends, and exclusive while the
     /// attachment is ended. The lock is fair, so a hand-over waits for earlier writes only.
     drain_lock: RwLock<()>,
+    /// The discards that consist of several writes. A snapshot between two of them would share the
+    /// remaining blocks, whose tombstones would then need space (R2).
+    pub divided_discards: PendingSet,
     /// Shared by all who wait for `drain_lock`, because the controllers repeat their request.
     drain_deadline: Cell<Option<Instant>>,
     /// Held by the one write that calls the controllers.
@@ -254,7 +258,17 @@ impl VolumeState {
         let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
         let deadline = deadline.unwrap_or(now + DRAIN_TIMEOUT);
         drain_deadline.set(Some(deadline));
-        let guard = (timeout_at(deadline, drain_lock.write()).await)
+        let divided_discards = &self.attachment.divided_discards;
+        let acquire_lock = async {
+            let mut guard = drain_lock.write().await;
+            while !divided_discards.is_empty() {
+                drop(guard);
+                divided_discards.wait_for_earlier_operations().await;
+                guard = drain_lock.write().await;
+            }
+            guard
+        };
+        let guard = (timeout_at(deadline, acquire_lock).await)
             .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
         drain_deadline.take();
         Ok(guard)

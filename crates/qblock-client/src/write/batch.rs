@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::BLOCK_BYTES;
+use qblock_quorum::RetryDeadline;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -182,19 +183,44 @@ impl VolumeState {
         let stamps: SmallVec<[_; 1]> = requests.iter().map(|request| &request.stamp).collect();
         let space_timeout =
             if has_waited { Duration::ZERO } else { self.context.config.space_timeout };
-        let (parts, mut is_changed) = (RefCell::default(), false);
-        loop {
-            let result = self.apply_edits(&stamps, &edits, space_timeout, &parts).await;
-            let write = result
-                .map_err(|error| if is_changed { error.into_indeterminate() } else { error })?;
-            let block_indexes = parts.borrow_mut().take_deferred_indexes();
-            if block_indexes.is_empty() {
-                return Ok(write);
-            }
-            Box::pin(self.finish_write(write)).await;
-            edits.retain(|edit| block_indexes.binary_search(&edit.block_index).is_ok());
-            is_changed = true;
+        let parts = RefCell::default();
+        let write = self.apply_edits(&stamps, &edits, space_timeout, &parts).await?;
+        let block_indexes = parts.borrow_mut().take_deferred_indexes();
+        if block_indexes.is_empty() {
+            return Ok(write);
         }
+        edits.retain(|edit| block_indexes.binary_search(&edit.block_index).is_ok());
+        let result = Box::pin(self.apply_later_parts(&stamps, &edits, &parts, write)).await;
+        result.map_err(VolumeError::into_indeterminate)
+    }
+
+    /// Applies the `edits` that `write` has deferred. `ENOSPC` is no longer a valid result, so a part
+    /// waits for the rows of other requests as long as for a quorum.
+    async fn apply_later_parts(
+        self: &Rc<Self>,
+        stamps: &[&RequestStamp],
+        edits: &[BlockEdit],
+        parts: &RefCell<DiscardParts>,
+        mut write: CommittedWrite,
+    ) -> Result<CommittedWrite, VolumeError> {
+        let _guard = self.begin_divided_discard();
+        let mut start = 0;
+        while start < edits.len() {
+            self.finish_write(write).await;
+            let mut deadline = RetryDeadline::new(self.context.compute_deadline());
+            let part = &edits[start..][..(edits.len() - start).min(parts.borrow().get_max_count())];
+            write = loop {
+                let space_timeout = self.context.config.space_timeout;
+                match self.apply_edits(stamps, part, space_timeout, parts).await {
+                    Err(VolumeError::OutOfSpace { .. }) if !deadline.check_expiry() => {}
+                    result => break result?,
+                }
+            };
+            let next_index = parts.borrow_mut().take_deferred_indexes().first().copied();
+            start +=
+                part.partition_point(|edit| next_index.is_none_or(|next| edit.block_index < next));
+        }
+        Ok(write)
     }
 
     /// Writes `edits`, except for those that `parts` defers.

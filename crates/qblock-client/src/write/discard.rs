@@ -1,13 +1,19 @@
 //! Discard of a range that is too large to visit block by block.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::{BLOCK_BYTES, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES};
+use qblock_protocol::{
+    BLOCK_BYTES, BlockIndex, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES, StripeIndex,
+};
 use qblock_quorum::ReadTarget;
+use tokio::time::timeout;
 
 use crate::admission::RequestCost;
 use crate::block_range::{get_block_offset, get_touched_indexes};
@@ -16,6 +22,7 @@ use crate::volume_state::VolumeState;
 use crate::{RequestStamp, VolumeError};
 
 const MAX_CONCURRENT_STRIPES: usize = 32;
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One of the volume's pending requests, until its caller and all its started parts have ended.
 struct LargeDiscard {
@@ -49,9 +56,15 @@ impl VolumeState {
                 .await,
         );
         // These include the earlier large discards, so only one lists stored blocks at a time.
-        earlier_requests.await;
+        let mut earlier_requests = pin!(earlier_requests);
+        while timeout(QUORUM_CHECK_INTERVAL, &mut earlier_requests).await.is_err() {
+            // Without a quorum, this request's timeout runs beside theirs.
+            let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+            reader.list_candidates(get_touched_indexes(&range, STRIPE_BYTES)).await?;
+        }
         // Only the holder may discard, even if the range is empty.
         drop(self.acquire_attachment(&[stamp]).await?);
+        let _guard = self.begin_divided_discard();
         self.resolve_indeterminate_writes(&range).await?;
         let result = discard.discard_range(range).await;
         result.map_err(
@@ -67,48 +80,42 @@ impl LargeDiscard {
     /// can need a slot, and the tombstone of a block in a lower layer or a parent needs rows.
     async fn discard_range(self: &Rc<Self>, range: Range<u64>) -> Result<(), VolumeError> {
         let block_bytes = BLOCK_BYTES as u64;
-        let mut whole_range =
+        let whole_range =
             range.start.next_multiple_of(block_bytes)..range.end - range.end % block_bytes;
         let mut ranges = vec![range.start..whole_range.start, whole_range.end..range.end];
         ranges.retain(|edge| !edge.is_empty());
         let entry = self.volume.context.get_volume(self.volume.volume_id)?;
+        let (mut first_blocks, mut is_complete) = (Vec::new(), false);
         if entry.head_layer_id > LayerId::ZERO || entry.parent.is_some() {
-            ranges.extend(self.take_first_blocks(&mut whole_range).await?);
+            (first_blocks, is_complete) = match self.list_stored_blocks(&whole_range).await? {
+                Some(block_indexes) => (block_indexes, true),
+                None => (self.volume.list_shared_stripes(&whole_range).await?.concat(), false),
+            };
         }
+        let offsets = first_blocks.iter().copied().map(get_block_offset);
+        ranges.extend(offsets.map(|offset| offset..offset + block_bytes));
         if !ranges.is_empty() {
             self.run_part(async |volume, stamp| volume.discard_block_set(stamp, ranges).await)
                 .await?;
         }
-        if whole_range.is_empty() {
+        if is_complete {
             return Ok(());
         }
-        self.discard_listed_stripes(&whole_range).await
+        let discarded_indexes = first_blocks.into_iter().map(BlockIndex::to_stripe_index).collect();
+        self.discard_listed_stripes(&whole_range, &discarded_indexes).await
     }
 
-    /// Removes a prefix from the block-aligned `range`, and returns the blocks in it that may hold
-    /// data. They lie in at most [`MAX_WRITE_STRIPES`] stripes.
-    async fn take_first_blocks(
+    /// Returns the blocks in the block-aligned `range` that may hold data, or `None` if they lie in
+    /// more than [`MAX_WRITE_STRIPES`] stripes.
+    async fn list_stored_blocks(
         &self,
-        range: &mut Range<u64>,
-    ) -> Result<Vec<Range<u64>>, VolumeError> {
-        let reader = Reader::new(&self.volume.context, self.volume.volume_id, ReadTarget::Head);
-        let (mut blocks, mut stripe_count) = (Vec::new(), 0);
-        while !range.is_empty() {
-            let candidates =
-                reader.list_candidates(get_touched_indexes(range, STRIPE_BYTES)).await?;
-            for block_indexes in candidates.iter_stripes() {
-                if stripe_count == MAX_WRITE_STRIPES {
-                    range.start = get_block_offset(block_indexes[0]);
-                    return Ok(blocks);
-                }
-                stripe_count += 1;
-                let offsets = block_indexes.into_iter().map(get_block_offset);
-                let offsets = offsets.filter(|offset| range.contains(offset));
-                blocks.extend(offsets.map(|offset| offset..offset + BLOCK_BYTES as u64));
-            }
-            range.start = u64::from(candidates.end_index) * STRIPE_BYTES as u64;
+        range: &Range<u64>,
+    ) -> Result<Option<Vec<BlockIndex>>, VolumeError> {
+        let (mut remaining_range, mut stripes) = (range.clone(), Vec::new());
+        while !remaining_range.is_empty() && stripes.len() <= MAX_WRITE_STRIPES {
+            stripes.extend(self.volume.take_stored_stripes(&mut remaining_range).await?);
         }
-        Ok(blocks)
+        Ok((stripes.len() <= MAX_WRITE_STRIPES).then(|| stripes.concat()))
     }
 
     /// Runs a write that returns whether it may have changed a block. It continues if this future
@@ -129,10 +136,12 @@ impl LargeDiscard {
         self.volume.context.write_runner.run_to_completion(Box::pin(part)).await
     }
 
-    /// Discards the stripes in `range` that may hold data, as separate requests.
+    /// Discards the stripes in `range` that may hold data, other than `skipped_indexes`, as separate
+    /// requests.
     async fn discard_listed_stripes(
         self: &Rc<Self>,
         range: &Range<u64>,
+        skipped_indexes: &BTreeSet<StripeIndex>,
     ) -> Result<(), VolumeError> {
         let reader = Reader::new(&self.volume.context, self.volume.volume_id, ReadTarget::Head);
         let mut stripe_indexes = get_touched_indexes(range, STRIPE_BYTES);
@@ -143,7 +152,8 @@ impl LargeDiscard {
             let mut parts = candidates.iter_stripes().filter_map(|block_indexes| {
                 let start = get_block_offset(*block_indexes.first()?).max(range.start);
                 let end = get_block_offset(*block_indexes.last()?) + BLOCK_BYTES as u64;
-                Some(start..end.min(range.end)).filter(|part| !part.is_empty())
+                let is_skipped = skipped_indexes.contains(&block_indexes[0].to_stripe_index());
+                Some(start..end.min(range.end)).filter(|part| !part.is_empty() && !is_skipped)
             });
             let mut requests = FuturesUnordered::new();
             loop {

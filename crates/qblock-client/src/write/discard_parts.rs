@@ -2,12 +2,13 @@
 //!
 //! Such a tombstone needs a row until its commit has removed the older key, so all of them together
 //! can exceed the free rows. The first part has every block that adds to the stored data, so that
-//! `ENOSPC` still precedes any change (R2). A part returns its rows only if all three members store
-//! it (R16), so a discard is not divided while one of them is absent.
+//! `ENOSPC` still precedes any change (R2). Each part returns its rows, also if a member stops. One
+//! that is absent from the start may have no granted row left (R16), so that discard is not divided.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::mem;
+use std::rc::Rc;
 
 use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockQuery, Read};
@@ -16,6 +17,18 @@ use smallvec::{SmallVec, smallvec};
 
 use super::plan::{BlockWrite, StripeWrite};
 use crate::volume_state::VolumeState;
+
+/// Keeps the client from ending its attachment between the parts of a discard.
+pub(super) struct DividedDiscardGuard {
+    volume: Rc<VolumeState>,
+    operation_id: u64,
+}
+
+impl Drop for DividedDiscardGuard {
+    fn drop(&mut self) {
+        self.volume.attachment.divided_discards.end_operation(self.operation_id);
+    }
+}
 
 #[derive(Default)]
 pub(super) struct DiscardParts {
@@ -32,6 +45,12 @@ fn is_replacing_tombstone(block: &BlockWrite) -> bool {
 }
 
 impl VolumeState {
+    /// The task must not have yielded since it held the guard of the attachment.
+    pub(super) fn begin_divided_discard(self: &Rc<Self>) -> DividedDiscardGuard {
+        let operation_id = self.attachment.divided_discards.begin_operation();
+        DividedDiscardGuard { volume: Rc::clone(self), operation_id }
+    }
+
     /// Removes the blocks from `stripes` that `parts` defers.
     pub(super) async fn limit_discard(
         &self,
@@ -83,7 +102,7 @@ impl DiscardParts {
         let blocks = stripes.iter().flat_map(|blocks| blocks.iter());
         let indexes = blocks.filter(|block| is_replacing_tombstone(block));
         let mut indexes = Vec::from_iter(indexes.map(|block| block.proposal.key.block_index));
-        self.planned_count = indexes.len().min(self.max_count.unwrap_or(usize::MAX));
+        self.planned_count = indexes.len().min(self.get_max_count());
         self.deferred_indexes = indexes.split_off(self.planned_count);
         if !self.deferred_indexes.is_empty() {
             let is_kept = |block: &&BlockWrite| {
@@ -94,6 +113,10 @@ impl DiscardParts {
                 !blocks.is_empty()
             });
         }
+    }
+
+    pub fn get_max_count(&self) -> usize {
+        self.max_count.unwrap_or(usize::MAX)
     }
 
     /// Returns the blocks that remain after the latest attempt, in ascending order.

@@ -19,6 +19,7 @@ mod queue;
 mod reserve;
 mod retry_loop;
 mod round;
+mod shared_stripes;
 mod space_wait;
 mod third_member;
 mod version_cache;

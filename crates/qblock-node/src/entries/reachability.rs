@@ -3,7 +3,7 @@
 use std::iter;
 use std::ops::RangeInclusive;
 
-use qblock_protocol::{BlockKey, BlockState, LayerId, VolumeEntry};
+use qblock_protocol::{BlockKey, BlockState, LayerId, RecordKind, VolumeEntry};
 use qblock_store::{DropError, DropEvidence, Scope};
 
 use super::Entries;
@@ -55,11 +55,26 @@ impl Entries {
 
     /// Returns whether a commit of `key` frees a slot that its block occupies in a lower layer.
     pub fn frees_lower_slot(&self, key: BlockKey) -> bool {
-        self.cluster.state().get_volume(key.volume_id).is_some_and(|volume| {
-            self.iter_layers(key, volume.iter_merged_chain(key.layer_id)).any(|(layer_id, _)| {
-                self.store.has_slot(BlockKey { layer_id, ..key })
-                    && volume.is_freed_by_overwrite(layer_id)
-            })
+        self.find_freed_key(key, |lower_key, _| self.store.has_slot(lower_key)).is_some()
+    }
+
+    /// Returns a key with a payload record that a commit of `key` removes from every member.
+    pub fn find_replaced_key(&self, key: BlockKey) -> Option<BlockKey> {
+        self.find_freed_key(key, |_, state| state.record.kind == RecordKind::Payload)
+    }
+
+    fn find_freed_key(
+        &self,
+        key: BlockKey,
+        is_selected: impl Fn(BlockKey, BlockState) -> bool,
+    ) -> Option<BlockKey> {
+        let cluster_state = self.cluster.state();
+        let volume = cluster_state.get_volume(key.volume_id)?;
+        let mut layers = self.iter_layers(key, volume.iter_merged_chain(key.layer_id));
+        layers.find_map(|(layer_id, state)| {
+            let lower_key = BlockKey { layer_id, ..key };
+            (is_selected(lower_key, state) && volume.is_freed_by_overwrite(layer_id))
+                .then_some(lower_key)
         })
     }
 

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::time::Duration;
 
 use qblock_protocol::message::block::Vote;
 use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{LayerId, Member, NodeId};
+use qblock_protocol::{Member, NodeId};
 use qblock_quorum::RetryDelay;
 use qblock_rpc::Router;
 use qblock_store::{LogSequence, SpaceClass};
@@ -17,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Rows;
 use super::grantor::GroupCounts;
 use super::missing_keys::{MIN_DELAY_DIVISOR, count_missing_keys};
+use crate::entries::count_merged_layers;
 use crate::membership::{get_position_for, record_witness};
 use crate::partners::count_shared_groups;
 use crate::replica::Replica;
@@ -24,9 +24,6 @@ use crate::route::bind_handler;
 
 /// Two grants or requests to one partner are at least this fraction of `retry_delay` apart.
 const MESSAGE_INTERVAL_DIVISOR: u32 = 100;
-/// A lower count of layered slots applies after this time, so that a backup's snapshot does not make
-/// the table shrink and grow again.
-const LAYERED_PEAK_DURATION: Duration = Duration::from_hours(24);
 
 /// At most one task for each partner, so that a silent one delays no other.
 struct PartnerTasks<K> {
@@ -64,7 +61,7 @@ impl Rows {
     pub fn spawn_tasks(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
         tasks.spawn_local(Rc::clone(self).run_reviews());
         tasks.spawn_local(Rc::clone(self).run_requests());
-        tasks.spawn_local(Rc::clone(self).run_layer_counts());
+        tasks.spawn_local(Rc::clone(self).enable_reserve_when_needed());
         tasks.spawn_local(Rc::clone(self).run_confirmations());
     }
 
@@ -200,26 +197,19 @@ impl Rows {
         }
     }
 
-    /// Counts the unshared slots of the volumes that have had a snapshot. Their overwrite takes no
-    /// further slot, but can create a key, which spends a row of each member that misses it.
-    async fn run_layer_counts(self: Rc<Self>) {
+    /// Starts the grants' reserve once this node stores a volume in which a key can replace another.
+    async fn enable_reserve_when_needed(self: Rc<Self>) {
         let Replica { store, cluster, scheduler, config, .. } = &*self.replica;
-        let (mut peak_count, mut peak_time) = (0, Instant::now());
-        loop {
-            let layers =
-                store.list_layer_counts().into_iter().filter(|&(volume_id, layer_id, _)| {
-                    cluster.state().get_volume(volume_id).is_some_and(|volume| {
-                        volume.head_layer_id > LayerId::ZERO
-                            && volume.is_freed_by_overwrite(layer_id)
-                    })
-                });
-            let slot_count = layers.map(|(.., counts)| counts.slot_count).sum();
-            if slot_count >= peak_count || peak_time.elapsed() >= LAYERED_PEAK_DURATION {
-                (peak_count, peak_time) = (slot_count, Instant::now());
-                store.set_layered_slots(slot_count);
-            }
+        let has_merged_layers = |volume_id| {
+            cluster
+                .state()
+                .get_volume(volume_id)
+                .is_some_and(|volume| count_merged_layers(volume) > 0)
+        };
+        while !store.list_layer_counts().into_iter().any(|(id, ..)| has_merged_layers(id)) {
             scheduler.wait_for_interval(config.maintenance_interval).await;
         }
+        self.grantee.borrow_mut().has_reserve = true;
     }
 
     /// Sends grants until none is due.

@@ -19,6 +19,10 @@ const JOURNAL_MARGIN_DIVISOR: u32 = 16;
 /// The blocks of the largest write.
 const MAX_DEMAND: u32 = (MAX_WRITE_STRIPES * BLOCKS_PER_STRIPE) as u32;
 
+/// This fraction of a grant is its reserve, up to [`MAX_RESERVE_ROWS`].
+const RESERVE_DIVISOR: u32 = 16;
+const MAX_RESERVE_ROWS: u32 = 64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum GranteeAction {
     /// It must precede the keys that rely on it in the log.
@@ -38,6 +42,8 @@ pub(super) struct Grantee {
     /// refused since the latest request to it.
     demands: BTreeMap<NodeId, u32>,
     actions: VecDeque<GranteeAction>,
+    /// Whether the last rows of each grant are left to the keys that replace another one (R14).
+    pub has_reserve: bool,
 }
 
 impl Grantee {
@@ -81,6 +87,20 @@ impl Grantee {
         Some(self.get_valid_balance(grantor, grantee)?.borrow().count_unclaimed())
     }
 
+    /// Returns the rows that a claim can take without using the reserve.
+    pub fn count_unreserved_rows(&self, grantor: Member, grantee: Option<Member>) -> Option<u32> {
+        let balance = self.get_valid_balance(grantor, grantee)?.borrow();
+        Some(
+            balance
+                .count_unclaimed()
+                .saturating_sub(self.count_reserve_rows(balance.granted_count)),
+        )
+    }
+
+    fn count_reserve_rows(&self, granted_count: u32) -> u32 {
+        if self.has_reserve { (granted_count / RESERVE_DIVISOR).min(MAX_RESERVE_ROWS) } else { 0 }
+    }
+
     /// Returns the unspent rows that the latest grant left.
     pub fn count_granted_rows(&self, grantor: Member, grantee: Option<Member>) -> u32 {
         self.get_valid_balance(grantor, grantee).map_or(0, |balance| balance.borrow().granted_count)
@@ -107,7 +127,9 @@ impl Grantee {
         }
 
         let Some(balance) = balance else { return false };
-        if row_count == 0 {
+        if row_count == 0
+            || (row_count <= self.count_reserve_rows(granted_count) && !claim.may_use_reserve())
+        {
             self.record_demand(grantor.node_id);
             return false;
         }
@@ -135,7 +157,8 @@ impl Grantee {
     }
 
     pub fn take_demand(&mut self, grantor_id: NodeId) -> u32 {
-        self.demands.remove(&grantor_id).unwrap_or(0)
+        let demand = self.demands.remove(&grantor_id).unwrap_or(0);
+        demand + self.count_reserve_rows(demand)
     }
 
     /// Returns the number of keys that claim rows. Each claims one of both other members.
@@ -222,7 +245,7 @@ mod tests {
         }
 
         fn claim_row(&mut self) -> Option<RowClaim> {
-            let (mut claim, grantee) = (RowClaim::default(), Some(create_member(0)));
+            let (mut claim, grantee) = (RowClaim::new(None, true), Some(create_member(0)));
             let has_row =
                 self.grantee.claim_row(&self.ledger, create_member(1), grantee, &mut claim);
             self.store_balances();

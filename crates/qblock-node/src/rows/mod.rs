@@ -12,6 +12,7 @@ mod grantee;
 mod grantor;
 mod ledger;
 mod missing_keys;
+mod replacing_keys;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ pub(crate) use self::ledger::HeldGrant;
 use self::ledger::LedgerAction;
 pub(crate) use self::ledger::{LedgerChange, RowLedger};
 use self::missing_keys::is_partner_absent;
+pub(crate) use self::replacing_keys::ReplacingKeys;
 use crate::journal::Change;
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::partners::{list_group_partners, list_partners};
@@ -114,9 +116,10 @@ impl Rows {
         self.grantee.borrow().get_grant(grantor_id)
     }
 
+    /// Leaves out the grant's reserve.
     pub fn count_unclaimed_rows(&self, grantor: Member) -> u32 {
         let member = self.replica.identity.get_member();
-        self.grantee.borrow().count_unclaimed_rows(grantor, member).unwrap_or(0)
+        self.grantee.borrow().count_unreserved_rows(grantor, member).unwrap_or(0)
     }
 
     /// Call it for a key that is refused although `grantor_id` has unclaimed rows.
@@ -132,18 +135,26 @@ impl Rows {
         self.grantee.borrow().depleted_ids().clone()
     }
 
-    /// Claims the rows for a new key of the group. The caller must log the journal before the key.
-    pub fn claim_rows(&self, group_id: GroupId) -> Result<RowClaim, RowRefusal> {
+    /// Adds the rows for a new key of the group. The caller must log the journal before the key.
+    pub fn claim_rows(
+        &self,
+        group_id: GroupId,
+        mut claim: RowClaim,
+    ) -> Result<RowClaim, RowRefusal> {
         let replica = &self.replica;
         let group = replica.cluster.state().get_group(group_id).copied();
-        let mut claim = RowClaim::default();
+        self.grantee.borrow_mut().has_reserve |= claim.replaced_key().is_some();
         for grantor in group.iter().flat_map(|group| list_group_partners(replica, group)) {
             // A grant of the next incarnation can arrive before the node's entry shows the loss.
             let is_lost = (self.get_held_grant(grantor.node_id))
                 .is_some_and(|held| held.account.grantor > grantor);
             if !is_lost && !self.claim_row(grantor, &mut claim) {
                 replica.counters.borrow_mut().refused_row_claim_count += 1;
-                let is_grant_expected = self.is_grant_expected(grantor);
+                // Other keys hold the reserve, and release it when they commit.
+                let is_reserve_claimed = claim.replaced_key().is_some()
+                    && (self.get_held_grant(grantor.node_id))
+                        .is_some_and(|held| held.count_unspent() > 0);
+                let is_grant_expected = is_reserve_claimed || self.is_grant_expected(grantor);
                 if !is_grant_expected {
                     replica.space.record_refusal();
                 }
@@ -161,7 +172,7 @@ impl Rows {
 
     fn claim_row(&self, grantor: Member, claim: &mut RowClaim) -> bool {
         let member = self.replica.identity.get_member();
-        if self.grantee.borrow().count_unclaimed_rows(grantor, member) == Some(0) {
+        if self.grantee.borrow().count_unreserved_rows(grantor, member) == Some(0) {
             self.refund_rows();
         }
         self.update_grantee(|grantee| grantee.claim_row(&self.ledger(), grantor, member, claim))

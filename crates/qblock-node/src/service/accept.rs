@@ -51,7 +51,7 @@ pub(super) async fn handle_prepare(
     validate_blocks(header, acceptor.config.store.group_count, [key.block_index].into_iter())?;
     acceptor.voter.check_header(header)?;
     let is_new = || is_new_key(&acceptor.store, header, key, stored_epoch);
-    let claim = is_new().then(|| claim_rows(acceptor, header.group_id, true));
+    let claim = is_new().then(|| claim_rows(acceptor, key, true));
     acceptor.log.wait_for_space(1, 0).await;
     let volume = acceptor.voter.check_header(header)?;
     validate_ballot(&volume, key, ballot)?;
@@ -207,12 +207,12 @@ async fn apply_mark_after_accept(acceptor: &Acceptor, mark: &CommitMark) {
 }
 
 fn apply_mark(acceptor: &Acceptor, mark: &CommitMark) {
-    acceptor.admission.settle_rows(mark);
     if acceptor.entries.apply_commit_mark(mark.key, mark.ballot)
         && let Some(partner_id) = mark.missed_by
     {
         acceptor.hints.queue_hint(partner_id, mark.key);
     }
+    acceptor.admission.settle_rows(mark);
 }
 
 impl Acceptance<'_> {
@@ -249,8 +249,7 @@ impl Acceptance<'_> {
         // A staged claim is renewed, because the group's members can have changed since.
         let had_claim = space.claim.take().is_some();
         if is_new_key(&acceptor.store, self.header, key, stored_epoch) {
-            space.claim =
-                Some(claim_rows(acceptor, self.header.group_id, is_admitted || had_claim)?);
+            space.claim = Some(claim_rows(acceptor, key, is_admitted || had_claim)?);
         }
         Ok(space)
     }

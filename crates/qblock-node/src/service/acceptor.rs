@@ -80,6 +80,7 @@ impl Acceptor {
         if !update.groups.is_empty() {
             // Leaving a group ends the refunds of the rows that were spent until then.
             self.admission.spend_held_rows(Duration::ZERO);
+            self.admission.settle_replacing_keys();
         }
     }
 

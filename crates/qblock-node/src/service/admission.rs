@@ -15,7 +15,7 @@ use super::new_keys::NewKeys;
 use super::session::SessionSpace;
 use super::space_queue::SpaceQueue;
 use crate::replica::Replica;
-use crate::rows::RowClaim;
+use crate::rows::{ReplacingKeys, RowClaim};
 
 /// Shortest time between two searches of all sessions for space.
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,6 +27,7 @@ pub(crate) struct WriteAdmission {
     replica: Rc<Replica>,
     sessions: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     new_keys: RefCell<NewKeys<RowClaim>>,
+    replacing_keys: RefCell<ReplacingKeys>,
     pub(super) space_queue: RefCell<SpaceQueue>,
     last_reclaim_time: Cell<Option<Instant>>,
     credits_recalled: Notify,
@@ -38,6 +39,7 @@ impl WriteAdmission {
             replica,
             sessions: RefCell::default(),
             new_keys: RefCell::default(),
+            replacing_keys: RefCell::default(),
             space_queue: RefCell::default(),
             last_reclaim_time: Cell::default(),
             credits_recalled: Notify::new(),
@@ -124,9 +126,15 @@ impl WriteAdmission {
 
     /// Keeps the claim of a key that was just stored until its commit marks settle it.
     pub(super) fn hold_rows(&self, key: BlockKey, ballot: Ballot, claim: RowClaim, now: Instant) {
-        if let Some(earlier) = self.new_keys.borrow_mut().insert_claim(key, ballot, claim, now) {
-            earlier.spend_rows(key);
-        }
+        let earlier = match claim.replaced_key() {
+            Some(_) => self.replacing_keys.borrow_mut().insert_claim(key, claim),
+            None => self.new_keys.borrow_mut().insert_claim(key, ballot, claim, now),
+        };
+        earlier.into_iter().for_each(|earlier| earlier.spend_rows(key));
+    }
+
+    pub(super) fn has_claim(&self, key: BlockKey) -> bool {
+        self.new_keys.borrow().has_claim(key) || self.replacing_keys.borrow().has_claim(key)
     }
 
     pub(super) fn count_held_rows(&self) -> u32 {
@@ -134,12 +142,14 @@ impl WriteAdmission {
     }
 
     pub(super) fn list_claiming_keys(&self, grantor: Member) -> Vec<BlockKey> {
-        let new_keys = self.new_keys.borrow();
-        let claims = new_keys.iter_claims().filter(|(_, claim)| claim.has_row_of(grantor));
-        claims.map(|(key, _)| key).collect()
+        let (new_keys, replacing_keys) = (self.new_keys.borrow(), self.replacing_keys.borrow());
+        let claims = new_keys.iter_claims().chain(replacing_keys.iter_claims());
+        claims.filter(|(_, claim)| claim.has_row_of(grantor)).map(|(key, _)| key).collect()
     }
 
+    /// Call it after applying `mark`.
     pub(super) fn settle_rows(&self, mark: &CommitMark) {
+        self.replacing_keys.borrow_mut().settle_claim(&self.replica, mark.key);
         if let Some(claim) = self.new_keys.borrow_mut().handle_commit_mark(mark) {
             claim.spend_rows(mark.key);
         }
@@ -152,6 +162,10 @@ impl WriteAdmission {
         claims.into_iter().for_each(|(key, claim)| claim.spend_rows(key));
     }
 
+    pub(super) fn settle_replacing_keys(&self) {
+        self.replacing_keys.borrow_mut().settle_all_claims(&self.replica);
+    }
+
     /// Frees the space of clients that have stopped.
     pub async fn run_expiry(&self) {
         let Replica { config, scheduler, .. } = &*self.replica;
@@ -161,6 +175,7 @@ impl WriteAdmission {
             // A client never returns credits whose grant it did not receive.
             self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
             self.spend_held_rows(config.pending_timeout);
+            self.settle_replacing_keys();
         }
     }
 

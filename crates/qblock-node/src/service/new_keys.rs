@@ -25,6 +25,10 @@ impl<C> NewKeys<C> {
         self.claims.len()
     }
 
+    pub fn has_claim(&self, key: BlockKey) -> bool {
+        self.claims.contains_key(&key)
+    }
+
     pub fn iter_claims(&self) -> impl Iterator<Item = (BlockKey, &C)> {
         self.claims.iter().map(|(&key, (.., claim))| (key, claim))
     }

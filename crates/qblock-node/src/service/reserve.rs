@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
 };
-use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, GroupId, RecordKind};
+use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, RecordKind};
 use qblock_store::{Reservation, SpaceClass, SpaceUsage, Store, WriteError};
 use tokio::time::Instant;
 
@@ -85,9 +85,10 @@ pub(super) async fn reserve_slot(
 /// on which credits rely.
 pub(super) fn claim_rows(
     acceptor: &Acceptor,
-    group_id: GroupId,
+    key: BlockKey,
     is_admitted: bool,
 ) -> Result<RowClaim, RowRefusal> {
+    let group_id = acceptor.voter.compute_group_id(key);
     let group = acceptor.cluster.state().get_group(group_id).copied();
     let partners = group.iter().flat_map(|group| list_group_partners(acceptor, group));
     let grants =
@@ -108,7 +109,10 @@ pub(super) fn claim_rows(
             });
         }
     }
-    acceptor.rows.claim_rows(group_id)
+    // A key whose own rows are still claimed has none to pass on.
+    let replaced_key = (acceptor.entries.find_replaced_key(key))
+        .filter(|&replaced_key| !acceptor.admission.has_claim(replaced_key));
+    acceptor.rows.claim_rows(group_id, RowClaim::new(replaced_key, is_admitted))
 }
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.

@@ -137,7 +137,7 @@ impl StageContext<'_> {
                 }
             }
             if space.claim.is_none() {
-                space.claim = Some(claim_rows(acceptor, header.group_id, false)?);
+                space.claim = Some(claim_rows(acceptor, proposal.key, false)?);
             }
         }
         Ok(())

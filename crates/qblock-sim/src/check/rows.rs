@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use qblock_protocol::{BlockKey, GroupId};
+use qblock_protocol::{BlockKey, GroupId, LayerId};
 
 use crate::{Cluster, RunningNode};
 
@@ -42,10 +42,29 @@ pub(crate) fn check_rows(cluster: &Cluster) {
             }));
         }
         missing_keys.retain(|key| !claiming_keys.contains(key));
+        // A key takes over the row of a lower one that it has made unreachable.
+        let mut replaced_keys = BTreeSet::new();
+        let mut take_replaced_key = |key: BlockKey| {
+            let layer_ids = (0..key.layer_id.get()).map(LayerId::new);
+            layer_ids.map(|layer_id| BlockKey { layer_id, ..key }).any(|lower_key| {
+                node.store().get_state(lower_key).is_some()
+                    && !is_reachable(cluster, lower_key)
+                    && replaced_keys.insert(lower_key)
+            })
+        };
+        missing_keys.retain(|&key| !take_replaced_key(key));
         let usage = node.store().get_usage();
         let kept_count = usage.granted_row_count;
+        // Repair can store a key in the row that it still claims.
+        let stored_keys =
+            claiming_keys.iter().filter(|&&key| node.store().get_state(key).is_some());
+        // A partner releases that claim at the commit, whose mark can reach this node later.
+        let hidden_keys = (groups.iter().flat_map(|&(group_id, _)| node.list_entries(group_id)))
+            .filter(|&(key, state)| !state.is_committed && take_replaced_key(key));
+        let free_count =
+            usage.count_free_rows() + (stored_keys.count() + hidden_keys.count()) as u32;
         assert!(
-            missing_keys.len() as u32 + unspent_count <= kept_count.min(usage.count_free_rows()),
+            missing_keys.len() as u32 + unspent_count <= kept_count.min(free_count),
             "R16: {} has too few rows for unspent_count={unspent_count} and \
              missing_keys={missing_keys:?}; {usage:?}",
             node.name

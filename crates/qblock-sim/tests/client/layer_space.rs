@@ -2,11 +2,12 @@
 
 use std::rc::Rc;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, Volume};
-use qblock_protocol::message::block::Commit;
+use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::NodeCommand;
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
@@ -70,26 +71,50 @@ fn overwrites_and_discards_blocks_of_deleted_snapshot_above_lowered_quota() {
     }
 }
 
+/// Uses up the slots with `volume`, and the rows with discards in clones. Returns the written length.
+async fn fill_slots_and_rows(cluster: &Rc<Cluster>, volume: &Volume) -> u64 {
+    create_volume(cluster, "golden", false).await;
+    write_data(&open_as(cluster, "second", "golden").await, 0, STRIPE, 1).await;
+    let end = fill_volume(cluster, volume).await;
+    for index in 0.. {
+        let name = format!("clone-{index}");
+        create_clone(cluster, "golden", &name).await;
+        let clone = open_as(cluster, &name, &name).await;
+        let discards = (0..STRIPE / BLOCK).map(|index| clone.discard(index * BLOCK, BLOCK));
+        let mut kinds = join_all(discards).await.into_iter().filter_map(get_error_kind);
+        if let Some(kind) = kinds.next() {
+            assert_eq!(kind, ErrorKind::OutOfSpace);
+            break;
+        }
+    }
+    end
+}
+
 #[test]
 fn overwrites_and_discards_blocks_of_deleted_snapshot_after_clones_have_filled_table() {
     run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
-        create_volume(cluster, "golden", false).await;
-        write_data(&open_as(cluster, "second", "golden").await, 0, STRIPE, 1).await;
-        let end = fill_volume(cluster, &volume).await;
-        for index in 0.. {
-            let name = format!("clone-{index}");
-            create_clone(cluster, "golden", &name).await;
-            let clone = open_as(cluster, &name, &name).await;
-            let discards = (0..STRIPE / BLOCK).map(|index| clone.discard(index * BLOCK, BLOCK));
-            let mut kinds = join_all(discards).await.into_iter().filter_map(get_error_kind);
-            if let Some(kind) = kinds.next() {
-                assert_eq!(kind, ErrorKind::OutOfSpace);
-                break;
-            }
-        }
+        let end = fill_slots_and_rows(cluster, &volume).await;
 
         overwrite_and_discard(cluster, &volume, end).await;
     });
+}
+
+#[test]
+fn delays_snapshot_until_divided_discard_has_ended() {
+    run_scenario(
+        create_options(&[48; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            let end = fill_slots_and_rows(cluster, &volume).await;
+            seal_head_layer(cluster).await;
+            let first_part = cluster.network().wait_for_message(Message::is_request::<Accept>);
+            let snapshot = first_part.then(|_| create_snapshot(cluster, "disk", "new"));
+
+            join(volume.discard(0, end), snapshot).await.0.unwrap();
+
+            assert_zeros(&client.open_volume("disk@new").await.unwrap(), 0, end).await;
+        },
+    );
 }
 
 #[test]
@@ -180,13 +205,69 @@ fn overwrites_blocks_of_deleted_snapshots_while_member_is_down() {
     }
 }
 
-/// An open bug; see `journal/bug-overwrites-refused-with-node-down.md`.
 #[test]
-#[should_panic(expected = "an overwrite is refused")]
 fn overwrites_blocks_whose_first_snapshot_is_deleted_while_member_is_down() {
     check_overwrites_without_member(180, async |cluster| {
         sleep(TIMEOUT).await;
         cluster.kill_process("node-2");
         seal_head_layer(cluster).await;
+    });
+}
+
+#[test]
+fn discards_blocks_of_deleted_snapshot_after_clones_have_spent_grants_of_absent_member() {
+    run_scenario(
+        create_options(&[200; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            create_volume(cluster, "golden", false).await;
+            write_data(&client.open_volume("golden").await.unwrap(), 0, STRIPE, 1).await;
+            let end = fill_volume(cluster, &volume).await;
+            seal_head_layer(cluster).await;
+            sleep(TIMEOUT).await;
+            cluster.kill_process("node-2");
+            'clones: for name in (0..).map(|index| format!("clone-{index}")) {
+                create_clone(cluster, "golden", &name).await;
+                let clone = client.open_volume(&name).await.unwrap();
+                for offset in (0..STRIPE).step_by(BLOCK as usize) {
+                    if clone.discard(offset, BLOCK).await.is_err() {
+                        break 'clones;
+                    }
+                }
+            }
+
+            for offset in (0..end).step_by(4 * BLOCK as usize) {
+                volume.discard(offset, 4 * BLOCK).await.unwrap();
+            }
+
+            assert_zeros(&volume, 0, end).await;
+        },
+    );
+}
+
+#[test]
+fn reads_replacing_keys_through_member_that_missed_them_and_deletion_without_controllers() {
+    run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
+        let end = fill_slots_and_rows(cluster, &volume).await;
+        create_snapshot(cluster, "disk", "old").await;
+        let free_rows = cluster.get_node("node-2").unwrap().store().get_usage().count_free_rows();
+        assert!(u64::from(free_rows) < end / BLOCK, "free_rows={free_rows} end={end}");
+        cluster.kill_process("node-2");
+        delete_snapshot(cluster, "old").await;
+        for offset in (0..end).step_by(BLOCK as usize) {
+            write_data(&volume, offset, BLOCK, offset + 1).await;
+        }
+        // After an unclean detach, each read stores a record on both remaining members (R5).
+        cluster.network().add_rule(RuleAction::Hold, |message| message.is_from("first"));
+        cluster.end_attachment("disk").await;
+        cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+        cluster.kill_process("node-1");
+        cluster.start_process("node-2");
+
+        let reader = open_as(cluster, "reader", "disk").await;
+
+        for offset in (0..end).step_by(BLOCK as usize) {
+            assert_content(&reader, offset, &generate_data(offset + 1, BLOCK)).await;
+        }
     });
 }

@@ -175,3 +175,15 @@ fn overwrites_block_on_full_cluster_while_queued_writes_are_refused() {
         assert!(overwrite_duration < Duration::from_secs(1), "durations={durations:?}");
     });
 }
+
+#[test]
+fn fails_queued_large_discards_after_one_timeout() {
+    run_scenario(create_outage_options(), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        FAILED_NODES.iter().for_each(|name| cluster.kill_process(name));
+
+        let discard =
+            async |index: u64| volume.discard(index * 64 * STRIPE, 64 * STRIPE).await.is_ok();
+        assert_timeouts((0..4).map(discard)).await;
+    });
+}

@@ -9,7 +9,7 @@ use qblock_client::{Client, ClientConfig, ErrorKind, MAX_REQUEST_BYTES, Volume};
 use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Stage};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
-use qblock_sim::{Cluster, ClusterOptions};
+use qblock_sim::{Cluster, ClusterOptions, Message};
 use tokio::time::{sleep, timeout};
 
 use crate::space::{delete_snapshot, fill_volume};
@@ -224,9 +224,20 @@ fn discards_more_stripes_than_largest_write() {
     });
 }
 
-/// An open bug; see `journal/bug-large-trim-half-applied.md`.
 #[test]
-#[should_panic(expected = "the discard is half applied")]
+fn refuses_discard_of_more_shared_stripes_than_largest_write() {
+    run_beyond_largest_write(async |_, client, _, offset| {
+        let volume = client.open_volume("disk").await.unwrap();
+
+        let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
+
+        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
+        assert!(error.to_string().ends_with(&format!("offset_bytes={offset}")), "error={error}");
+        assert_content(&volume, 0, &generate_data(2, PAGE)).await;
+    });
+}
+
+#[test]
 fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
     run_beyond_largest_write(async |cluster, client, volume, offset| {
         write_data(volume, 0, PAGE, 2).await;
@@ -272,6 +283,26 @@ fn applies_all_or_none_of_discard_after_snapshot_deletion_while_member_is_absent
                 }
             });
         }
+    }
+}
+
+#[test]
+fn completes_divided_discard_if_member_stops_after_first_part() {
+    for inject_fault in [Cluster::kill_process, Cluster::pause_process] {
+        let options = create_options(&[200; 3]);
+        run_scenario(options, create_config("first"), async |cluster, client, volume| {
+            let end = fill_volume(cluster, &volume).await;
+            create_snapshot(cluster, "disk", "old").await;
+            delete_snapshot(cluster, "old").await;
+            let fault = cluster.network().wait_for_message(Message::is_reply::<Accept>);
+            let fault = fault.map(|_| inject_fault(cluster, "node-2"));
+            let write_count = client.get_counters().staged_write_count;
+
+            join(volume.discard(0, end), fault).await.0.unwrap();
+
+            assert!(client.get_counters().staged_write_count > write_count + 1);
+            assert_zeros(&volume, 0, end).await;
+        });
     }
 }
 

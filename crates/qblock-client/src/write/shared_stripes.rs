@@ -1,0 +1,84 @@
+//! Finds the stripes of a large range whose discard adds keys, and so needs space (R2, R16).
+
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use qblock_protocol::message::block::BlockQuery;
+use qblock_protocol::{BlockIndex, MAX_WRITE_STRIPES, PageMask, RecordKind, STRIPE_BYTES};
+use qblock_quorum::{QuorumError, ReadTarget};
+
+use crate::VolumeError;
+use crate::block_range::{get_block_offset, get_touched_indexes};
+use crate::read::{BlockData, Reader};
+use crate::volume_state::VolumeState;
+
+const MAX_CONCURRENT_READS: usize = 32;
+
+impl VolumeState {
+    /// Removes a prefix from the block-aligned `range`, and returns the blocks that may hold data in
+    /// each of its stripes.
+    pub(super) async fn take_stored_stripes(
+        &self,
+        range: &mut Range<u64>,
+    ) -> Result<Vec<Vec<BlockIndex>>, QuorumError> {
+        let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+        let candidates = reader.list_candidates(get_touched_indexes(range, STRIPE_BYTES)).await?;
+        let stripes = Vec::from_iter(candidates.iter_stripes().filter_map(|mut block_indexes| {
+            block_indexes.retain(|&index| range.contains(&get_block_offset(index)));
+            (!block_indexes.is_empty()).then_some(block_indexes)
+        }));
+        range.start = u64::from(candidates.end_index) * STRIPE_BYTES as u64;
+        Ok(stripes)
+    }
+
+    /// Returns the stored stripes of the block-aligned `range` that have a block of a snapshot or
+    /// parent. Fails if one write cannot hold them all.
+    pub(super) async fn list_shared_stripes(
+        &self,
+        range: &Range<u64>,
+    ) -> Result<Vec<Vec<BlockIndex>>, VolumeError> {
+        let (mut remaining_range, mut shared_stripes) = (range.clone(), Vec::new());
+        while !remaining_range.is_empty() {
+            let stripes = stream::iter(self.take_stored_stripes(&mut remaining_range).await?);
+            let checks = stripes.map(async |block_indexes| {
+                let is_shared = self.has_shared_block(&block_indexes).await?;
+                Ok::<_, QuorumError>((is_shared, block_indexes))
+            });
+            let mut checks = checks.buffered(MAX_CONCURRENT_READS);
+            while let Some((is_shared, block_indexes)) = checks.try_next().await? {
+                if is_shared && shared_stripes.len() == MAX_WRITE_STRIPES {
+                    let offset_bytes = get_block_offset(block_indexes[0]);
+                    return Err(VolumeError::DiscardTooLarge { offset_bytes });
+                }
+                shared_stripes.extend(is_shared.then_some(block_indexes));
+            }
+        }
+        Ok(shared_stripes)
+    }
+
+    async fn has_shared_block(&self, block_indexes: &[BlockIndex]) -> Result<bool, QuorumError> {
+        let pages = PageMask::EMPTY;
+        let create_query = |&block_index| BlockQuery { block_index, pages, cached_version: None };
+        let queries = Vec::from_iter(block_indexes.iter().map(create_query));
+        let read = self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
+        let (values, entry) = (read.await?.blocks, self.context.get_volume(self.volume_id)?);
+        let mut requests = Vec::new();
+        for value in values {
+            match value.record.kind {
+                RecordKind::Payload if !entry.is_freed_by_overwrite(value.key.layer_id) => {
+                    return Ok(true);
+                }
+                RecordKind::Absent if entry.parent.is_some() => {
+                    requests.push((value.key.block_index, pages));
+                }
+                _ => {}
+            }
+        }
+        if requests.is_empty() {
+            return Ok(false);
+        }
+        let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
+        let blocks = reader.read_chain(&requests).await?;
+        Ok(blocks.iter().any(|block| matches!(block, BlockData::Payload(_))))
+    }
+}
