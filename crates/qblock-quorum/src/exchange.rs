@@ -6,9 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::try_join;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState};
-use qblock_protocol::{GroupId, Revision, Role, SignedUpdate, StateUpdate, VolumeId};
+use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState, PushState};
+use qblock_protocol::{EntryId, GroupId, Revision, Role, SignedUpdate, StateUpdate, VolumeId};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -16,6 +17,8 @@ use crate::{CallError, Cluster, NodeConnection};
 
 /// Spreads 1,000 renewals of a state of 15 MB to 50 MB/s.
 const MAX_RENEWAL_DELAY_MILLISECONDS: u64 = 300_000;
+/// A larger proof is sent only after the node has shown that it lacks one of its entries.
+const MAX_UNREQUESTED_PROOF_BYTES: usize = 16 << 10;
 
 impl Cluster {
     pub fn sign_update(&self, update: &StateUpdate) -> SignedUpdate {
@@ -82,6 +85,24 @@ impl Cluster {
             Ok(update) => _ = self.merge_signed_state(update),
             Err(error) => tracing::debug!(%error, "cannot renew the proofs"),
         }
+    }
+
+    /// Sends `update` in one round trip, with the small proofs of its volumes. A node takes only
+    /// those from a gateway.
+    pub(crate) async fn push_entries(
+        &self,
+        connection: &NodeConnection,
+        update: StateUpdate,
+    ) -> Result<(), CallError> {
+        let entry_ids = update.volumes.iter().map(|volume| EntryId::Volume(volume.volume_id));
+        let mut updates = self.proofs.borrow().select_updates(entry_ids);
+        updates.retain(|proof| proof.count_bytes() <= MAX_UNREQUESTED_PROOF_BYTES);
+        let (unsigned, signed) = (PushState { update }, PushSignedState { updates });
+        let unsigned_push = connection.call(&unsigned, self.config.call_timeout);
+        if signed.updates.is_empty() {
+            return unsigned_push.await;
+        }
+        try_join(unsigned_push, connection.call(&signed, self.config.call_timeout)).await.map(drop)
     }
 
     /// Gives this process and the node the newer value of each entry that

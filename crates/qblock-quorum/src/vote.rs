@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::{Vote, VoteError, VoteHeader, VoteRequest};
-use qblock_protocol::message::session::{PushState, Witness};
+use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     GroupEntry, GroupId, Member, Method, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
@@ -94,10 +94,10 @@ impl Cluster {
         if let Err(VoteError::NodeBehind) = reply {
             let update =
                 self.state().select_entries(group_ids.iter().copied(), volume_ids.iter().copied());
-            connection.call(&PushState { update }, call_timeout).await?;
+            self.push_entries(connection, update).await?;
             reply = connection.call(request, call_timeout).await?;
         }
-        // The node takes these entries only with a signature.
+        // The node lacks an entry whose proof was not sent.
         if let Err(VoteError::NodeBehind) = reply {
             self.exchange_entries(connection, group_ids, volume_ids).await?;
             reply = connection.call(request, call_timeout).await?;

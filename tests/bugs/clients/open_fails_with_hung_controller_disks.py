@@ -24,7 +24,9 @@ def test_opens():
                 cluster.send_signal(name, signal.SIGSTOP)
                 continue
             command = f"strace -f -qq -o /dev/null -p {cluster.get_process_id(name)} -e trace=fsync,fdatasync"
-            cluster.clients.append(subprocess.Popen([*command.split(), "-e", "inject=fsync,fdatasync:delay_enter=200s"]))
+            cluster.clients.append(
+                subprocess.Popen([*command.split(), "-e", "inject=fsync,fdatasync:delay_enter=200s"])
+            )
         time.sleep(5)
 
         def read_snapshot(_):

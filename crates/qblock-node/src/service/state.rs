@@ -1,9 +1,7 @@
 //! Exchange of cluster state with other processes, and how far each role's entries are trusted.
 
 use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState, PushState};
-use qblock_protocol::{
-    ClusterState, GroupEntry, Member, Revision, Role, SignedUpdate, StateUpdate, VolumeEntry,
-};
+use qblock_protocol::{ClusterState, Revision, Role, SignedUpdate, StateUpdate};
 use qblock_rpc::PeerIdentity;
 use tokio::task::yield_now;
 
@@ -29,7 +27,7 @@ pub(super) async fn handle_fetch_entries(replica: &Replica, request: FetchEntrie
 pub(super) async fn handle_push_state(
     replica: &Replica,
     peer: &PeerIdentity,
-    PushState { mut update }: PushState,
+    PushState { update }: PushState,
 ) {
     if peer.role == Role::Gateway {
         // Like a gateway's witness, this only ends the incarnation. The controllers decide the rest.
@@ -39,12 +37,11 @@ pub(super) async fn handle_push_state(
             tracing::warn!(gateway = ?peer.name, "a gateway reports that this node was removed");
             request_incarnation(replica, Some(member));
         }
-        if !is_safe_update(&replica.cluster.state(), &update) {
-            return tracing::debug!(peer = ?peer.name, "ignored unsigned entries");
-        }
-        update.nodes.clear();
     }
-    merge_pushed_update(replica, peer.role, update);
+    // A gateway could invent a revision or an epoch, or an entry that permits a drop.
+    if peer.role != Role::Gateway {
+        merge_pushed_update(replica, peer.role, update);
+    }
     replica.log.wait_until_metadata_durable().await;
 }
 
@@ -55,6 +52,10 @@ pub(super) async fn handle_push_signed_state(replica: &Replica, request: PushSig
     }
     let mut are_signatures_valid = true;
     for signed in &request.updates {
+        // Concurrent requests push the same update, whose signature needs only one check.
+        if !has_newer_entry(&signed.decode(), &replica.cluster.state()) {
+            continue;
+        }
         match replica.cluster.verify_update(signed) {
             // The signer's role gives no more rights, because the signer did not send it here.
             Some(update) => merge_pushed_update(replica, Role::Node, update),
@@ -80,32 +81,6 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     replica.cluster.merge_state(update);
 }
 
-/// Returns whether every required copy stays required if `state` merges the groups and volumes.
-fn is_safe_update(state: &ClusterState, update: &StateUpdate) -> bool {
-    let are_groups_safe = update.groups.iter().all(|(group_id, group)| {
-        state.get_group(*group_id).is_some_and(|known| is_safe_group(state, known, group))
-    });
-    are_groups_safe
-        && update.volumes.iter().all(|volume| {
-            state.get_volume(volume.volume_id).is_none_or(|known| is_safe_volume(known, volume))
-        })
-}
-
-/// Raising the epoch or starting a change is safe. Ending a change is not.
-fn is_safe_group(state: &ClusterState, known: &GroupEntry, pushed: &GroupEntry) -> bool {
-    let is_known = |member: Member| {
-        state.get_node(member.node_id).is_some_and(|node| node.incarnation >= member.incarnation)
-    };
-    (pushed.epoch, pushed.revision) <= (known.epoch, known.revision)
-        || (pushed.members == known.members
-            && (known.change.is_none() || known.change == pushed.change)
-            && pushed.change.is_none_or(|change| is_known(change.joining)))
-}
-
-/// Attaching or taking a snapshot is safe. Reverting or deleting a snapshot is not.
-fn is_safe_volume(known: &VolumeEntry, pushed: &VolumeEntry) -> bool {
-    pushed.get_version() <= known.get_version()
-        || (pushed.snapshots.starts_with(&known.snapshots)
-            && pushed.head_layer_id >= known.head_layer_id
-            && (&pushed.branches, pushed.parent) == (&known.branches, known.parent))
+fn has_newer_entry(update: &StateUpdate, state: &ClusterState) -> bool {
+    update.iter_versions().any(|(entry_id, version)| state.get_version(entry_id) < Some(version))
 }

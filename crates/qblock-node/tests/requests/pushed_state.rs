@@ -113,9 +113,9 @@ fn ignores_revoked_signer_once_state_is_complete_up_to_revocation() {
 }
 
 #[test]
-fn takes_attach_epoch_but_no_node_entry_from_gateway() {
+fn takes_no_unsigned_attach_epoch_or_node_entry_from_gateway() {
     run_test(32, async |cluster| {
-        let expected_epoch = cluster.create_header().attach_epoch.next();
+        let expected_epoch = cluster.create_header().attach_epoch;
 
         let state = push_change(cluster, |update| {
             let volume = Arc::make_mut(&mut update.volumes[0]);
@@ -129,9 +129,7 @@ fn takes_attach_epoch_but_no_node_entry_from_gateway() {
     });
 }
 
-/// Expected to fail: see `journal/bug-unbounded-revisions.md`.
 #[test]
-#[should_panic(expected = "the node would report an invented revision")]
 fn ignores_revision_that_gateway_has_invented() {
     run_test(32, async |cluster| {
         let revision = push_change(cluster, |_| {}).await.highest_revision();

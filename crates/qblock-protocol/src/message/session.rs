@@ -69,7 +69,7 @@ pub struct FetchEntries {
 
 /// Gives a node entries that it may lack. They are durable when it replies.
 ///
-/// The node ignores a gateway's update that would permit a drop, which needs [`PushSignedState`].
+/// The node merges no entry from a gateway, which needs [`PushSignedState`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushState {
     pub update: StateUpdate,

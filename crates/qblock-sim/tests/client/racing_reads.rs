@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::Volume;
-use qblock_protocol::message::block::{Accept, Prepare, ReadCommitted, ReadCopy};
+use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCommitted, ReadCopy};
 use qblock_sim::{Cluster, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
@@ -93,6 +93,11 @@ fn ignores_committed_record_of_lagging_member_while_fetch_is_late() {
         let network = cluster.network();
         network.add_partition(&["first", "node-0", "node-2"], &["node-1"]);
         let data = write_data(&writer, 0, BLOCK, 2).await;
+        // A hedged request would supply the pages, so that no fetch is needed.
+        network.add_rule(RuleAction::Drop, |message| {
+            let request = message.decode_request::<Read>().filter(|_| !message.is_to("node-1"));
+            request.is_some_and(|request| !request.blocks[0].pages.is_empty())
+        });
         let rule_id = network.add_rule(RuleAction::Hold, |message| {
             message.is_request::<ReadCopy>()
                 || (message.is_request::<ReadCommitted>() && !message.is_to("node-1"))

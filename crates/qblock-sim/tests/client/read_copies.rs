@@ -9,7 +9,6 @@ use futures::future::join_all;
 use qblock_client::{Client, ClientConfig, Volume};
 use qblock_protocol::message::block::{Read, ReadCopy};
 use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
-use qblock_protocol::message::session::PushState;
 use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
@@ -31,9 +30,8 @@ fn run_with_remote_block(scenario: impl AsyncFnOnce(&Cluster, &Client, &Volume, 
             !cluster.list_member_names(group_id).contains(&"node-0".to_owned())
         });
         // A node caches only the blocks of volumes that it knows.
-        let node_id = cluster.borrow_state().find_node("node-0").unwrap().node_id;
         let update = cluster.borrow_state().select_entries([], [volume.volume_id()]);
-        client.cluster().call_node(node_id, &PushState { update }).await.unwrap();
+        cluster.get_node("node-0").unwrap().cluster().merge_state(update);
         scenario(cluster, client, &volume, offset.unwrap()).await;
     });
 }
