@@ -7,7 +7,7 @@ use futures::future::join_all;
 use qblock_client::ErrorKind;
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand, VolumeCommand};
-use qblock_protocol::{BLOCK_BYTES, FailureDomains, Settings};
+use qblock_protocol::{BLOCK_BYTES, FailureDomains, Liveness, Settings};
 use qblock_sim::{Cluster, ClusterOptions, Message, RequestError, RuleAction, wait_until};
 use qblock_store::SpaceUsage;
 use tokio::time::sleep;
@@ -280,6 +280,10 @@ fn check_replacement_after_cluster_has_filled(lose_node: impl AsyncFnOnce(&Rc<Cl
             refusal_count += results.iter().filter(|result| result.is_err()).count();
         }
         cluster.network().remove_rule(delay_rule);
+        // The grace period can outlast the writes by more than `TIMEOUT`.
+        while cluster.borrow_state().find_node("node-3").unwrap().liveness == Liveness::Down {
+            sleep(Duration::from_secs(1)).await;
+        }
 
         wait_until(TIMEOUT, || {
             let state = cluster.borrow_state();
