@@ -17,12 +17,12 @@ idle node also writes to its log every 10 s, so that the watchdog notices a hung
 
 Cost: one small write for each idle node every 10 s.
 
-## What remains
+## A node that loses large packets
 
-`status` does not name a node that loses only large packets, and nothing replaces it. Padded heartbeats were considered: they
-stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
+`status` still showed such a node as `up`. It is now `down` once the [link probes](bug-maintenance-check-ignores-links.md) of most
+controllers and gateways have failed for 10 s. Like a node with a wrong advertised address, it sends heartbeats and is not replaced.
 
-The check also [ignores the links](bug-maintenance-check-ignores-links.md) between followers, and from gateways to nodes.
+Padded heartbeats were considered: they stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
 
 ## Test
 

@@ -14,14 +14,29 @@ Health is `ok`, `maintenance check` approves a stop, and a write then gets `EIO`
 `fetch_controller_reports` has only the leader's and the admin machine's view of each voter. `probe_node_status` also has that of the
 node's partners, but not that of the gateways.
 
-## State
+## Fix
 
-Open.
+Every controller and gateway probes the nodes and controllers that the leader assigns to it: a new connection, and 16 KiB in each
+direction within 5 s. The one result serves two readers.
 
-## Suggested fix
+- `maintenance check` has all of them probe all targets, and uses only probes that started after the command. The remaining
+  controllers must be a majority that reach each other, and each gateway must reach them and a majority of every group.
+  A gateway that has open volumes and does not report prevents every stop, because its links are unknown. At first it
+  prevented only that of a node, and the random test saw its first write fail after an approved stop of a controller.
+- In the background, each probes two targets per second, and those that failed. `status`, and with it the metrics, is `degraded`
+  and names a link that has failed for 10 s. By then a stopped target is down, and is no longer probed.
 
-Let each remaining voter probe the other remaining ones. Add the nodes that a gateway cannot reach to its report to the leader, and refuse the stop.
+Rejected: reporting the gateway's failed connections. That misses an idle gateway, and a link that loses only large packets.
+
+## Cost
+
+The check takes about 1 s longer, and up to about 12 s longer while a link drops packets. It opens a connection from every gateway
+to every node, which was not measured at scale. The background probes are two handshakes and 64 KiB per second for each controller and gateway.
+
+`status` takes up to half a second per node to notice a link, and starts again after a change of leader. The links of Rust
+clients are not probed.
 
 ## Test
 
-`tests/bugs/history/maintenance_check_ignores_controller_link.py` and `maintenance_check_ignores_gateway_link.py`, both expected failures.
+`tests/bugs/history/maintenance_check_ignores_controller_link.py` and `maintenance_check_ignores_gateway_link.py`.
+`approved_stops_fail_no_request.py` injects random faults and stops what the check approves; its first round gives `EIO` without the fix.

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use qblock_disk::WatchedDisk;
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::GetNodeReport;
+use qblock_protocol::message::link::ProbeLink;
 use qblock_rpc::{RelayNetwork, Router, WindowGrantor};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -146,6 +147,7 @@ impl Subsystems {
                 async |reporter: &Reporter, _: GetNodeReport| reporter.create_report(),
             ))
             .route(async move |_, request| handle_probe(&probed, &reporter, request).await)
+            .route(async |_, request: ProbeLink| request)
             .route(async move |_, request| {
                 events.relay_offered.notify_one();
                 polled.handle_poll(request).await

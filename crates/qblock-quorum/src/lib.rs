@@ -9,6 +9,7 @@ mod commit;
 mod controller_pool;
 mod error;
 mod exchange;
+mod link_probe;
 mod lost_version;
 mod node_connection;
 mod node_pool;

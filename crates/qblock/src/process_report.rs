@@ -49,7 +49,10 @@ impl<'a> ProcessReporter<'a> {
 
     /// Returns only once the controllers refuse the process's certificate.
     pub async fn run(self) -> Error {
+        let role = self.directory.certificate().identity.role;
+        let probes_links = self.gateway.is_some() || role == Role::Controller;
         tokio::select! {
+            never = self.cluster.run_link_probes(), if probes_links => match never {},
             error = self.send_reports() => error,
             never = run_renewal(self.directory) => match never {},
         }

@@ -170,6 +170,11 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_names(&status.down_gateways),
     );
 
+    let failed_links = status.links.failed_targets.iter().flat_map(|((_, source), targets)| {
+        targets.iter().map(move |(_, target)| format!("{source} to {target}"))
+    });
+    add_reason("links that fail or lose large packets", format_names(failed_links));
+
     let members = |node_state| {
         status.nodes.iter().filter(move |node| node.state == node_state && node.group_count > 0)
     };
@@ -188,7 +193,7 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_node_names(held),
     );
     add_reason(
-        "nodes to which their partners cannot connect; check their advertised address, firewall and certificate",
+        "nodes to which their partners cannot connect; check their advertised address, firewall, MTU and certificate",
         format_node_names(status.nodes.iter().filter(|node| node.is_unreachable)),
     );
     add_reason(

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::confirmation::Confirmation;
+use super::links::LinkMonitor;
 use super::liveness::NodeMonitor;
 use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
@@ -29,6 +30,7 @@ pub(super) struct Leader {
     pub nodes: RefCell<NodeMonitor>,
     pub sessions: RefCell<Sessions>,
     pub processes: RefCell<ProcessReports>,
+    pub links: RefCell<LinkMonitor>,
     pub resolution: RefCell<ResolutionTracker>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
@@ -56,6 +58,7 @@ impl Leader {
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
+            links: RefCell::default(),
             resolution: RefCell::default(),
             refused_addresses: RefCell::default(),
             reached_state_limit: Cell::new(None),

@@ -7,6 +7,7 @@ mod confirmation;
 mod group;
 mod history;
 mod leader;
+mod links;
 mod liveness;
 mod margin;
 mod node;
@@ -30,6 +31,7 @@ use futures::future::join3;
 use qblock_protocol::message::control::{
     ControlError, ControlReply, FetchWitnesses, ListControllers,
 };
+use qblock_protocol::message::link::ProbeLink;
 use qblock_protocol::message::session::{
     FetchState, LeaderReply, NotLeader, ReportWitnesses, Witness,
 };
@@ -120,11 +122,15 @@ impl Service {
                 }
             })
             .add_replica_route(async |replica, _: ListControllers| replica.log.list_controllers())
+            .add_replica_route(async |_, request: ProbeLink| request)
             .add_leader_route(Leader::handle_fetch_latest_state)
             .add_leader_route(Leader::handle_get_status)
             .add_leader_route(Leader::handle_administer)
             .add_leader_route(Leader::handle_report_process)
             .add_leader_route(Leader::handle_list_processes)
+            .add_leader_route(Leader::handle_report_links)
+            .add_leader_route(Leader::handle_check_links)
+            .add_leader_route(Leader::handle_get_link_status)
             .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_begin_rebuild)

@@ -7,6 +7,7 @@ pub mod control;
 pub mod demand;
 pub mod inspect;
 pub mod lag;
+pub mod link;
 pub mod pending_limit;
 pub mod relay;
 pub mod repair;

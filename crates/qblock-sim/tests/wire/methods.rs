@@ -1,7 +1,8 @@
 //! The methods of `qblock-protocol`, without their types.
 
 use qblock_protocol::message::{
-    authority, block, change, control, inspect, lag, pending_limit, relay, repair, rows, session,
+    authority, block, change, control, inspect, lag, link, pending_limit, relay, repair, rows,
+    session,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -67,5 +68,6 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     relay: PollRelay, DeliverPacket;
+    link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus;
     authority: RequestCertificate;
 };

@@ -1,6 +1,6 @@
 //! `qblock maintenance`: planned outages of a host or rack.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,7 @@ use qblock_protocol::{ClusterState, Role};
 use tokio::time::{sleep, timeout};
 
 use super::GlobalOptions;
+use super::maintenance_links::{Voters, check_links};
 use crate::units::{parse_duration, parse_label};
 
 /// Time within which a new leader receives the reports of the running controllers.
@@ -84,9 +85,9 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
     let status = admin.probe_node_status().await?;
     let node_count =
         admin.cluster().state().iter_nodes().filter(|node| scope.contains(node)).count();
-    let controller_count = check_controllers(admin, scope).await?;
+    let voters = check_controllers(admin, scope).await?;
     ensure!(
-        node_count + controller_count > 0,
+        node_count + voters.stopped_count > 0,
         "no node is in {scope}, and no controller; see `qblock node list --json`"
     );
     let availability = admin.compute_availability_without(&status, |node| scope.contains(node));
@@ -97,16 +98,17 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
         availability.unavailable_group_count,
         availability.unavailable_volumes.len(),
     );
+    check_links(admin, &status, scope, &voters).await?;
     Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
 }
 
-/// Checks that the controllers keep a majority, and returns how many running ones are in `scope`.
-async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<usize> {
+/// Checks that the controllers keep a majority.
+async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<Voters> {
     let (voter_count, reports) = (timeout(REPORT_TIMEOUT, fetch_controller_reports(admin)).await)
         .context("the controllers have not all reported their host; repeat the command")??;
     let state = admin.cluster().state();
     let count_reports = |expected| {
-        reports.iter().filter(|report| is_in_scope(&state, report, scope) == expected).count()
+        reports.values().filter(|report| is_in_scope(&state, report, scope) == expected).count()
     };
     let (stopped_count, unlabeled_count) = (count_reports(Some(true)), count_reports(None));
     let remaining_count = reports.len() - stopped_count;
@@ -120,7 +122,16 @@ async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<usize> {
         "{unlabeled_count} controller(s) have no rack label, so stopping {scope} may leave the \
          controllers without a majority; restart them with --rack"
     );
-    Ok(stopped_count)
+    let remaining_names = (reports.iter())
+        .filter(|(_, report)| is_in_scope(&state, report, scope) == Some(false))
+        .map(|(name, _)| name.clone())
+        .collect();
+    Ok(Voters {
+        total_count: voter_count,
+        stopped_count,
+        may_stop_any: stopped_count + unlabeled_count > 0,
+        remaining_names,
+    })
 }
 
 /// Returns `None` if `scope` is a rack and the controller's rack is unknown.
@@ -135,7 +146,9 @@ fn is_in_scope(state: &ClusterState, report: &ProcessReport, scope: &HoldScope) 
 }
 
 /// Returns the number of voting controllers, and the report of each one that answers now.
-async fn fetch_controller_reports(admin: &Admin) -> Result<(usize, Vec<ProcessReport>)> {
+async fn fetch_controller_reports(
+    admin: &Admin,
+) -> Result<(usize, BTreeMap<String, ProcessReport>)> {
     loop {
         let mut voters = admin.fetch_leader_status().await?.controllers;
         voters.retain(|controller| controller.is_voter);
@@ -146,7 +159,7 @@ async fn fetch_controller_reports(admin: &Admin) -> Result<(usize, Vec<ProcessRe
             // The leader takes a few seconds to notice that a follower has stopped.
             if admin.cluster().probe_controller(&voter.address).await {
                 let process = processes.iter().find(|process| process.name == voter.name);
-                reports.push(process.map(|process| process.report.clone()));
+                reports.push(process.map(|process| (voter.name.clone(), process.report.clone())));
             }
         }
         if let Some(reports) = reports.into_iter().collect() {

@@ -10,6 +10,7 @@ mod fsck;
 mod gateway;
 mod group;
 mod maintenance;
+mod maintenance_links;
 mod monitor;
 mod node;
 mod node_service;

@@ -12,19 +12,18 @@ use qblock_protocol::message::control::{
     ControllerInfo, GetStatus, Hold, NodeReport, PoolStatus, SpaceRates, SpaceReport,
 };
 use qblock_protocol::message::inspect::{GetNodeReport, ProbeNode};
+use qblock_protocol::message::link::{GetLinkStatus, LinkStatus, PROBE_BYTES};
 use qblock_protocol::{BLOCK_BYTES, ClusterState, Liveness, NodeEntry, NodeId, NodeMode};
 use serde::Serialize;
 use tokio::time::timeout;
 
 use self::filesystems::divide_shared_filesystems;
-use self::reachability::find_unreachable_nodes;
+use self::reachability::{find_nodes_with_failed_probes, find_unreachable_nodes};
 use super::health::assess_health;
 use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
 
 /// Time in which a node must answer if the leader has no report from it.
 const MISSING_REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// More than a jumbo frame.
-const PROBE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -60,6 +59,9 @@ pub struct Status {
     pub pools: Vec<PoolStatus>,
     /// Racks in which most nodes are down.
     pub failed_racks: Vec<String>,
+    /// The links from controllers and gateways that have been failing for 10 s.
+    #[serde(skip)]
+    pub links: LinkStatus,
     /// Why the controllers did not answer.
     pub controller_error: Option<String>,
     /// Whether `controller_error` is the refusal of a running leader.
@@ -138,7 +140,7 @@ pub struct NodeSummary {
     pub min_quota_bytes: u64,
     pub wait_reasons: Vec<String>,
     pub counters: BTreeMap<String, u64>,
-    /// Whether the node sends heartbeats, but most of its partners cannot connect to it.
+    /// Whether the node sends heartbeats, but most of its partners or most link probes cannot reach it.
     pub is_unreachable: bool,
     /// Whether the node has yet to compare its copies with its partners after a restart.
     pub may_have_missed_writes: bool,
@@ -215,6 +217,7 @@ impl Admin {
             down_gateways: reply.down_gateway_names,
             holds: reply.holds,
             pools: reply.pools,
+            links: self.query_leader(&GetLinkStatus).await?,
             rates: reply.rates,
             failed_racks: reply.failed_racks,
             placement_wait_reason: reply.placement_wait_reason,
@@ -274,7 +277,8 @@ impl Status {
     ) -> Self {
         divide_shared_filesystems(&mut reports);
         let memberships = count_memberships(state);
-        let unreachable_ids = find_unreachable_nodes(state, &reports);
+        let mut unreachable_ids = find_unreachable_nodes(state, &reports);
+        unreachable_ids.extend(find_nodes_with_failed_probes(state, &self.links));
         self.nodes = (state.iter_nodes())
             .map(|node| {
                 let memberships = memberships.get(&node.node_id).copied().unwrap_or_default();

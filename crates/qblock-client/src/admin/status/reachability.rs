@@ -3,7 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::{ClusterState, Liveness, NodeId};
+use qblock_protocol::message::link::LinkStatus;
+use qblock_protocol::{ClusterState, Liveness, NodeId, Role};
+
+/// Returns the nodes with which most controllers and gateways cannot exchange full packets.
+pub(super) fn find_nodes_with_failed_probes(
+    state: &ClusterState,
+    links: &LinkStatus,
+) -> Vec<NodeId> {
+    let mut failure_counts = BTreeMap::<_, usize>::new();
+    for (_, name) in links.failed_targets.values().flatten().filter(|(role, _)| *role == Role::Node)
+    {
+        *failure_counts.entry(name).or_default() += 1;
+    }
+    failure_counts.retain(|_, count| 2 * *count > links.failed_targets.len());
+    (state.iter_nodes())
+        .filter(|node| node.liveness == Liveness::Up && failure_counts.contains_key(&node.name))
+        .map(|node| node.node_id)
+        .collect()
+}
 
 /// Returns the nodes to which more than half of their running partners cannot connect. Clients
 /// can relay around the failure of fewer links.

@@ -1,0 +1,140 @@
+//! Assigns link probes to the controllers and gateways, and collects their results.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use qblock_protocol::message::link::{
+    AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
+};
+use qblock_protocol::{Liveness, Role};
+use qblock_rpc::ServerConnection;
+use tokio::time::Instant;
+
+use super::HandlerResult;
+use super::leader::Leader;
+
+/// Targets per assignment in addition to the failed ones, unless a check needs all.
+const ROTATION_TARGET_COUNT: usize = 2;
+/// The status omits a shorter failure. A stopped target counts as down before this time.
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(10);
+/// Time without a report after which a source's results are outdated.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct LinkMonitor {
+    sources: BTreeMap<ProcessName, Source>,
+    assignment_count: u64,
+}
+
+#[derive(Default)]
+struct Source {
+    assignment: Option<Assignment>,
+    rotation_index: usize,
+    /// Start of the first assignment in each target's current series of failures.
+    failure_times: BTreeMap<ProcessName, Instant>,
+    /// The targets that failed in assignments at least `MIN_FAILURE_DURATION` apart.
+    lasting_failures: BTreeSet<ProcessName>,
+    is_check_requested: bool,
+    /// Start of the latest finished assignment of all targets.
+    check_time: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+struct Assignment {
+    id: AssignmentId,
+    start_time: Instant,
+    has_all_targets: bool,
+}
+
+impl Source {
+    fn record_result(&mut self, request: ReportLinks) {
+        let Some(assignment) = self.assignment.filter(|it| Some(it.id) == request.assignment_id)
+        else {
+            return;
+        };
+        let start_time = assignment.start_time;
+        self.failure_times.retain(|target, _| request.failed_targets.contains(target));
+        self.lasting_failures = request.failed_targets;
+        self.lasting_failures.retain(|target| {
+            let failure_time = *self.failure_times.entry(target.clone()).or_insert(start_time);
+            start_time - failure_time >= MIN_FAILURE_DURATION
+        });
+        if assignment.has_all_targets {
+            (self.check_time, self.is_check_requested) = (Some(start_time), false);
+        }
+    }
+
+    fn is_reporting(&self) -> bool {
+        self.assignment.is_some_and(|it| it.start_time.elapsed() < SOURCE_TIMEOUT)
+    }
+}
+
+impl Leader {
+    pub async fn handle_report_links(
+        &self,
+        connection: &ServerConnection,
+        request: ReportLinks,
+    ) -> HandlerResult<LinkAssignment> {
+        let (peer, machine) = (connection.peer(), self.borrow_machine());
+        let controllers = self.replica.log.list_controllers().controllers;
+        let controllers = (controllers.iter())
+            .filter(|it| it.is_reachable == Some(true))
+            .map(|it| (Role::Controller, &it.name, &it.address));
+        let nodes = (machine.cluster().iter_nodes())
+            .filter(|node| node.liveness == Liveness::Up)
+            .map(|node| (Role::Node, &node.name, &node.address));
+        let mut candidates: Vec<_> = (controllers.chain(nodes))
+            .filter(|&(role, name, _)| (role, name) != (peer.role, &peer.name))
+            .collect();
+
+        let LinkMonitor { sources, assignment_count } = &mut *self.links.borrow_mut();
+        *assignment_count += 1;
+        // Sources that started at the same index would all probe the same target at once.
+        let rotation_index = sources.len();
+        let source = (sources.entry((peer.role, peer.name.clone())))
+            .or_insert_with(|| Source { rotation_index, ..Source::default() });
+        source.record_result(request);
+        let (id, has_all_targets) = ((self.term, *assignment_count), source.is_check_requested);
+        source.assignment = Some(Assignment { id, start_time: Instant::now(), has_all_targets });
+        source.rotation_index =
+            (source.rotation_index + ROTATION_TARGET_COUNT) % candidates.len().max(1);
+        candidates.rotate_left(source.rotation_index);
+        let failed =
+            BTreeSet::from_iter(source.failure_times.keys().map(|(role, name)| (*role, name)));
+        let targets = (candidates.into_iter().enumerate())
+            .filter(|&(index, (role, name, _))| {
+                has_all_targets || index < ROTATION_TARGET_COUNT || failed.contains(&(role, name))
+            })
+            .map(|(_, (role, name, address))| ((role, name.clone()), address.clone()))
+            .collect();
+        Ok(LinkAssignment { assignment_id: id, targets, is_awaited: has_all_targets })
+    }
+
+    pub async fn handle_check_links(
+        &self,
+        _: &ServerConnection,
+        CheckLinks { max_age }: CheckLinks,
+    ) -> HandlerResult<LinkStatus> {
+        let mut status = LinkStatus::default();
+        for (name, source) in &mut self.links.borrow_mut().sources {
+            if source.check_time.is_some_and(|time| time.elapsed() <= max_age) {
+                let targets = source.failure_times.keys().cloned().collect();
+                status.failed_targets.insert(name.clone(), targets);
+            } else {
+                source.is_check_requested = true;
+            }
+        }
+        Ok(status)
+    }
+
+    pub async fn handle_get_link_status(
+        &self,
+        _: &ServerConnection,
+        _: GetLinkStatus,
+    ) -> HandlerResult<LinkStatus> {
+        let sources = &mut self.links.borrow_mut().sources;
+        sources.retain(|_, source| source.is_reporting());
+        let failures = sources.iter().map(|(name, it)| (name.clone(), it.lasting_failures.clone()));
+        Ok(LinkStatus { failed_targets: failures.collect() })
+    }
+}

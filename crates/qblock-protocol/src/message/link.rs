@@ -1,0 +1,63 @@
+//! Messages that find the links which no heartbeat uses, and which fail or lose large packets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::control::ControlReply;
+use crate::{Role, define_methods};
+
+define_methods! {
+    290: ProbeLink => ProbeLink, [Admin, Controller, Gateway];
+    291: ReportLinks => ControlReply<LinkAssignment>, [Admin, Controller, Gateway];
+    292: CheckLinks => ControlReply<LinkStatus>, [Admin];
+    293: GetLinkStatus => ControlReply<LinkStatus>, [Admin, Controller, Gateway, Monitor];
+}
+
+/// More than a jumbo frame.
+pub const PROBE_BYTES: usize = 16 << 10;
+
+/// The role and name in a process's certificate.
+pub type ProcessName = (Role, String);
+
+/// A node or controller returns the request.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeLink {
+    pub padding: Vec<u8>,
+}
+
+/// Gives the leader the result of one assignment, and asks for the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReportLinks {
+    pub assignment_id: Option<AssignmentId>,
+    pub failed_targets: BTreeSet<ProcessName>,
+}
+
+/// The leader's term, and a counter.
+pub type AssignmentId = (u64, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkAssignment {
+    pub assignment_id: AssignmentId,
+    /// The processes to probe, with their addresses.
+    pub targets: BTreeMap<ProcessName, String>,
+    /// Whether a [`CheckLinks`] waits for the result.
+    pub is_awaited: bool,
+}
+
+/// Has each controller and gateway probe all its links, unless it has within `max_age`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckLinks {
+    pub max_age: Duration,
+}
+
+/// Asks for the results of the background probes, without the failures that have only just begun.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLinkStatus;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// The targets that each source cannot reach. A source without a current result has no entry.
+    pub failed_targets: BTreeMap<ProcessName, BTreeSet<ProcessName>>,
+}
