@@ -3,6 +3,7 @@
 //! The same pass serves the background copy and the last difference. It compares the members with
 //! what this node holds, so it needs no record of earlier passes, and corrects any earlier state.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join;
@@ -137,14 +138,15 @@ impl<'a> CatchUp<'a> {
         let Survey { floors, bucket_mask } = survey;
         let bucket_mask = bucket_mask | self.find_unsettled_local_buckets().await;
 
-        let mut copied_count = 0;
+        let (mut copied_count, space_error) = (0, OnceCell::new());
         for chunk_mask in self.split_buckets(bucket_mask) {
             copied_count += stream::iter(self.list_states(chunk_mask).await?)
-                .map(|(key, states)| self.copy_key(key, states, &floors))
+                .map(|(key, states)| self.copy_key(key, states, &floors, &space_error))
                 .buffer_unordered(CONCURRENT_BLOCK_COUNT)
                 .try_fold(0, async |count, is_copied| Ok(count + usize::from(is_copied)))
                 .await?;
         }
+        space_error.into_inner().map_or(Ok(()), Err)?;
         check_epoch(self.replica, self.header)?;
         if self.is_last_pass {
             let [mut highest_floors, other_floors] = floors;
@@ -232,11 +234,15 @@ impl<'a> CatchUp<'a> {
     }
 
     /// Brings one key up to date, and returns whether that took a payload transfer.
+    ///
+    /// After a `space_error`, a background pass fetches nothing, but still removes outdated copies.
+    /// Those of a restored disk can occupy the slots that the next attempt needs.
     async fn copy_key(
         &self,
         key: BlockKey,
         states: SourceStates,
         floors: &[Floors; 2],
+        space_error: &OnceCell<WriteError>,
     ) -> Result<bool, JoinError> {
         let get_floor = |floors: &Floors| floors.get(&key.volume_id).copied().unwrap_or_default();
         let mut copy = KeyCopy::new(states, floors.each_ref().map(get_floor));
@@ -249,8 +255,17 @@ impl<'a> CatchUp<'a> {
                 }
                 CopyAction::Install(state, block) => {
                     let is_copied = block.is_some();
-                    return self.install_state(key, state, block).await.map(|()| is_copied);
+                    return match self.install_state(key, state, block).await {
+                        Err(JoinError::Write(error @ WriteError::OutOfSpace { .. }))
+                            if !self.is_last_pass =>
+                        {
+                            space_error.get_or_init(|| error);
+                            Ok(false)
+                        }
+                        result => result.map(|()| is_copied),
+                    };
                 }
+                CopyAction::Fetch(_) if space_error.get().is_some() => return Ok(false),
                 CopyAction::Fetch(state) => state,
                 CopyAction::Fail => return Err(JoinError::PayloadUnavailable(key)),
             };
