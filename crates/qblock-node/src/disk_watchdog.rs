@@ -54,8 +54,12 @@ pub(crate) async fn serve_while_disk_works<F: Future>(
         let interval = replica.config.membership.heartbeat_interval;
         while replica.events.disk_stall.get().is_some() != expected {
             sleep(replica.scheduler.align_delay(interval)).await;
-            let witness_sample =
-                [OperationCounts::default(), replica.log.get_witness_file_counts()];
+            // The disk counts each refusal of an overwrite as a completed operation.
+            let pending_count = replica.store.count_refused_overwrites();
+            let witness_sample = [
+                OperationCounts { pending_count, completed_count: 0 },
+                replica.log.get_witness_file_counts(),
+            ];
             let stalled_count = (detector.handle_sample(disk.get_counts()))
                 .max(witness_detector.handle_sample(witness_sample));
             let duration: Duration = interval * stalled_count;

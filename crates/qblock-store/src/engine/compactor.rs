@@ -235,7 +235,7 @@ impl Engine {
         }
         let page = page.into_bytes();
         let offset_bytes = Layout::get_table_page_offset(page_index);
-        let result = self.files.table.write(offset_bytes, page.clone(), Durability::Volatile).await;
+        let result = self.files.table.overwrite_bytes(offset_bytes, page.clone()).await;
         self.check_io("record table write", result)?;
         let mut state = self.state.borrow_mut();
         state.counters.table_written_bytes += PAGE_BYTES as u64;

@@ -43,7 +43,7 @@ impl Files {
     pub async fn format_log_extents(&self, extents: &[Range<u64>]) -> io::Result<()> {
         for Range { start, end } in extents.iter().cloned().flat_map(split_transfers) {
             let sectors = create_empty_sectors(start, (end - start) as usize, self.salt);
-            self.data.write(start, sectors.into_bytes(), Durability::Volatile).await?;
+            self.data.overwrite_bytes(start, sectors.into_bytes()).await?;
         }
         if extents.is_empty() { Ok(()) } else { self.data.sync().await }
     }

@@ -73,7 +73,7 @@ impl Engine {
                 AlignedBuffer::zeroed(snapshot.len().max(1).next_multiple_of(PAGE_BYTES));
             area[..snapshot.len()].copy_from_slice(snapshot);
             if let Some(file) = open_snapshot_file(&*self.disk, *area_index)? {
-                write_snapshot_file(&file, area.into_bytes()).await?;
+                write_snapshot_file(&file, area.into_bytes(), &self.files.data.retrier).await?;
             } else {
                 let offset_bytes = self.files.layout.get_snapshot_offset(*area_index);
                 extents.push((offset_bytes, area.into_bytes()));

@@ -10,6 +10,7 @@ mod migration;
 mod open;
 mod reader;
 mod recounter;
+mod refused_overwrites;
 mod replay;
 mod resizer;
 mod row_map;
@@ -149,6 +150,10 @@ impl Engine {
             state.log.request_sync(sequence);
             Ok(sequence)
         })
+    }
+
+    pub fn count_refused_overwrites(&self) -> u32 {
+        self.files.data.retrier.waiting_count() + self.files.table.retrier.waiting_count()
     }
 
     pub async fn wait_for_failure(&self) -> StoreFailed {

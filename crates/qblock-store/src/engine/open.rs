@@ -130,6 +130,9 @@ pub(crate) async fn open_engine(
     while engine.state().slots.allocator.capacity() == 0
         && engine.grow_file().await.map_err(io::Error::other)?
     {}
+    for file in [&engine.files.data, &engine.files.table] {
+        file.retrier.is_enabled.set(true);
+    }
     let journal_records = engine.state().list_journal_records();
     Ok((engine, tasks, Recovery { outcome, sequence, journal_snapshot, journal_records }))
 }

@@ -1,7 +1,6 @@
 //! Writes the row map.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use qblock_disk::Durability;
 use qblock_protocol::PAGE_BYTES;
 
 use super::Engine;
@@ -25,11 +24,7 @@ impl Engine {
             self.state.borrow_mut().counters.table_written_bytes +=
                 (pages.len() * PAGE_BYTES) as u64;
             let writes = stream::iter(pages).map(|(segment_index, page)| {
-                self.files.table.write(
-                    Layout::get_map_page_offset(segment_index),
-                    page,
-                    Durability::Volatile,
-                )
+                self.files.table.overwrite_bytes(Layout::get_map_page_offset(segment_index), page)
             });
             let result = writes.buffer_unordered(MAX_CONCURRENT_WRITES).try_collect::<()>().await;
             self.check_io("row map write", result)?;

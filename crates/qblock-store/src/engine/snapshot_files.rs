@@ -6,6 +6,7 @@ use bytes::Bytes;
 use qblock_disk::{Disk, Durability};
 
 use super::Engine;
+use super::refused_overwrites::OverwriteRetrier;
 use super::resizer::is_out_of_space;
 use super::store_file::StoreFile;
 use crate::StoreFailed;
@@ -62,7 +63,11 @@ async fn allocate_snapshot_files(disk: &dyn Disk, length_bytes: u64) -> io::Resu
 }
 
 /// The snapshot is durable on return.
-pub(super) async fn write_snapshot_file(file: &StoreFile, snapshot: Bytes) -> io::Result<()> {
-    file.write(0, snapshot, Durability::Volatile).await?;
+pub(super) async fn write_snapshot_file(
+    file: &StoreFile,
+    snapshot: Bytes,
+    retrier: &OverwriteRetrier,
+) -> io::Result<()> {
+    retrier.run_write(|| file.write(0, snapshot.clone(), Durability::Volatile)).await?;
     file.sync().await
 }

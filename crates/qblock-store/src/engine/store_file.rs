@@ -5,12 +5,14 @@ use std::io;
 use std::ops::Deref;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
-use qblock_disk::{Disk, Durability, File, IoFuture};
+use qblock_disk::{Disk, Durability, File};
 use smallvec::SmallVec;
 use tokio::sync::{Mutex, RwLock};
 
 use super::files::{Extent, group_adjacent_extents};
+use super::refused_overwrites::OverwriteRetrier;
 use super::unreadable_pages::UnreadablePages;
 use crate::format::DATA_FILE_NAME;
 
@@ -19,6 +21,7 @@ use crate::format::DATA_FILE_NAME;
 pub(super) struct StoreFile {
     pub name: &'static str,
     pub unreadable_pages: UnreadablePages,
+    pub retrier: OverwriteRetrier,
     /// Reads of its superblocks distinguish a bad sector from a read outage of the device.
     pub data_file: Rc<dyn File>,
     file: Rc<dyn File>,
@@ -34,6 +37,7 @@ impl StoreFile {
         Ok(Self {
             name,
             unreadable_pages: RefCell::default(),
+            retrier: OverwriteRetrier::default(),
             data_file: disk.open_file(DATA_FILE_NAME)?,
             file: disk.open_file(name)?,
             started_sync_count: Cell::new(0),
@@ -64,9 +68,16 @@ impl StoreFile {
     }
 
     /// Writes an item of `group_adjacent_extents`.
-    pub fn write_run(&self, run: &[Extent], durability: Durability) -> IoFuture<()> {
+    pub async fn write_run(&self, run: &[Extent], durability: Durability) -> io::Result<()> {
         let parts: SmallVec<[&[u8]; 16]> = run.iter().map(|(_, data)| &data[..]).collect();
-        self.file.write_vectored(run[0].0, &parts, durability)
+        self.retrier.run_write(|| self.file.write_vectored(run[0].0, &parts, durability)).await
+    }
+
+    /// Writes `data` to allocated space, without making it durable.
+    pub async fn overwrite_bytes(&self, offset_bytes: u64, data: Bytes) -> io::Result<()> {
+        self.retrier
+            .run_write(|| self.file.write(offset_bytes, data.clone(), Durability::Volatile))
+            .await
     }
 
     /// Writes the runs of adjacent `extents` concurrently, and returns when all are durable.

@@ -51,6 +51,11 @@ impl Store {
         self.engine.state().log.check_failure().err()
     }
 
+    /// Returns the number of overwrites that wait for free space on the filesystem.
+    pub fn count_refused_overwrites(&self) -> u32 {
+        self.engine.count_refused_overwrites()
+    }
+
     pub async fn wait_for_failure(&self) -> StoreFailed {
         self.engine.wait_for_failure().await
     }
