@@ -7,8 +7,8 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::NodeId;
-use qblock_protocol::message::block::{CreditGrant, PollCreditRecall};
+use qblock_protocol::message::block::{CreditGrant, PollCreditRecall, VoteHeader};
+use qblock_protocol::{AttachEpoch, NodeId, VolumeId};
 use qblock_quorum::{Cluster, NodeConnection};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, OwnedMutexGuard};
@@ -17,6 +17,9 @@ use tokio::time::sleep;
 
 use super::credits::{CreditAccount, CreditUse, Fullness};
 use crate::ClientConfig;
+
+/// Bounds `NodeSpace::fences`. Forgetting one only stages the volume's next write.
+const MAX_FENCE_COUNT: usize = 4096;
 
 pub(crate) struct NodeSpaces {
     cluster: Rc<Cluster>,
@@ -33,6 +36,8 @@ struct NodeSpace {
     connection: NodeConnection,
     account: CreditAccount,
     is_polling_recall: bool,
+    /// The attach epoch of each volume's latest write that the node has answered, and so stored.
+    fences: FxHashMap<VolumeId, AttachEpoch>,
 }
 
 impl NodeSpaces {
@@ -65,6 +70,7 @@ impl NodeSpaces {
             connection: connection.clone(),
             account: CreditAccount::default(),
             is_polling_recall: false,
+            fences: FxHashMap::default(),
         };
         let node = nodes.entry(connection.node_id()).or_insert_with(create_node);
         if node.connection.connection_id() != connection.connection_id() {
@@ -87,6 +93,19 @@ impl NodeSpaces {
             self.send_update(connection, credit_use);
         }
         self.poll_recall(&mut node);
+    }
+
+    pub(super) fn record_fence(&self, connection: &NodeConnection, header: VoteHeader) {
+        let Some(mut node) = self.get_node(connection) else { return };
+        if node.fences.len() > MAX_FENCE_COUNT {
+            node.fences.clear();
+        }
+        node.fences.insert(header.volume_id, header.attach_epoch);
+    }
+
+    pub(super) fn has_fence(&self, connection: &NodeConnection, header: VoteHeader) -> bool {
+        (self.get_node(connection))
+            .is_some_and(|node| node.fences.get(&header.volume_id) == Some(&header.attach_epoch))
     }
 
     pub(super) fn handle_silence(&self, connection: &NodeConnection) {

@@ -7,7 +7,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
-use qblock_protocol::{Member, NodeId};
+use qblock_protocol::{Member, NodeId, QUORUM_SIZE};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -134,7 +134,9 @@ impl<'a> Write<'a> {
         self.rounds = plan.stripes.into_iter().map(create_round).collect::<Result<_, _>>()?;
         self.attachment = Some((plan.attachment, plan.drain_guard));
         if self.rounds.iter().all(|round| {
-            context.config.write_path != WritePath::Staged && round.is_covered_by_credits()
+            context.config.write_path != WritePath::Staged
+                && round.is_covered_by_credits()
+                && is_fence_on_majority(round)
         }) {
             context.counters.borrow_mut().one_round_trip_write_count +=
                 u64::from(!self.rounds.is_empty());
@@ -332,6 +334,13 @@ impl<'a> Write<'a> {
         complete_rounds.for_each(|round| self.volume.add_late_round(round));
         error.into_indeterminate()
     }
+}
+
+/// Returns whether every reader of the group learns of the attachment. Otherwise one could miss the
+/// holder of a write that reaches a single member, and see that write later (R5).
+fn is_fence_on_majority(round: &Round) -> bool {
+    let connections = round.voters.iter().filter_map(|voter| voter.connection.as_ref());
+    connections.filter(|it| round.context.spaces.has_fence(it, round.header)).count() >= QUORUM_SIZE
 }
 
 impl Retries {

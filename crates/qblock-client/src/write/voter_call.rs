@@ -108,6 +108,7 @@ impl VoterCall {
             context.spaces.return_unsent_credits(connection, credit_use.update.attached_count);
         }
         let reply = result?;
+        context.spaces.record_fence(connection, self.header);
         let is_out_of_space = reply.results.iter().any(|result| {
             matches!(
                 result,

@@ -183,13 +183,28 @@ fn hides_dead_holders_write_from_reader_that_learns_of_holder_from_nodes() {
 
 #[test]
 fn hides_dead_holders_write_from_reader_of_unconfirmed_leader() {
-    check_dead_holders_write_after_fault(
-        async |_| {},
-        async |cluster| {
-            restart_controllers_without_heartbeats(cluster).await;
-            obtain_credits(cluster, "disk").await;
-        },
-    );
+    check_last_write_of_dead_holder(async |cluster| {
+        obtain_credits(cluster, "disk").await;
+        restart_controllers_without_heartbeats(cluster).await;
+        obtain_credits(cluster, "disk").await;
+    });
+}
+
+#[test]
+fn hides_dead_holders_first_write_from_reader_that_lacks_its_attachment() {
+    check_last_write_of_dead_holder(async |cluster| {
+        cluster.create_volume("other", false).await.unwrap();
+        obtain_credits(cluster, "other").await;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_reply::<Heartbeat>()
+                || (message.is_to("gateway-1") && message.is_reply::<PollSession>())
+        });
+        let cluster = Rc::clone(cluster);
+        spawn_local(async move {
+            sleep(Duration::from_millis(1500)).await;
+            cluster.network().remove_rule(rule_id);
+        });
+    });
 }
 
 #[test]
@@ -237,14 +252,13 @@ async fn obtain_credits(cluster: &Cluster, volume_name: &str) {
 
 /// `delay_reader` runs before the holder attaches.
 fn check_dead_holders_write(delay_reader: impl AsyncFnOnce(&Rc<Cluster>)) {
-    check_dead_holders_write_after_fault(delay_reader, async |_| {});
+    check_last_write_of_dead_holder(async |cluster| {
+        delay_reader(cluster).await;
+        obtain_credits(cluster, "disk").await;
+    });
 }
 
-/// `inject_fault` runs before the holder's last write.
-fn check_dead_holders_write_after_fault(
-    delay_reader: impl AsyncFnOnce(&Rc<Cluster>),
-    inject_fault: impl AsyncFnOnce(&Rc<Cluster>),
-) {
+fn check_last_write_of_dead_holder(prepare_write: impl AsyncFnOnce(&Rc<Cluster>)) {
     let options = ClusterOptions {
         node_slot_counts: vec![100; 3],
         group_count: 1,
@@ -254,9 +268,7 @@ fn check_dead_holders_write_after_fault(
         let network = cluster.network();
         cluster.create_volume("disk", false).await.unwrap();
         cluster.read("gateway-1", "disk", 0..1).await.unwrap();
-        delay_reader(&cluster).await;
-        obtain_credits(&cluster, "disk").await;
-        inject_fault(&cluster).await;
+        prepare_write(&cluster).await;
         network.add_rule(RuleAction::Drop, |message| {
             message.is_from("gateway-0")
                 && message.is_request::<Accept>()
