@@ -196,14 +196,19 @@ impl VolumeState {
         Err(QueuePosition { volume: self.clone(), cost, range: range.clone() })
     }
 
-    /// Requests start in the order in which these futures are first polled.
-    pub async fn wait_for_admission(&self, position: QueuePosition) -> AdmissionPermit<'_> {
+    /// Requests start in the order in which these futures are first polled. One that
+    /// `is_abandoned` will fail, so it does not wait for the volume's limits.
+    pub async fn wait_for_admission(
+        &self,
+        position: QueuePosition,
+        is_abandoned: impl Fn() -> bool,
+    ) -> AdmissionPermit<'_> {
         let (admission, cost, start_time) = (&self.admission, position.cost, Instant::now());
         let lane = admission.get_lane(cost);
         let _order_guard = lane.order_lock.lock().await;
         self.wait_for_capacity(lane).await;
         let _limiter_guard = admission.limiter_lock.lock().await;
-        loop {
+        while !is_abandoned() {
             let (limits, now) = (self.get_limits(), Instant::now());
             let Err(time) = admission.limiter.borrow_mut().admit_request(limits, cost, now) else {
                 break;
@@ -247,7 +252,7 @@ impl VolumeState {
         match self.try_admit_request(cost, range) {
             Ok(permit) => permit,
             // Boxed to keep the future of the common case small.
-            Err(position) => Box::pin(self.wait_for_admission(position)).await,
+            Err(position) => Box::pin(self.wait_for_admission(position, || false)).await,
         }
     }
 

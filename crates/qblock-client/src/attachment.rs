@@ -65,6 +65,9 @@ pub(crate) struct AttachmentState {
     attach_lock: Mutex<()>,
     /// The attempts to attach since the controllers last answered one.
     unanswered_period: Cell<Option<FailurePeriod>>,
+    /// An attachment that was retained while the volume was closed. The guest can have run elsewhere in
+    /// that time, and only a new `Attach` makes it stale.
+    pub reopened_epoch: Cell<Option<AttachEpoch>>,
 }
 
 /// What follows the end of an attachment.
@@ -122,6 +125,10 @@ impl VolumeState {
         stamps: &[&RequestStamp],
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         self.refresh_lock().await;
+        if let Some(attach_epoch) = self.attachment.reopened_epoch.take() {
+            // Without a leader this fails, and the attachment continues.
+            Box::pin(self.end_attachment(attach_epoch, DetachMode::HandOver)).await.ok();
+        }
         let guard = self.attachment.drain_lock.read().await;
         self.check_stamps(stamps)?;
         if let Some(attachment) = self.get_attachment() {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_protocol::message::control::{ControlError, FenceSilentHolder, OpenTarget};
+use qblock_protocol::message::control::{ControlError, FenceSilentHolder};
 use qblock_protocol::{AttachEpoch, Holder, Snapshot, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::task::spawn_local;
@@ -62,6 +62,7 @@ impl Client {
                 return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
             }
             let state = self.session.get_volume_state(&entry);
+            let retained_epoch = state.get_held_epoch().filter(|_| !state.is_open());
             let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot.clone());
             if has_leader {
                 let is_reported =
@@ -79,6 +80,9 @@ impl Client {
                 volume.mark_name_unconfirmed(&entry.name);
             }
             if !volume.is_read_only() {
+                if has_leader && retained_epoch.is_some() && !entry.is_multi_attach {
+                    state.attachment.reopened_epoch.set(retained_epoch);
+                }
                 self.fence_silent_holder(&state).await;
             }
             return Ok(volume);
@@ -122,7 +126,7 @@ impl Client {
     /// of the same name writes to it. A gateway calls this when it disconnects a guest.
     pub fn retain_open_volume(&self, volume: &Volume) {
         volume.retain_origin();
-        let target = if volume.is_read_only() { OpenTarget::Snapshot } else { OpenTarget::Head };
+        let target = volume.get_open_target();
         add_open_target(
             &mut self.session.retained_targets.borrow_mut(),
             volume.volume_id(),

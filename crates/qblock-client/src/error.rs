@@ -75,6 +75,11 @@ pub enum VolumeError {
          {current_name:?}; open it again"
     )]
     OutdatedName { name: String, current_name: String },
+    #[error(
+        "the volume was opened with size_bytes={size_bytes} from an outdated catalog, and has grown; open \
+         it again, or repeat the request"
+    )]
+    OutdatedSize { size_bytes: u64 },
     #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]
     Fenced { attach_epoch: AttachEpoch },
     #[error(transparent)]
@@ -116,6 +121,7 @@ impl VolumeError {
             ) => ErrorKind::NotPermitted,
             Self::Quorum(QuorumError::NotFound(_))
             | Self::OutdatedName { .. }
+            | Self::OutdatedSize { .. }
             | Self::Refused(
                 ControlError::VolumeNotFound { .. }
                 | ControlError::VolumeDeleted { .. }

@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
 };
 use qblock_protocol::{
-    Holder, LayerId, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId,
+    AttachEpoch, Holder, LayerId, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId,
     compute_device_bytes,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
@@ -136,6 +136,11 @@ impl Volume {
             ReadTarget::Head => None,
             ReadTarget::Snapshot(layer_id) => Some(layer_id),
         }
+    }
+
+    /// The attach epoch that the volume had in the cached catalog when this handle was opened.
+    pub fn open_epoch(&self) -> AttachEpoch {
+        self.origin.open_epoch
     }
 
     pub fn volume_id(&self) -> VolumeId {
@@ -322,7 +327,13 @@ impl Volume {
             (&self.state.context, StripeIndex::new((offset / STRIPE_BYTES as u64) as u32));
         context.cluster.refresh_volume_from_majority(self.volume_id(), stripe_index).await?;
         self.handle.check_name(&*context.get_volume(self.volume_id())?)?;
-        self.handle.unconfirmed_name.take();
+        let is_first_read = self.handle.unconfirmed_name.take().is_some();
+        // A copy of the volume would be truncated. A writer can have had it open long before the resize.
+        let size_bytes = compute_device_bytes(self.initial_size_bytes);
+        if is_first_read && size_bytes < self.size_bytes() && self.state.get_held_epoch().is_none()
+        {
+            return Err(VolumeError::OutdatedSize { size_bytes });
+        }
         Ok(())
     }
 

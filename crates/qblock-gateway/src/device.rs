@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use qblock_client::{Client, ErrorKind, RequestStamp, Volume, VolumeError};
 use qblock_nbd::{BlockDevice, DirtyExtent, ErrorCode, ExportInfo, Extent, RequestError, Segment};
-use qblock_protocol::BLOCK_BYTES;
+use qblock_protocol::{AttachEpoch, BLOCK_BYTES};
 use tokio::time::Instant;
 
 use crate::NbdCounters;
@@ -29,6 +29,8 @@ pub struct VolumeDevice<'a> {
     pub is_snapshot_replaced: bool,
     /// The start of the NBD client's process, if it is known.
     client_start_ticks: Option<BootTicks>,
+    /// No takeover up to this epoch has made the client stale.
+    pub admitted_epoch: AttachEpoch,
     counters: &'a RefCell<NbdCounters>,
     poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
@@ -52,6 +54,7 @@ impl<'a> VolumeDevice<'a> {
             timed_out_handles,
             is_snapshot_replaced: false,
             client_start_ticks: None,
+            admitted_epoch: AttachEpoch::ZERO,
             counters,
             poller,
             last_error_log_time: Cell::new(None),
@@ -61,7 +64,9 @@ impl<'a> VolumeDevice<'a> {
     pub fn set_client_start(&mut self, client_start_ticks: Option<BootTicks>) {
         self.client_start_ticks = client_start_ticks;
         // This dates the displaced sessions even if the client writes only after the next restart.
-        self.may_be_stale();
+        if !self.may_be_stale() {
+            self.admitted_epoch = self.admitted_epoch.max(self.volume.open_epoch());
+        }
     }
 
     fn check_snapshot(&self) -> Result<(), RequestError> {
@@ -82,7 +87,12 @@ impl<'a> VolumeDevice<'a> {
         }
         let state = self.client.cluster().state();
         state.get_volume(self.volume.volume_id()).is_some_and(|entry| {
-            self.predecessors.may_be_stale(entry, self.client.holder(), self.client_start_ticks)
+            self.predecessors.may_be_stale(
+                entry,
+                self.client.holder(),
+                self.client_start_ticks,
+                self.admitted_epoch,
+            )
         })
     }
 

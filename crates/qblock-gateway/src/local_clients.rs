@@ -5,10 +5,12 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::sync::mpsc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 
 use qblock_client::Volume;
 use qblock_nbd::{Session, query_peer_inode};
+use qblock_protocol::AttachEpoch;
 
 use crate::predecessors::{BootTicks, read_current_time, read_process_start};
 
@@ -17,6 +19,9 @@ pub struct LocalClient {
     socket_inode: u32,
     process_id: i32,
     start_ticks: BootTicks,
+    /// The latest attach epoch in which the client is known not to have been stale.
+    pub admitted_epoch: AttachEpoch,
+    has_reconnected: Arc<AtomicBool>,
     /// The result of `format_target`.
     target: String,
     pub export_name: String,
@@ -29,17 +34,21 @@ impl LocalClient {
             socket_inode: session.find_peer_inode()?,
             process_id,
             start_ticks: read_process_start(process_id)?,
+            admitted_epoch: AttachEpoch::ZERO,
+            has_reconnected: Arc::default(),
             target: format_target(volume),
             export_name: export_name.into(),
         })
     }
 
     fn parse_record(text: &str) -> Option<Self> {
-        let mut fields = text.strip_suffix('\n')?.splitn(5, ' ');
+        let mut fields = text.strip_suffix('\n')?.splitn(6, ' ');
         Some(Self {
             socket_inode: fields.next()?.parse().ok()?,
             process_id: fields.next()?.parse().ok()?,
             start_ticks: fields.next()?.parse().ok()?,
+            admitted_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
+            has_reconnected: Arc::default(),
             target: fields.next()?.into(),
             export_name: fields.next()?.into(),
         })
@@ -106,22 +115,47 @@ impl LocalClients {
         Ok(Self { disconnected: clients, boot_prefix, changes })
     }
 
+    /// Iterates over the connections that the client's process had to the same export name.
+    fn iter_earlier(&self, client: &LocalClient) -> impl Iterator<Item = &LocalClient> {
+        self.disconnected.iter().filter(|other| {
+            (other.process_id, other.start_ticks, &other.export_name)
+                == (client.process_id, client.start_ticks, &client.export_name)
+        })
+    }
+
+    pub fn find_admitted_epoch(&self, client: &LocalClient) -> Option<AttachEpoch> {
+        let get_epoch =
+            |other: &LocalClient| (other.target == client.target).then_some(other.admitted_epoch);
+        self.iter_earlier(client).map(get_epoch).min()?
+    }
+
     /// Records a connection. Returns `false` instead if its process was disconnected from another
     /// snapshot of that name, whose data it expects.
     pub fn add_client(&self, client: &LocalClient) -> bool {
-        let LocalClient { socket_inode, process_id, start_ticks, target, export_name } = client;
-        let earlier = self.disconnected.iter().filter(|other| {
-            (other.process_id, other.start_ticks, &other.export_name)
-                == (*process_id, *start_ticks, export_name)
-        });
-        if export_name.contains('@') && earlier.clone().any(|other| other.target != *target) {
+        let LocalClient {
+            socket_inode,
+            process_id,
+            start_ticks,
+            admitted_epoch,
+            target,
+            export_name,
+            ..
+        } = client;
+        let is_replaced = |other: &LocalClient| {
+            other.target != *target && !other.has_reconnected.load(Ordering::Relaxed)
+        };
+        if export_name.contains('@') && self.iter_earlier(client).any(is_replaced) {
             return false;
         }
         let prefix = &self.boot_prefix;
-        let record =
-            format!("{prefix}{socket_inode} {process_id} {start_ticks} {target} {export_name}\n");
+        let record = format!(
+            "{prefix}{socket_inode} {process_id} {start_ticks} {admitted_epoch} {target} {export_name}\n"
+        );
         _ = self.changes.send((*socket_inode, Some(record)));
-        earlier.filter(|other| !other.is_idle()).for_each(|other| self.remove_client(other));
+        for other in self.iter_earlier(client).filter(|other| !other.is_idle()) {
+            other.has_reconnected.store(true, Ordering::Relaxed);
+            self.remove_client(other);
+        }
         true
     }
 

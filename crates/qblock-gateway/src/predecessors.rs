@@ -8,7 +8,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use qblock_protocol::{Holder, VolumeEntry};
+use qblock_protocol::{AttachEpoch, Holder, VolumeEntry};
 use qblock_rpc::write_private_file;
 
 /// Time since the boot, in the ticks of `/proc/PID/stat`: 10 ms.
@@ -59,14 +59,17 @@ impl Predecessors {
     }
 
     /// Returns whether a client whose process started at `client_start_ticks` can have been connected
-    /// to an earlier process's displaced session that has the name of `own`.
+    /// to an earlier process's displaced session that has the name of `own`, and was displaced after
+    /// `admitted_epoch`.
     pub fn may_be_stale(
         &self,
         entry: &VolumeEntry,
         own: &Holder,
         client_start_ticks: Option<BootTicks>,
+        admitted_epoch: AttachEpoch,
     ) -> bool {
-        let sessions = entry.displaced_sessions.keys();
+        let sessions = (entry.displaced_sessions.iter())
+            .filter_map(|(session, &epoch)| (epoch > admitted_epoch).then_some(session));
         let end_ticks = (sessions
             .filter(|&session| session.name == own.name && !self.is_own_session(session)))
         .map(|session| self.record_end(session.session_id))
@@ -125,14 +128,14 @@ mod tests {
         ];
         let may_be_stale = |sessions: &[Holder], boot_id: &str, start_ticks, client_start_ticks| {
             let displaced_sessions =
-                sessions.iter().map(|session| (session.clone(), AttachEpoch::ZERO)).collect();
+                sessions.iter().map(|session| (session.clone(), AttachEpoch::new(1))).collect();
             let entry = VolumeEntry { displaced_sessions, ..VolumeEntry::default() };
             let start_time = Some((boot_id.to_owned(), start_ticks));
             let predecessors =
                 Predecessors { start_time, ..Predecessors::load(directory.path().join("file")) };
             predecessors.add_own_session(&own);
             predecessors.add_own_session(&create_session("gateway-0", 4));
-            predecessors.may_be_stale(&entry, &own, client_start_ticks)
+            predecessors.may_be_stale(&entry, &own, client_start_ticks, AttachEpoch::ZERO)
         };
 
         assert!(!may_be_stale(&sessions[1..], "first", 50, None));

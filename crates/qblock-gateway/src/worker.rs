@@ -264,10 +264,15 @@ impl Worker {
         let (session_sender, session) = oneshot::channel();
         let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
         let Ok(mut session) = session.await else { return };
+        let mut local_client = LocalClient::from_session(&mut session, export_name, volume);
+        device.admitted_epoch = (local_client.as_ref())
+            .and_then(|client| self.local_clients.find_admitted_epoch(client))
+            .unwrap_or_default();
         device.set_client_start(session.get_peer_process_id().and_then(read_process_start));
-        let local_client = LocalClient::from_session(&mut session, export_name, volume);
-        device.is_snapshot_replaced =
-            local_client.as_ref().is_some_and(|client| !self.local_clients.add_client(client));
+        if let Some(client) = &mut local_client {
+            client.admitted_epoch = device.admitted_epoch;
+            device.is_snapshot_replaced = !self.local_clients.add_client(client);
+        }
 
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.

@@ -69,7 +69,8 @@ impl VolumeState {
         // All later requests wait for this one, so it must not depend on its caller's polls.
         let volume = Rc::clone(&self);
         let task = spawn_local(async move {
-            let _permit = volume.wait_for_admission(position).await;
+            let _permit =
+                volume.wait_for_admission(position, || request.stamp.is_abandoned()).await;
             volume.run_admitted_request(request, pending_id).await
         });
         task.await.expect("a write is never aborted")

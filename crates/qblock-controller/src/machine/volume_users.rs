@@ -203,7 +203,18 @@ impl StateMachine {
     }
 
     pub(super) fn close_volume(&mut self, volume_id: VolumeId, sessions: &[Holder]) {
-        self.open_volumes.retain_records(volume_id, |session, _| !sessions.contains(session));
+        let mut writers = self
+            .list_sessions(volume_id, |record| record.is_gateway && record.usage == Usage::Writer);
+        writers.retain(|writer| self.is_version_3 && sessions.contains(writer));
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            // The writer's guest can have reconnected to this session.
+            if record.usage == Usage::Reader
+                && writers.iter().any(|writer| writer.name == session.name)
+            {
+                record.usage = Usage::Writer;
+            }
+            !sessions.contains(session)
+        });
         self.remove_displaced_sessions([volume_id].into(), |_| false);
     }
 
@@ -267,12 +278,24 @@ impl StateMachine {
                 let is_silent = silent_sessions.contains(session);
                 if session.name == writer.name && record.is_gateway {
                     record.is_transfer_source = destination_name.is_some();
+                    // A displaced guest is not the one that writes now, and can still reconnect.
+                    if *session != writer && volume.displaced_sessions.contains_key(session) {
+                        (record.usage, record.is_transfer_source) = (Usage::Displaced, false);
+                        return true;
+                    }
                     return *session == writer;
                 }
                 let is_exempt =
                     session.name == writer.name || destination_name.as_ref() == Some(&session.name);
                 if is_silent && !is_exempt && record.usage != Usage::Snapshot {
                     volume.displaced_sessions.insert(session.clone(), volume.attach_epoch);
+                    // A failover ends the migration.
+                    if std::mem::take(&mut record.is_transfer_source)
+                        || self.transfers.get(&volume_id) == Some(&session.name)
+                            && record.may_have_guest()
+                    {
+                        self.transfers.remove(&volume_id);
+                    }
                 }
                 if record.usage == Usage::Writer {
                     record.usage = if is_silent { Usage::Displaced } else { Usage::Reader };
@@ -304,9 +327,7 @@ impl StateMachine {
     pub(super) fn restore_open_records(&mut self) {
         for volume in self.state.cluster().iter_volumes().filter(|volume| !volume.is_incomplete) {
             let writer = (volume.ended_attachment.as_ref())
-                .filter(|(_, attach_epoch)| {
-                    volume.is_open_after_detach || volume.unclean_epoch == Some(*attach_epoch)
-                })
+                .filter(|_| volume.is_open_after_detach)
                 .map(|(session, _)| (session, Usage::Writer));
             let displaced =
                 volume.displaced_sessions.keys().map(|session| (session, Usage::Displaced));

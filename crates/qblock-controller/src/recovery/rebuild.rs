@@ -201,6 +201,7 @@ fn fence_volume(volume: &mut VolumeEntry) {
     let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
     // The holder can have renewed its attachment up to this epoch, which keeps its volume open.
     volume.attach_epoch = unclean_epoch;
+    volume.is_open_after_detach |= volume.holder.is_some();
     volume.remove_holder();
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();

@@ -366,7 +366,12 @@ async fn execute_request<D: BlockDevice>(
     let Request { header, payload } = request;
     let RequestHeader { command, offset, length, .. } = header;
     match (command, stamp) {
-        (command::READ, _) => return device.read(offset, length).await.map(Response::Segments),
+        (command::READ, _) => {
+            return connection
+                .track_read(device.read(offset, length))
+                .await
+                .map(Response::Segments);
+        }
         (command::BLOCK_STATUS, _) => {
             let contexts = parameters.contexts.iter();
             let lists = contexts.map(|context| context.list_descriptors(device, &header));

@@ -42,7 +42,7 @@ pub(super) struct TrackedConnection<'a> {
     first_write_sequence: OnceCell<u64>,
     /// The connection's latest write, or else its start.
     latest_sequence: Cell<u64>,
-    /// The latest write that was no original of a resent one, or else the connection's start.
+    /// The latest request that was no original of a resent one, or else the connection's start.
     live_sequence: Cell<u64>,
     write_count: Cell<usize>,
     /// False while the connection is open and has seen no hangup.
@@ -120,6 +120,17 @@ impl TrackedConnection<'_> {
         let sequences = first_write_sequence.map(|&sequence| (start_sequence, sequence));
         filter.record_write(&range, payload, sequences);
         true
+    }
+
+    /// Runs a read. A proxy delivers an ended client's requests at once, so a read that completes
+    /// before the connection's next write arrives counts as that of a live client.
+    pub async fn track_read<T>(&self, read: impl Future<Output = T>) -> T {
+        let sequence = self.tracker.take_sequence();
+        let result = read.await;
+        if self.latest_sequence.get() <= self.live_sequence.get() {
+            self.live_sequence.update(|live_sequence| live_sequence.max(sequence));
+        }
+        result
     }
 
     /// Waits for the overlapping writes that a predecessor of this connection may have left.
