@@ -21,7 +21,7 @@ pub struct ServiceConfig {
     pub holder_timeout: Duration,
     /// Interval at which the leader updates liveness, witnesses and unclean marks.
     pub tick_interval: Duration,
-    /// Returns the wall-clock time, which dates snapshots and expires holds. With `None`, the time
+    /// Returns the wall-clock time, which dates snapshots and holds. With `None`, the time
     /// since the service started takes its place.
     pub read_unix_time: Option<fn() -> Duration>,
 }

@@ -17,14 +17,31 @@ const RESULT_COUNT: usize = 16_384;
 const MAX_HOLD_DAYS: u64 = 30;
 
 impl StateMachine {
-    /// Iterates over the holds that have not expired at `unix_seconds`.
-    pub fn iter_holds(&self, unix_seconds: u64) -> impl Iterator<Item = Hold> {
-        (self.holds.iter())
-            .filter(move |&(_, &expires_unix_seconds)| expires_unix_seconds > unix_seconds)
-            .map(|(scope, &expires_unix_seconds)| Hold {
-                scope: scope.clone(),
-                expires_unix_seconds,
-            })
+    /// Iterates over the holds, with the remaining seconds that were last recorded.
+    pub fn iter_holds(&self) -> impl Iterator<Item = (Hold, Option<u64>)> {
+        self.holds.iter().map(|(scope, &expires_unix_seconds)| {
+            let hold = Hold { scope: scope.clone(), expires_unix_seconds };
+            (hold, self.hold_remaining_seconds.get(scope).copied())
+        })
+    }
+
+    pub(super) fn count_down_holds(&mut self, holds: Vec<(Hold, u64)>) {
+        for (Hold { scope, expires_unix_seconds }, remaining_seconds) in holds {
+            if self.holds.get(&scope) != Some(&expires_unix_seconds) {
+                continue;
+            }
+            if remaining_seconds == 0 {
+                self.remove_hold(&scope);
+            } else {
+                self.hold_remaining_seconds.insert(scope, remaining_seconds);
+            }
+        }
+    }
+
+    /// Returns whether the hold existed.
+    fn remove_hold(&mut self, scope: &HoldScope) -> bool {
+        self.hold_remaining_seconds.remove(scope);
+        self.holds.remove(scope).is_some()
     }
 
     pub fn get_result(&self, request_id: u64) -> Option<CommandResult> {
@@ -79,7 +96,7 @@ impl StateMachine {
                 self.create_hold(scope, duration, context.unix_seconds)
             }
             AdminCommand::ReleaseHold { scope } => {
-                if self.holds.remove(&scope).is_none() {
+                if !self.remove_hold(&scope) {
                     self.check_hold_scope(&scope)?;
                 }
                 Ok(Output::Done)
@@ -136,7 +153,11 @@ impl StateMachine {
             "a hold must last between 1 second and {MAX_HOLD_DAYS} days, not {duration:?}"
         );
         self.check_hold_scope(&scope)?;
-        self.holds.retain(|_, expires_unix_seconds| *expires_unix_seconds > unix_seconds);
+        if self.is_version_3 {
+            self.hold_remaining_seconds.insert(scope.clone(), 1 + duration.as_secs());
+        } else {
+            self.holds.retain(|_, expires_unix_seconds| *expires_unix_seconds > unix_seconds);
+        }
         // `unix_seconds` is rounded down, and the hold must not end early.
         self.holds.insert(scope, unix_seconds + 1 + duration.as_secs());
         Ok(Output::Done)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach,
+    Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach, Hold,
     HolderAction, NodeDescription, ReportOpenVolumes,
 };
 use qblock_protocol::message::session::Witness;
@@ -128,6 +128,13 @@ pub(crate) enum Command {
     SupersedeRecords(VolumeId, Vec<Holder>),
     /// Precedes the fence of a gateway that holds the volume without an open record.
     RecordSilentHolder(VolumeId, Holder),
+    /// Records the remaining seconds of each hold, unless it was replaced. Zero ends it.
+    CountDownHolds(Vec<(Hold, u64)>),
+    /// Like `Administer`, with the name in the caller's certificate.
+    AdministerAs {
+        author_name: String,
+        request: AdminRequest,
+    },
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -2,6 +2,7 @@
 
 mod admin;
 mod attachment;
+mod authors;
 mod catalog;
 mod command;
 mod flatten;
@@ -59,7 +60,7 @@ pub(crate) struct StateMachine {
     transfers: BTreeMap<VolumeId, String>,
     /// Revision at which each volume's current unclean mark was set.
     unclean_revisions: BTreeMap<VolumeId, Revision>,
-    /// Expiry of each maintenance hold, in Unix seconds.
+    /// Expiry of each maintenance hold, in Unix seconds on the clock of the leader that created it.
     holds: BTreeMap<HoldScope, u64>,
     /// Results of the latest operator commands, and their request identifiers from oldest to newest.
     results: BTreeMap<u64, CommandResult>,
@@ -76,6 +77,9 @@ pub(crate) struct StateMachine {
     released_names: BTreeMap<String, NameRelease>,
     /// Two members of one group have all changes up to this revision.
     distributed_revision: Revision,
+    /// Lacks the holds of earlier versions, until a leader has counted them down.
+    hold_remaining_seconds: BTreeMap<HoldScope, u64>,
+    authors: authors::Authors,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -139,6 +143,10 @@ impl StateMachine {
             Command::SetDistributedRevision(revision) => {
                 self.distributed_revision = self.distributed_revision.max(revision);
             }
+            Command::AdministerAs { author_name, request } => {
+                return self.apply_authored_request(author_name, request);
+            }
+            Command::CountDownHolds(holds) => self.count_down_holds(holds),
             Command::StartHistory(history_id) => self.start_history(history_id),
             Command::CheckHistory { node_name, history } => {
                 self.check_history(&node_name, history)?

@@ -84,7 +84,7 @@ impl StateMachine {
     }
 
     /// Installs the result of the latest rebuild, and keeps the revocations and settings that these
-    /// controllers confirmed before they noticed the loss.
+    /// controllers confirmed before they noticed the loss, except those of revoked administrators.
     pub(super) fn finish_rebuild(&mut self, cluster: ClusterState) -> Result<(), ControlError> {
         let lost = self.cluster();
         let is_repeated = cluster.revision() <= lost.revision();
@@ -96,10 +96,11 @@ impl StateMachine {
         if is_repeated {
             return self.check_not_lost();
         }
-        let revocations = lost.revocations().clone();
+        let revocations = self.authors.filter_revocations(lost.revocations(), &cluster);
         let is_new_history =
             !self.are_groups_placed() || lost.is_other_history(cluster.history_id());
-        let changed_settings = is_new_history.then(|| lost.settings().clone());
+        let changed_settings = (is_new_history && self.authors.are_settings_authorized(&cluster))
+            .then(|| lost.settings().clone());
         self.restore_state(cluster)?;
         for (role, name) in revocations.iter() {
             if !self.cluster().revocations().contains(role, name) {

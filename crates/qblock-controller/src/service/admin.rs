@@ -49,7 +49,7 @@ impl Leader {
         if peer.role != Role::Admin {
             self.authorize_gateway(&peer.name, &command, recorded_result().is_some())?;
         }
-        let output = match self.run_admin_request(request, deadline).await {
+        let output = match self.run_admin_request(&peer.name, request, deadline).await {
             Err(HandlerError::Refused(error)) => match recorded_result() {
                 Some(result) => result?,
                 None => self.commit(Command::RefuseRequest { request_id, error }).await?,
@@ -147,6 +147,7 @@ impl Leader {
 
     async fn run_admin_request(
         &self,
+        author_name: &str,
         request: Administer,
         deadline: Instant,
     ) -> HandlerResult<Output> {
@@ -164,7 +165,10 @@ impl Leader {
         loop {
             let output = match find_result() {
                 Some(result) => result?,
-                None => self.commit(Command::Administer(request.clone())).await?,
+                None => {
+                    let (author_name, request) = (author_name.to_owned(), request.clone());
+                    self.commit(Command::AdministerAs { author_name, request }).await?
+                }
             };
             let Output::HolderRequired { volume_id, attach_epoch, action } = output else {
                 return Ok(output);

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::confirmation::Confirmation;
+use super::holds::HoldDeadlines;
 use super::links::LinkMonitor;
 use super::liveness::NodeMonitor;
 use super::process::ProcessReports;
@@ -31,6 +32,7 @@ pub(super) struct Leader {
     pub sessions: RefCell<Sessions>,
     pub processes: RefCell<ProcessReports>,
     pub links: RefCell<LinkMonitor>,
+    pub hold_deadlines: RefCell<HoldDeadlines>,
     pub resolution: RefCell<ResolutionTracker>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
@@ -59,6 +61,7 @@ impl Leader {
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
             links: RefCell::default(),
+            hold_deadlines: RefCell::default(),
             resolution: RefCell::default(),
             refused_addresses: RefCell::default(),
             reached_state_limit: Cell::new(None),

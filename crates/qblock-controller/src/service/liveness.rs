@@ -79,7 +79,7 @@ impl Leader {
     /// Returns the nodes whose liveness differs from their entry's.
     pub fn compute_liveness_changes(&self) -> Vec<(Member, Liveness)> {
         let machine = self.borrow_machine();
-        let holds: Vec<_> = machine.iter_holds(self.replica.get_unix_seconds()).collect();
+        let holds = self.list_holds();
         let is_paused = self.list_failed_racks().len() > 1;
         let grace_period = machine.cluster().settings().replacement_grace_period;
         let nodes = machine.cluster().iter_nodes().filter(|node| node.mode != NodeMode::Removed);

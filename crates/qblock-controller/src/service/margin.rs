@@ -18,12 +18,12 @@ impl Leader {
     /// pass, and the running members of those groups learn of them.
     pub async fn check_margin(&self, command: &Command) -> HandlerResult<()> {
         let max_count = match command {
-            Command::Administer(request)
+            Command::AdministerAs { request, .. }
                 if matches!(request.request.command, AdminCommand::Node { .. }) =>
             {
                 return Ok(());
             }
-            Command::Administer(_)
+            Command::AdministerAs { .. }
             | Command::Attach(_)
             | Command::AttachWriter { .. }
             | Command::RenewAttachment { .. } => MAX_UNDISTRIBUTED_COUNT,

@@ -6,6 +6,7 @@ mod attachment;
 mod confirmation;
 mod group;
 mod history;
+mod holds;
 mod leader;
 mod links;
 mod liveness;

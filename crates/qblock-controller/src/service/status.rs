@@ -46,7 +46,7 @@ impl Leader {
             nodes: nodes.collect(),
             space: self.get_space_summary(),
             rates,
-            holds: machine.iter_holds(self.replica.get_unix_seconds()).collect(),
+            holds: self.list_holds(),
             failed_racks: self.list_failed_racks(),
             transfers: machine.list_transfers(),
             gateway_names: self.list_gateway_names(),

@@ -18,6 +18,7 @@ impl Leader {
         for plan_command in [
             Self::plan_placement,
             Self::plan_liveness,
+            Self::plan_hold_countdown,
             Self::plan_distributed_revision,
             Self::plan_fence_publication,
             Self::plan_mark_clearing,

@@ -1,0 +1,67 @@
+//! The administrators behind the changes that outlast a rebuild.
+//!
+//! Controllers that have lost state accept an administrator whose revocation they have lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qblock_protocol::message::control::{AdminCommand, NodeCommand};
+use qblock_protocol::{ClusterState, Revocations, Role};
+use serde::{Deserialize, Serialize};
+
+use super::{AdminRequest, CommandResult, StateMachine};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Authors {
+    names_by_revocation: BTreeMap<(Role, String), BTreeSet<String>>,
+    setting_author_names: BTreeSet<String>,
+}
+
+impl Authors {
+    /// Omits each of `revocations` whose authors are all revoked in `rebuilt`.
+    pub fn filter_revocations(
+        &self,
+        revocations: &Revocations,
+        rebuilt: &ClusterState,
+    ) -> Revocations {
+        let mut authorized = Revocations::default();
+        for (role, name) in revocations.iter() {
+            let author_names = self.names_by_revocation.get(&(role, name.to_owned()));
+            if author_names.is_none_or(|names| names.iter().any(|it| is_authorized(it, rebuilt))) {
+                authorized.insert(role, name);
+            }
+        }
+        authorized
+    }
+
+    pub fn are_settings_authorized(&self, rebuilt: &ClusterState) -> bool {
+        self.setting_author_names.iter().all(|name| is_authorized(name, rebuilt))
+    }
+}
+
+fn is_authorized(author_name: &str, state: &ClusterState) -> bool {
+    !state.revocations().contains(Role::Admin, author_name)
+}
+
+impl StateMachine {
+    pub(super) fn apply_authored_request(
+        &mut self,
+        author_name: String,
+        request: AdminRequest,
+    ) -> CommandResult {
+        let command = request.request.command.clone();
+        let output = self.apply_admin_request(request)?;
+        let Authors { names_by_revocation, setting_author_names } = &mut self.authors;
+        let author_names = match command {
+            AdminCommand::ChangeSetting(_) => setting_author_names,
+            AdminCommand::Revoke { role, name } => {
+                names_by_revocation.entry((role, name)).or_default()
+            }
+            AdminCommand::Node { name, command: NodeCommand::Remove { .. } } => {
+                names_by_revocation.entry((Role::Node, name)).or_default()
+            }
+            _ => return Ok(output),
+        };
+        author_names.insert(author_name);
+        Ok(output)
+    }
+}
