@@ -10,8 +10,8 @@ use std::{iter, mem};
 
 use bytes::Bytes;
 use qblock_protocol::{
-    AttachEpoch, ClusterState, GroupId, Member, NodeId, Revision, StateUpdate, StateUpdateV1,
-    StateUpdateV2, VolumeId,
+    AttachEpoch, ClusterState, GroupEpoch, GroupId, Member, NodeId, Revision, StateUpdate,
+    StateUpdateV1, StateUpdateV2, VolumeId,
 };
 use qblock_store::{JournalError, LogSequence, Recovery, RecoveryOutcome, Store};
 use roaring::RoaringBitmap;
@@ -79,6 +79,8 @@ pub(crate) enum Change {
     },
     FloorDefaults(FloorDefaults),
     ScrubCursor(ScrubCursor),
+    /// Sets or removes an entry of [`Contents::unfinished_joins`].
+    UnfinishedJoin(GroupId, Option<GroupEpoch>),
 }
 
 /// Everything in the journal except the cluster state.
@@ -94,6 +96,10 @@ struct Contents {
     /// A snapshot has it as a change too.
     #[serde(skip)]
     scrub_cursor: Option<ScrubCursor>,
+    /// The groups that the node has copied without becoming a member, each with the last epoch that
+    /// is known to have no purge since. A snapshot has them as changes too.
+    #[serde(skip)]
+    unfinished_joins: BTreeMap<GroupId, GroupEpoch>,
 }
 
 #[derive(Deserialize)]
@@ -119,6 +125,11 @@ impl Contents {
         iter::once(Change::FloorDefaults(self.floors.defaults().clone()))
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
+            .chain(
+                self.unfinished_joins
+                    .iter()
+                    .map(|(&group_id, &epoch)| Change::UnfinishedJoin(group_id, Some(epoch))),
+            )
     }
 
     fn apply_change(&mut self, change: Change) {
@@ -141,6 +152,10 @@ impl Contents {
             Change::ReservationFence(..) => {}
             Change::Limits(change) => self.limit_ledger.apply_change(change),
             Change::ScrubCursor(cursor) => self.scrub_cursor = Some(cursor),
+            Change::UnfinishedJoin(group_id, Some(epoch)) => {
+                _ = self.unfinished_joins.insert(group_id, epoch)
+            }
+            Change::UnfinishedJoin(group_id, None) => _ = self.unfinished_joins.remove(&group_id),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -150,6 +165,16 @@ impl Contents {
     fn apply_state(&mut self, update: &StateUpdate) {
         for volume in update.volumes.iter().filter(|volume| volume.unclean_epoch.is_none()) {
             self.floors.remove_volume(volume.volume_id);
+        }
+        // A replica set change takes two epochs. Any other epoch can be that of a purge.
+        for (group_id, group) in &update.groups {
+            if let Some(&epoch) = self.unfinished_joins.get(group_id)
+                && group.epoch > epoch
+            {
+                let is_next_change = group.change.is_some() && group.epoch == epoch.next();
+                let end_epoch = is_next_change.then(|| group.epoch.next());
+                self.apply_change(Change::UnfinishedJoin(*group_id, end_epoch));
+            }
         }
         if let Some(deleted) = &update.deleted_volumes {
             self.floors.retain_volumes(|volume_id| !deleted.value.contains(volume_id));
@@ -240,6 +265,10 @@ impl Journal {
 
     pub fn get_scrub_cursor(&self) -> Option<ScrubCursor> {
         self.contents.borrow().scrub_cursor
+    }
+
+    pub fn has_unfinished_join(&self, group_id: GroupId) -> bool {
+        self.contents.borrow().unfinished_joins.contains_key(&group_id)
     }
 
     /// Applies `change` and queues it.

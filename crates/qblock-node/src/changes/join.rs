@@ -21,6 +21,7 @@ use super::catch_up::CatchUp;
 use super::decision::{get_undecided_group, propose_abort, propose_activation, track_changes};
 use super::earlier_copies::verify_local_copies;
 use super::outcome::record_outcomes;
+use crate::journal::Change;
 use crate::membership::compare_with_partner;
 use crate::replica::Replica;
 
@@ -198,6 +199,9 @@ impl<'a> Join<'a> {
             verify_local_copies(replica, catch_up.header, &catch_up.sources).await?;
             self.verified_group_ids.borrow_mut().insert(group_id);
         }
+        if !replica.journal.has_unfinished_join(group_id) {
+            replica.journal.append(Change::UnfinishedJoin(group_id, Some(group.epoch)));
+        }
         Ok(catch_up)
     }
 
@@ -263,6 +267,12 @@ impl<'a> Join<'a> {
             () = sleep(max_duration) => {}
         }
         propose_abort(replica, change_ids, &mut 0).await;
+        for &(group_id, _) in change_ids {
+            let group = replica.cluster.state().get_group(group_id).copied();
+            if group.is_some_and(|group| group.members.contains(&self.offer.change.joining)) {
+                replica.journal.append(Change::UnfinishedJoin(group_id, None));
+            }
+        }
         timeout(replica.config.membership.reply_timeout, record_outcomes(replica)).await.ok();
     }
 

@@ -6,6 +6,7 @@
 mod abort_timers;
 mod admission;
 mod attempts;
+mod cached_copies;
 mod catch_up;
 mod decision;
 mod earlier_copies;
@@ -33,6 +34,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::abort_timers::{AbortTimers, TimerAction};
 use self::admission::{OfferedSlots, get_space_class};
+pub(crate) use self::cached_copies::report_cached_copy;
 use self::decision::{get_undecided_group, propose_abort};
 use self::join::{Join, JoinError};
 pub(crate) use self::outcome::record_outcomes;
@@ -90,6 +92,7 @@ impl Changes {
             .route(bind_handler(&self.replica, source::handle_fetch_current_block))
             .route(bind_handler(&self.replica, decision::handle_vote_on_changes))
             .route(bind_handler(&self.replica, rebuild::handle_collect_copies))
+            .route(bind_handler(&self.replica, cached_copies::handle_list_cached_copies))
     }
 
     pub fn extend_report(&self, report: &mut NodeReport) {
@@ -173,7 +176,8 @@ impl Changes {
         if member != offer.change.joining
             || (offer.reason != ChangeReason::Replacement
                 && self.missing_copies.is_assignment_pending())
-            || cluster.state().get_node(member.node_id)?.mode != NodeMode::Active
+            || (cluster.state().get_node(member.node_id)?.mode != NodeMode::Active
+                && member.node_id != offer.change.leaving.node_id)
             || self.joins.borrow().len() >= config.membership.max_concurrent_batches
             || (offer.prefers_idle_receiver && self.is_replacement_queued())
             || offer.iter_group_ids().any(|group_id| groups.borrow().is_joining(group_id))

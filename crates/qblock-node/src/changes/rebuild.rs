@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::{CopyStatus, VerifyCopy};
 use qblock_protocol::message::change::{CollectCopies, ReadUnverifiedCopy};
 use qblock_protocol::message::control::FetchLatestState;
-use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCopies};
+use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCachedCopies, ListCopies};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, Pages, Record, RecordKind,
@@ -19,6 +19,7 @@ use qblock_protocol::{
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
 
+use super::cached_copies::handle_list_cached_copies;
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
@@ -42,8 +43,10 @@ pub(super) async fn handle_collect_copies(
 #[derive(Clone, Copy)]
 struct Source {
     node_id: NodeId,
-    /// Otherwise the entry is left from an earlier membership.
+    /// Otherwise the copy is surplus or cached.
     is_member: bool,
+    /// Whether the block can have been discarded and purged without this node's knowledge.
+    may_precede_purge: bool,
     copy: CopyReport,
 }
 
@@ -68,11 +71,12 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
         if is_member || !has_survivor || node.liveness == Liveness::Up {
-            let copies = list_copies(replica, node_id, group_id).await.map_err(|source| {
-                JoinError::SourceUnavailable { name: node.name.clone(), source }
-            })?;
-            for copy in copies {
-                sources.entry(copy.key).or_default().push(Source { node_id, is_member, copy });
+            let copies =
+                list_copies(replica, node_id, is_member, group_id).await.map_err(|source| {
+                    JoinError::SourceUnavailable { name: node.name.clone(), source }
+                })?;
+            for source in copies {
+                sources.entry(source.copy.key).or_default().push(source);
             }
         }
     }
@@ -81,7 +85,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
             // If a survivor has no entry, surplus copies are of a block that was purged since.
-            if has_survivor && !sources.iter().any(|source| source.is_member) {
+            if has_survivor && sources.iter().all(|source| source.may_precede_purge) {
                 drop_entry(replica, header, key).await
             } else {
                 merge_copies(replica, header, key, &sources).await
@@ -96,22 +100,35 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
 async fn list_copies(
     replica: &Replica,
     node_id: NodeId,
+    is_member: bool,
     group_id: GroupId,
-) -> Result<Vec<CopyReport>, CallError> {
+) -> Result<Vec<Source>, CallError> {
     let is_local = replica.identity.is_own_node(node_id);
-    let mut copies = Vec::new();
-    let mut cursor = Some(CopyCursor { group_id, after: None });
-    while let Some(start) = cursor {
-        let request = ListCopies { start, end_group_id: group_id.next(), is_verified: false };
-        let page = if is_local {
-            handle_list_copies(replica, request).await
-        } else {
-            replica.cluster.call_node(node_id, &request).await?
-        };
-        copies.extend(page.copies);
-        cursor = page.next;
+    let mut sources = Vec::new();
+    for is_cached in [false, true] {
+        let mut cursor = Some(CopyCursor { group_id, after: None });
+        while let Some(start) = cursor {
+            let request = ListCopies { start, end_group_id: group_id.next(), is_verified: false };
+            let page = match (is_cached, is_local) {
+                (false, true) => handle_list_copies(replica, request).await,
+                (false, false) => replica.cluster.call_node(node_id, &request).await?,
+                (true, true) => handle_list_cached_copies(replica, ListCachedCopies(start)).await,
+                (true, false) => {
+                    replica.cluster.call_node(node_id, &ListCachedCopies(start)).await?
+                }
+            };
+            let is_member = is_member && !is_cached;
+            let may_precede_purge = !is_member && !page.is_from_unfinished_join;
+            sources.extend(page.copies.into_iter().map(|copy| Source {
+                node_id,
+                is_member,
+                may_precede_purge,
+                copy,
+            }));
+            cursor = page.next;
+        }
     }
-    Ok(copies)
+    Ok(sources)
 }
 
 /// Lists the records of `sources` from the highest down. The absent record is the last.

@@ -316,11 +316,17 @@ impl Planner {
         let Some(receivers) = &mut self.candidates.receivers else { return Ok(None) };
         // A new leader lists a node only after its first heartbeat, and a rejoin may copy far less.
         let successor = state.get_node(demand.leaving.node_id).filter(|entry| {
-            (entry.liveness, entry.mode) == (Liveness::Up, NodeMode::Active)
+            entry.liveness == Liveness::Up
+                && entry.mode != NodeMode::Removed
                 && entry.to_member() > demand.leaving
         });
-        if successor.is_some_and(|entry| receivers.find_receiver(entry.to_member()).is_none()) {
-            return Err(BlockedReason::Busy);
+        if let Some(entry) = successor
+            && receivers.find_receiver(entry.to_member()).is_none()
+        {
+            if entry.mode == NodeMode::Active {
+                return Err(BlockedReason::Busy);
+            }
+            receivers.add_draining_receiver(entry.to_member());
         }
         receivers.create_offer(&request, view.now, &mut self.random).map(Some)
     }

@@ -35,6 +35,8 @@ pub(super) struct Receiver {
     /// Size of the largest batch worth offering, which a refusal for space lowers.
     pub max_batch_slots: Option<u32>,
     pub busy_until: Option<Instant>,
+    /// Such a node only rejoins its own groups, and only if no other node can take them.
+    is_draining: bool,
 }
 
 impl Receiver {
@@ -193,8 +195,21 @@ impl Receivers {
             space,
             max_batch_slots: None,
             busy_until: None,
+            is_draining: false,
         });
         Self { receivers: receivers.collect(), mean_fill, partners }
+    }
+
+    /// The controllers do not list a draining node, so its space is unknown.
+    pub fn add_draining_receiver(&mut self, member: Member) {
+        let (space, max_batch_slots, busy_until) = Default::default();
+        self.receivers.push(Receiver {
+            member,
+            space,
+            max_batch_slots,
+            busy_until,
+            is_draining: true,
+        });
     }
 
     pub fn find_receiver(&mut self, member: Member) -> Option<&mut Receiver> {
@@ -238,6 +253,7 @@ impl Receivers {
         eligible.retain(|receiver| {
             let change = ReplicaSetChange { leaving, joining: receiver.member };
             !members.contains(&receiver.member)
+                && (!receiver.is_draining || request.is_rejoin(receiver))
                 && request.domains.permits_change(&request.group, change)
         });
         if eligible.is_empty() {
@@ -254,6 +270,10 @@ impl Receivers {
             } else {
                 BlockedReason::NoFreeSpace
             });
+        }
+
+        if eligible.iter().any(|receiver| !receiver.is_draining) {
+            eligible.retain(|receiver| !receiver.is_draining);
         }
 
         // The lowest water mark that some receiver stays below excludes all that cross it.

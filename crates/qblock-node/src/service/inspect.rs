@@ -9,11 +9,12 @@ use qblock_protocol::message::inspect::{
     LocateBlock, VolumeUsage,
 };
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, LayerId, PayloadStatus, Record, RecordKind, VolumeId,
+    BlockKey, BlockState, GroupId, LayerId, PayloadStatus, RecordKind, VolumeId,
 };
 use qblock_store::{ReadError, Scope};
 use tokio::task::yield_now;
 
+use crate::changes::report_cached_copy;
 use crate::entries::LISTING_PAGE_SIZE;
 use crate::replica::Replica;
 use crate::space_report::convert_slots_to_bytes;
@@ -25,7 +26,8 @@ const CONCURRENT_VERIFICATIONS: usize = 8;
 pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -> CopyPage {
     let ListCopies { start, end_group_id, is_verified } = request;
     let page_size = if is_verified { VERIFIED_PAGE_SIZE } else { LISTING_PAGE_SIZE };
-    let mut page = CopyPage::default();
+    let is_from_unfinished_join = replica.journal.has_unfinished_join(start.group_id);
+    let mut page = CopyPage { is_from_unfinished_join, ..CopyPage::default() };
     let end_index = end_group_id.get().min(replica.config.store.group_count);
     for group_id in (start.group_id.get()..end_index).map(GroupId::new) {
         let after = start.after.filter(|_| group_id == start.group_id);
@@ -82,20 +84,7 @@ pub(super) async fn handle_locate_block(
     let entries = (replica.store.get_layers(volume_id, block_index).into_iter())
         .map(|(layer_id, state)| report_entry(replica, create_key(layer_id), state));
     let cached_copies = (replica.store.select_cached_layers(create_key(LayerId::MAX)).into_iter())
-        .map(|copy| CopyReport {
-            key: copy.key,
-            class: CopyClass::Cached,
-            state: BlockState {
-                prepared: Ballot::ZERO,
-                ballot: copy.version.to_ballot(),
-                record: Record { version: copy.version, kind: RecordKind::Payload },
-                is_committed: true,
-                is_replicated: false,
-                payload_status: PayloadStatus::Present,
-            },
-            committed_predecessor: None,
-            content_hash: None,
-        });
+        .map(report_cached_copy);
     entries.chain(cached_copies).collect()
 }
 

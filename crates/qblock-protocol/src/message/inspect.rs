@@ -18,6 +18,7 @@ define_methods! {
     223: GetVolumeUsage => Vec<VolumeUsage>, [Admin, Controller, Monitor];
     224: MeasureSnapshots => SnapshotUsagePage, [Admin, Monitor];
     225: ProbeNode => (ProbeNode, NodeReport), [Admin];
+    226: ListCachedCopies => CopyPage, [Node];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +63,14 @@ pub struct CopyPage {
     pub copies: Vec<CopyReport>,
     /// The next request's `start`; `None` at the end.
     pub next: Option<CopyCursor>,
+    /// Whether the node copied the first group's entries in order to join it, and knows of no purge
+    /// in that group since.
+    pub is_from_unfinished_join: bool,
 }
+
+/// Lists the cached copies of the cursor's group. A page can be empty before the end.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListCachedCopies(pub CopyCursor);
 
 /// Lists the node's copies of one block, in all layers and classes.
 #[derive(Clone, Debug, Serialize, Deserialize)]

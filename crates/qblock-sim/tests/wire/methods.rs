@@ -64,7 +64,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
-    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode;
+    inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
+        ListCachedCopies;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     relay: PollRelay, DeliverPacket;

@@ -36,6 +36,20 @@ impl Index {
             .collect()
     }
 
+    pub fn select_cached_copies(
+        &self,
+        after: Option<BlockKey>,
+        limit: usize,
+    ) -> Vec<DropCandidate> {
+        let get_position = |key| (to_stripe_layer_key(key), key);
+        let start @ ((volume_id, _), _) = after.map(to_stripe_layer_key).unwrap_or_default();
+        (self.cached_copies.range(volume_id..).flat_map(|(_, map)| map.iter_entries(start..)))
+            .filter(|&(key, _)| Some(get_position(key)) > after.map(get_position))
+            .filter_map(|(key, _)| self.select_cached_copy(key))
+            .take(limit)
+            .collect()
+    }
+
     pub fn select_entry(&self, key: BlockKey) -> Option<DropCandidate> {
         self.select_copy(CopyKey::for_entry(key))
     }

@@ -11,7 +11,7 @@ use qblock_protocol::{
 use smallvec::SmallVec;
 
 use crate::format::{PendingPayload, PendingVersion};
-use crate::{DIGEST_BUCKET_COUNT, EntryCounts, Scope, Store, StoreCounters};
+use crate::{DIGEST_BUCKET_COUNT, DropCandidate, EntryCounts, Scope, Store, StoreCounters};
 
 impl Store {
     /// Returns the key's state with its highest accepted ballot, or `None` if it has no entry.
@@ -126,6 +126,15 @@ impl Store {
         limit: usize,
     ) -> Vec<(BlockKey, BlockState)> {
         self.engine.state().index.list_entries(scope, after, limit)
+    }
+
+    /// Lists up to `limit` cached copies. Pass the last one's key as `after` to get the next ones.
+    pub fn select_cached_copies(
+        &self,
+        after: Option<BlockKey>,
+        limit: usize,
+    ) -> Vec<DropCandidate> {
+        self.engine.state().index.select_cached_copies(after, limit)
     }
 
     /// Returns the number of free slots that the log uses until something needs them.
