@@ -105,7 +105,8 @@ impl DurableLog {
     pub async fn wait_for_sequence(&self, sequence: LogSequence) {
         suspend_on_error(self.store.wait_until_durable(sequence).await).await;
         if let Some((file, witness)) = self.get_witness_output() {
-            file.store_witness(witness, sequence.get()).await;
+            let history_id = self.cluster.state().history_id();
+            file.store_witness(history_id, witness, sequence.get()).await;
         }
     }
 

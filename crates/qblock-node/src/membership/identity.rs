@@ -112,11 +112,16 @@ pub(crate) fn check_witness_file(replica: &Replica, recovery: &Recovery) -> Resu
         WitnessWriter::open(path, replica.config.store.cluster_id).map_err(convert_error)?;
     // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
     if recovery.outcome == RecoveryOutcome::Intact {
-        witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
+        for (history_id, witness) in witnesses {
+            if !replica.cluster.state().is_other_history(history_id) {
+                check_witness(replica, witness);
+            }
+        }
     }
     if let Some(member) = replica.identity.get_member() {
         let witness = Witness { member, position: replica.identity.get_position() };
-        writer.write_witness(witness).map_err(convert_error)?;
+        let history_id = replica.cluster.state().history_id();
+        writer.write_witness((history_id, witness)).map_err(convert_error)?;
     }
     let file = WitnessFile::start_writer(writer).map_err(convert_error)?;
     replica.log.set_witness_file(file, replica.identity.clone());

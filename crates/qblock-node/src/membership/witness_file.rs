@@ -14,8 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use qblock_disk::OperationCounts;
-use qblock_protocol::ClusterId;
 use qblock_protocol::message::session::Witness;
+use qblock_protocol::{ClusterId, HistoryId};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,9 +26,12 @@ const CHECKSUM_BYTES: usize = size_of::<u64>();
 const LINK_NAME_PREFIX: &str = "witness-";
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// Each history issues its own node identifiers and incarnations.
+type StoredWitness = (Option<HistoryId>, Witness);
+
 /// A thread writes the file, and covers all waiting requests with one sync.
 pub(crate) struct WitnessFile {
-    requests: mpsc::Sender<Witness>,
+    requests: mpsc::Sender<StoredWitness>,
     requested_sequence: Cell<u64>,
     stored_sequence: watch::Receiver<u64>,
     has_failed: Arc<AtomicBool>,
@@ -53,10 +56,15 @@ impl WitnessFile {
     }
 
     /// Waits until the file covers `sequence`. `witness` must be durable in the log, and cover it.
-    pub async fn store_witness(&self, witness: Witness, sequence: u64) {
+    pub async fn store_witness(
+        &self,
+        history_id: Option<HistoryId>,
+        witness: Witness,
+        sequence: u64,
+    ) {
         if self.requested_sequence.get() < sequence {
             self.requested_sequence.set(witness.position.sequence);
-            self.requests.send(witness).expect("the writer outlives its requests");
+            self.requests.send((history_id, witness)).expect("the writer outlives its requests");
         }
         let mut stored_sequence = self.stored_sequence.clone();
         let result = stored_sequence.wait_for(|&stored| stored >= sequence).await;
@@ -82,14 +90,15 @@ pub(crate) struct WitnessWriter {
 impl WitnessWriter {
     /// Also returns the witnesses in the file and the links. A missing or damaged file holds none, and
     /// neither does that of another cluster. One that cannot be read is an error: it may hold one.
-    pub fn open(path: &Path, cluster_id: ClusterId) -> io::Result<(Self, Vec<Witness>)> {
+    pub fn open(path: &Path, cluster_id: ClusterId) -> io::Result<(Self, Vec<StoredWitness>)> {
         let mut bytes = Vec::new();
         match File::open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             file => _ = file?.take(FILE_BYTES as u64).read_to_end(&mut bytes)?,
         }
         let decode_witness = |body: &[u8]| {
-            let (stored_id, witness) = postcard::from_bytes::<(ClusterId, Witness)>(body).ok()?;
+            let (stored_id, witness) =
+                postcard::from_bytes::<(ClusterId, StoredWitness)>(body).ok()?;
             (stored_id == cluster_id).then_some(witness)
         };
         let (mut witnesses, link_paths): (Vec<_>, _) = (list_sibling_paths(path)?.into_iter())
@@ -104,11 +113,11 @@ impl WitnessWriter {
         Ok((Self { path: path.into(), cluster_id, file: None, link_paths, has_failed }, witnesses))
     }
 
-    fn run(mut self, requests: mpsc::Receiver<Witness>, stored_sequence: watch::Sender<u64>) {
+    fn run(mut self, requests: mpsc::Receiver<StoredWitness>, stored_sequence: watch::Sender<u64>) {
         while let Ok(first) = requests.recv() {
-            let witness = requests.try_iter().last().unwrap_or(first);
+            let (history_id, witness) = requests.try_iter().last().unwrap_or(first);
             // The votes wait meanwhile, and the disk watchdog takes the node out of service.
-            while self.write_witness(witness).is_err() {
+            while self.write_witness((history_id, witness)).is_err() {
                 if stored_sequence.is_closed() {
                     return;
                 }
@@ -119,7 +128,7 @@ impl WitnessWriter {
     }
 
     /// Makes `witness` durable in the file, or else in a link.
-    pub fn write_witness(&mut self, witness: Witness) -> io::Result<()> {
+    pub fn write_witness(&mut self, witness: StoredWitness) -> io::Result<()> {
         let result = self.write_file(witness);
         let had_failed = self.has_failed.swap(result.is_err(), Ordering::Relaxed);
         if let Err(error) = result {
@@ -133,7 +142,7 @@ impl WitnessWriter {
         Ok(())
     }
 
-    fn write_link(&mut self, witness: Witness) -> io::Result<()> {
+    fn write_link(&mut self, witness: StoredWitness) -> io::Result<()> {
         let body = postcard::to_stdvec(&(self.cluster_id, witness)).expect("a witness serializes");
         let digits = String::from_iter(body.iter().map(|byte| format!("{byte:02x}")));
         let path = self.path.with_file_name(format!("{LINK_NAME_PREFIX}{digits}"));
@@ -150,7 +159,7 @@ impl WitnessWriter {
         self.sync_directory()
     }
 
-    fn write_file(&mut self, witness: Witness) -> io::Result<()> {
+    fn write_file(&mut self, witness: StoredWitness) -> io::Result<()> {
         let mut bytes = [0; FILE_BYTES];
         let (checksum, body) = bytes.split_at_mut(CHECKSUM_BYTES);
         postcard::to_slice(&(self.cluster_id, witness), body).expect("a witness fits a sector");
