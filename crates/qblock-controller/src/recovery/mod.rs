@@ -41,6 +41,12 @@ pub enum RecoveryError {
          they are on the nodes {node_names:?}; stop the nodes of all but one, and repeat the command"
     )]
     SeveralHistories { node_names: Vec<Vec<String>> },
+    #[error(
+        "the backup records {transfer} that no reachable node knows as complete, so the nodes may \
+         have been restored to an earlier time and lack its blocks; start all nodes and run \
+         `qblock controller rebuild`, which needs no backup"
+    )]
+    BackupAheadOfNodes { transfer: String },
     #[error("a later `qblock controller rebuild` has replaced this one")]
     Superseded,
 }

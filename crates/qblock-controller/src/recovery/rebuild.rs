@@ -145,9 +145,13 @@ fn find_unfenced_group(survey: &Survey, revision: Revision) -> Option<GroupId> {
 }
 
 /// Returns the number of groups without a reachable majority, which is zero unless `is_forced`.
+/// Even then, it refuses a backup whose entries the reachable members do not confirm.
 fn check_majorities(survey: &Survey, is_forced: bool) -> Result<usize, RecoveryError> {
     if survey.groups.is_empty() || survey.node_names.is_empty() {
         return Err(RecoveryError::NoClusterMap);
+    }
+    if let Some(transfer) = survey.unconfirmed_transfer.clone() {
+        return Err(RecoveryError::BackupAheadOfNodes { transfer });
     }
     let groups: Vec<_> = (survey.groups.iter().map(|group| group.entry))
         .filter(|group| survey.count_reachable_members(group) < QUORUM_SIZE)

@@ -26,6 +26,8 @@ pub(super) struct Survey {
     pub connections: BTreeMap<Member, Connection>,
     /// The nodes that supplied a copy. One without an incarnation is in no majority.
     pub node_names: BTreeSet<String>,
+    /// A completed transfer of blocks that only the backup knows of.
+    pub unconfirmed_transfer: Option<String>,
     unregistered_connections: Vec<Connection>,
 }
 
@@ -45,17 +47,19 @@ impl Survey {
         backup: Option<&ClusterState>,
     ) -> BTreeMap<Option<HistoryId>, Self> {
         let mut surveys = BTreeMap::<_, Self>::new();
-        if let Some(backup) = backup {
-            let survey = surveys.entry(backup.history_id()).or_default();
-            survey.merge_copy(None, backup.create_update(Revision::ZERO));
-        }
         let mut visited = BTreeSet::new();
         loop {
-            let nodes = surveys.values().flat_map(|survey| survey.state.iter_nodes());
+            let states = surveys.values().map(|survey| &survey.state).chain(backup);
+            let nodes = states.flat_map(ClusterState::iter_nodes);
             let listed = addresses.iter().chain(nodes.map(|node| &node.address));
             let unvisited: Vec<_> =
                 listed.filter(|&address| visited.insert(address.clone())).cloned().collect();
             if unvisited.is_empty() {
+                if let Some(backup) = backup {
+                    let survey = surveys.entry(backup.history_id()).or_default();
+                    survey.unconfirmed_transfer = survey.find_unconfirmed_transfer(backup);
+                    survey.merge_copy(None, backup.create_update(Revision::ZERO));
+                }
                 return surveys;
             }
             let reads = stream::iter(&unvisited).map(|address| read_node(network, address));
@@ -112,6 +116,27 @@ impl Survey {
 
     pub fn count_reachable_members(&self, group: &GroupEntry) -> usize {
         group.members.iter().filter(|member| self.connections.contains_key(member)).count()
+    }
+
+    /// Describes a replica set change or a flatten whose completion is in `backup` and on no node.
+    ///
+    /// The nodes may have been rolled back to a time before its blocks were copied. The entry of
+    /// `backup` would then direct reads to copies that do not exist.
+    fn find_unconfirmed_transfer(&self, backup: &ClusterState) -> Option<String> {
+        for ((group_id, saved), observed) in backup.iter_groups().zip(&self.groups) {
+            if saved.epoch > observed.entry.epoch
+                && saved.members.iter().any(|member| !observed.entry.members.contains(member))
+                && self.count_reachable_members(saved) > 0
+            {
+                return Some(format!("a replica set change of group_id={group_id}"));
+            }
+        }
+        let flattened = backup.iter_volumes().find(|saved| {
+            self.state.get_volume(saved.volume_id).is_some_and(|observed| {
+                saved.revision > observed.revision && saved.parent != observed.parent
+            })
+        })?;
+        Some(format!("the flatten of volume {:?}", flattened.name))
     }
 
     fn merge_copy(&mut self, holder: Option<Member>, copy: StateUpdate) {
