@@ -214,6 +214,7 @@ impl Session {
                         sleep(POLL_RETRY_DELAY).await;
                         continue;
                     }
+                    self.context.cluster.set_controller_addresses(&reply.controller_addresses);
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
                     if reply.is_unconfirmed {

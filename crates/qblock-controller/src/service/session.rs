@@ -189,7 +189,16 @@ impl Leader {
         self.sessions.borrow_mut().get_session(&holder).sent_check_id = check_id;
         let (requests, is_unconfirmed) =
             (self.list_requests(&holder), self.is_confirmation_overdue());
-        Ok(PollReply { update, requests, open_targets, check_id, is_unconfirmed })
+        let controllers = self.replica.log.list_controllers().controllers;
+        let controller_addresses = controllers.into_iter().map(|info| info.address).collect();
+        Ok(PollReply {
+            update,
+            requests,
+            open_targets,
+            check_id,
+            is_unconfirmed,
+            controller_addresses,
+        })
     }
 
     /// The session keeps the connection of its poll, whose close is evidence of its end.

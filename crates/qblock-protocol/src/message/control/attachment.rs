@@ -36,6 +36,8 @@ pub struct PollReply {
     /// Set while the nodes' confirmation of the leader is overdue. It then serves only `Detach`,
     /// `DeclineRelease` and `FenceSilentHolder`.
     pub is_unconfirmed: bool,
+    /// The current controllers, among which the session finds the next leader.
+    pub controller_addresses: Vec<String>,
 }
 
 /// What a session has open of one volume. The higher value applies if it has both.
