@@ -22,11 +22,14 @@ stops, and leaves the page and the log as they are.
 The first attempt probed the first and last page of the same file. A small table with bad sectors in both then never opened, which
 failed `reports_damage_or_returns_correct_data_when_random_pages_are_unreadable`.
 
+That still lost 24 of 256 blocks when only the reads of `store.table` failed. A running store now uses no timer: compaction keeps the dirty
+rows of an unreadable page in the log, and overwrites the page only once repair or writes have replaced every row in it.
+
 ## Test
 
-`read_errors::*_read_outage*` in `crates/qblock-store/tests/store/`; `tests/bugs/recovery/read_outage_destroys_checksums.py`.
+`read_errors::*` in `crates/qblock-store/tests/store/`; `tests/bugs/recovery/read_outage_destroys_checksums.py`, also with `--table`.
 
 ## Cost
 
-A node exits if it needs a metadata page during a read outage of more than 2 s, and can start only after the outage. A page that fails
-for 2 s while the superblocks are readable still counts as a bad sector, even if the error would have ended.
+A node exits if the rows of its unreadable pages do not fit the log, and cannot start during an outage of a whole file, which exceeds the
+limit of 128 pages. Single pages that are unreadable for 2 s at a start still count as bad sectors.

@@ -34,7 +34,13 @@ A damaged page passes with a probability of 2^-31, whatever the damage; the CRC 
 earlier release takes both hashes to verify. The effect on throughput was not measured. A rejoin makes the remaining members read the blocks
 that the node already holds.
 
-## Remaining
+## Pages of earlier releases
 
-Two versions of a page that an earlier release wrote still have one checksum. If a backup taken under that release mixes them, the
-restored node's votes are right, but until it has rejoined, a fallback read or a repair can fetch its old page.
+Two versions of a page that an earlier release wrote still have one checksum, and a fallback read or a repair could fetch the old one from a
+restored node before its rejoin. With read errors on the other members, 430 of 480 pages were old.
+
+A node that has lost an incarnation now refuses `ReadCopy` for the groups that it has not joined since, and drops its cached copies. A join or
+rebuild uses such a copy, through `ReadUnverifiedCopy`, only if no current member supplies one. Refusing only CRC-32C pages was rejected,
+because a stale row can also report a page as zeros. `stale_page_passes_legacy_checksum.py --read-errors` is the test; none covers the cached copies.
+
+If both other members cannot read a block during the rejoin itself, the restored copy is kept unverified. That takes faults on all three disks.

@@ -17,15 +17,26 @@ The migration cannot tell a torn block from a damaged one, so its holder discard
 
 An invalid last frame ends the log. The node then votes at once, and forms a majority with the member that missed the write.
 
-## State
+## Fix
 
-Both are open. The first is a regression, and the cost of keeping a damaged, acknowledged write.
+For the second, a restarted node [adopts its reachable partners' latest records](bug-restored-node-votes-despite-gateway.md) before it votes.
+The first plan was to do so only after an invalid, nonzero frame. Format 1 does not format its log, so a damaged frame can look like any old page.
 
-## Suggested fix
+## What remains
 
-For the second, a node whose format 1 log ends in an invalid, nonzero frame catches up from every reachable member before it votes.
-None is known for the first that keeps a damaged write while its other holder is down.
+Let A hold the invalid block or frame, B be down, and C have missed the write. Two executions leave the same bytes on A, C and the controllers:
+
+1. B never received the write, and a power loss tore it on A. Promise 3 requires the old content, which is the only one that exists.
+2. A and B acknowledged it, and the same sectors of A were then damaged to the same values. Promise 2 forbids the old content.
+
+The gateway of 0.1.0 stored nothing, and no change can add evidence to a disk that 0.1.0 wrote. So every rule breaks one promise until B returns.
+
+- For an invalid block, the node waits. That is the regression; the alternative is the lost write of 965defd.
+- For an invalid frame, the node answers. It cannot know that there was a frame or for which block, so waiting would stop every group with a member down.
+
+Classifying the damage, such as a flipped bit against zeroed sectors, was rejected: disks also lose sectors to zeros.
 
 ## Test
 
-`tests/bugs/recovery/upgrade_after_crash.py`, and with `--frame` for the second. Both are expected failures.
+`tests/bugs/recovery/upgrade_after_crash.py --frame` passes. The expected failures are the wait, without that option, and the old
+read, with `--holder-down` added.

@@ -4,6 +4,7 @@ Default: only node-0 has received the unacknowledged overwrite, and its block is
 Expected (promise 3): the two running members serve the acknowledged content.
 --frame: node-0 and node-1 have acknowledged it, one bit of node-0's last log frame is flipped, and ALL nodes start.
 Expected (promise 1): the new content.
+--holder-down, with --frame: node-1 does not return. Expected (promise 2): not the old content.
 --control leaves out the damage.
 """
 
@@ -87,6 +88,10 @@ def run_test():
         if not IS_CONTROL:
             damage_last_write(path, earlier_content)
         cluster.binary = os.environ["QBLOCK"]
+        if "--holder-down" in sys.argv:
+            cluster.start_processes(*CONTROLLERS, "node-0", "node-2", "gateway-0")
+            result = read_block(cluster, 20)
+            return f"without the other holder, a read returns {result}" if result in ("old", "wrong") else None
         cluster.start_processes(*CONTROLLERS, *(NODES if IS_FRAME else ["node-0", "node-2"]), "gateway-0")
         if IS_FRAME:
             time.sleep(1)
