@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::completion::WriteRunner;
-use crate::read::ReadCache;
+use crate::read::{ListingLimit, ReadCache};
 use crate::write::{NodeSpaces, VersionCache};
 use crate::{ClientConfig, ClientCounters};
 
@@ -21,6 +21,7 @@ pub(crate) struct ClientContext {
     /// Notified when the controllers' record of the open volumes may be outdated.
     pub open_volumes_changed: Notify,
     pub write_runner: WriteRunner,
+    pub listing_limit: ListingLimit,
     pub spaces: Rc<NodeSpaces>,
     pub versions: RefCell<VersionCache>,
     pub read_cache: RefCell<ReadCache>,
@@ -33,6 +34,7 @@ impl ClientContext {
             holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
             open_volumes_changed: Notify::new(),
             write_runner: WriteRunner::new(),
+            listing_limit: ListingLimit::default(),
             spaces: NodeSpaces::new(Rc::clone(&cluster), &config),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),

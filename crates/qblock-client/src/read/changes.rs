@@ -55,7 +55,10 @@ impl Reader<'_> {
             {
                 list
             }
-            _ => self.fetch_changes(base_layer_id, &range).await?,
+            _ => {
+                let listing = self.fetch_changes(base_layer_id, &range);
+                self.context.listing_limit.run_listing(listing).await?
+            }
         };
         let extents = list.iter_extents(range).take(max_count).collect();
         last_list.set(Some(list));

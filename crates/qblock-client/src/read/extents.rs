@@ -24,6 +24,10 @@ pub struct Extent {
 impl Reader<'_> {
     /// Returns the extents of a nonempty prefix of a nonempty `range`.
     pub async fn list_extents(self, range: Range<u64>) -> Result<Vec<Extent>, QuorumError> {
+        self.context.listing_limit.run_listing(self.fetch_extents(range)).await
+    }
+
+    async fn fetch_extents(self, range: Range<u64>) -> Result<Vec<Extent>, QuorumError> {
         let Range { start, end } = get_touched_indexes(&range, STRIPE_BYTES);
         let mut candidates =
             self.list_candidates(start..end.min(start + MAX_READ_STRIPES as u32)).await?;

@@ -10,6 +10,7 @@ mod coalescing;
 mod copies;
 mod extents;
 mod layers;
+mod listing_limit;
 mod offer_limit;
 mod segments;
 
@@ -24,6 +25,7 @@ pub(crate) use self::cache::ReadCache;
 pub use self::changes::ChangeExtent;
 pub(crate) use self::changes::{ChangeList, iter_earlier_snapshots};
 pub use self::extents::Extent;
+pub(crate) use self::listing_limit::ListingLimit;
 pub use self::segments::Segment;
 pub(crate) use self::segments::concatenate_segments;
 use crate::context::ClientContext;

@@ -129,8 +129,13 @@ impl Round {
             else {
                 continue;
             };
-            let refusal =
+            let mut refusal =
                 SpaceRefusal::new(voter.member.node_id, shortage, is_reclamation_expected);
+            if let VoterStatus::Replied(reply) = &voter.status
+                && self.blocks[index].is_overwrite
+            {
+                refusal.freed_slot_total = reply.freed_slot_total;
+            }
             best_refusal = best_refusal.max(Some(refusal));
             // An overwrite adds no block, and another member's rows are no space of this one.
             if !is_repair_expected

@@ -360,7 +360,8 @@ impl Retries {
         context: &ClientContext,
         refusal: SpaceRefusal,
     ) -> Result<(), VolumeError> {
-        let SpaceRefusal { prospect, node_id, shortage } = refusal;
+        let SpaceRefusal { prospect, node_id, shortage, .. } = refusal;
+        self.space_wait.record_progress(refusal);
         self.deadline = None;
         self.wait_start_time.get_or_insert_with(Instant::now);
         let is_in_flight = prospect == Prospect::WorkInFlight;

@@ -1,5 +1,6 @@
 //! The one rule by which a write that lacks space waits or fails (R2).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qblock_protocol::NodeId;
@@ -24,6 +25,8 @@ pub(super) struct SpaceRefusal {
     /// The node that lacks the space.
     pub node_id: NodeId,
     pub shortage: Shortage,
+    /// For an overwrite, a total of the node that rises as the earlier ones complete.
+    pub freed_slot_total: u64,
 }
 
 impl SpaceRefusal {
@@ -37,7 +40,7 @@ impl SpaceRefusal {
             Shortage::RowGrant { grantor_id, .. } => grantor_id,
             _ => node_id,
         };
-        Self { prospect, node_id, shortage }
+        Self { prospect, node_id, shortage, freed_slot_total: 0 }
     }
 }
 
@@ -47,18 +50,28 @@ pub(super) struct SpaceWait {
     /// The time since which no refusal was better than each prospect.
     start_times: [Option<Instant>; 3],
     timeouts: [Duration; 3],
+    freed_slot_totals: BTreeMap<NodeId, u64>,
 }
 
 impl SpaceWait {
     pub fn new(reclamation_timeout: Duration) -> Self {
         let timeouts =
             [MIN_SPACE_TIMEOUT.min(reclamation_timeout), reclamation_timeout, QUORUM_TIMEOUT];
-        Self { start_times: [None; 3], timeouts }
+        Self { start_times: [None; 3], timeouts, freed_slot_totals: BTreeMap::new() }
     }
 
     /// Extends the timeouts by a time in which the write has not asked the node.
     pub fn exclude_time(&mut self, duration: Duration) {
         self.start_times.iter_mut().flatten().for_each(|start_time| *start_time += duration);
+    }
+
+    /// Restarts the timeouts if one of the overwrites that hold the space has completed.
+    pub fn record_progress(&mut self, refusal: SpaceRefusal) {
+        let SpaceRefusal { prospect, node_id, freed_slot_total, .. } = refusal;
+        let known_total = self.freed_slot_totals.entry(node_id).or_insert(freed_slot_total);
+        if prospect == Prospect::WorkInFlight && freed_slot_total > *known_total {
+            (*known_total, self.start_times) = (freed_slot_total, [None; 3]);
+        }
     }
 
     /// Returns whether the write is repeated.

@@ -159,6 +159,7 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
         credits: session.refill_credits(block_count > 0, arrival_time),
         results,
         is_persisted_only,
+        freed_slot_total: 0,
     };
     Ok(PendingVote::new(sequence, reply, Some(arrival_time)))
 }

@@ -1,5 +1,7 @@
 //! The space that clients hold on this node, and the order in which they receive more (R2).
 
+mod expired_slots;
+
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -10,6 +12,7 @@ use qblock_store::SpaceClass;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use self::expired_slots::ExpiredSlots;
 use super::credits::Credits;
 use super::new_keys::NewKeys;
 use super::session::SessionSpace;
@@ -28,6 +31,7 @@ pub(crate) struct WriteAdmission {
     sessions: RefCell<Vec<Weak<RefCell<SessionSpace>>>>,
     new_keys: RefCell<NewKeys<RowClaim>>,
     replacing_keys: RefCell<ReplacingKeys>,
+    expired_slots: RefCell<ExpiredSlots>,
     pub(super) space_queue: RefCell<SpaceQueue>,
     last_reclaim_time: Cell<Option<Instant>>,
     credits_recalled: Notify,
@@ -40,6 +44,7 @@ impl WriteAdmission {
             sessions: RefCell::default(),
             new_keys: RefCell::default(),
             replacing_keys: RefCell::default(),
+            expired_slots: RefCell::default(),
             space_queue: RefCell::default(),
             last_reclaim_time: Cell::default(),
             credits_recalled: Notify::new(),
@@ -176,6 +181,7 @@ impl WriteAdmission {
             self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
             self.spend_held_rows(config.pending_timeout);
             self.settle_replacing_keys();
+            self.retain_expired_slots(0, now);
         }
     }
 
@@ -184,16 +190,44 @@ impl WriteAdmission {
     fn expire_space(&self, is_revoked: impl Fn(&Credits) -> bool, now: Instant) {
         let Replica { config, counters, .. } = &*self.replica;
         self.visit_sessions(|space| {
-            let is_obsolete = |key, version| self.is_reservation_obsolete(key, version);
-            let expired_count = space.expire_staged(config.stage_timeout, is_obsolete, now);
-            self.replica.store.record_abandoned_blocks(expired_count);
-            space.credits.expire_spent(config.credit_timeout, now);
+            self.expire_reservations(space, config.stage_timeout, config.credit_timeout, now);
             if is_revoked(&space.credits) && !space.connection.is_closed() {
                 tracing::debug!(peer = ?space.connection.peer().name, "revoking idle credits");
+                space.is_revoked = true;
                 space.connection.close();
                 counters.borrow_mut().credit_revocation_count += 1;
             }
         });
+    }
+
+    /// Frees the staged blocks and the spent credits of one session that have reached their timeouts.
+    pub(super) fn expire_reservations(
+        &self,
+        space: &mut SessionSpace,
+        stage_timeout: Duration,
+        credit_timeout: Duration,
+        now: Instant,
+    ) {
+        let store = &self.replica.store;
+        let is_obsolete = |key, version| self.is_reservation_obsolete(key, version);
+        let blocks = space.expire_staged(stage_timeout, is_obsolete, now);
+        store.record_abandoned_blocks(blocks.len());
+        // An overwrite can always complete in its own share.
+        let new_blocks = blocks.into_iter().filter(|&((key, version), ref block)| {
+            block.has_slot() && !store.has_slot(key) && !is_obsolete(key, version)
+        });
+        let slot_count =
+            new_blocks.count() as u32 + space.credits.expire_spent(credit_timeout, now);
+        if slot_count > 0 {
+            self.retain_expired_slots(slot_count, now);
+        }
+    }
+
+    /// Keeps `slot_count` more slots for admitted writes, and ends the retentions that are due.
+    pub(super) fn retain_expired_slots(&self, slot_count: u32, now: Instant) {
+        let mut expired_slots = self.expired_slots.borrow_mut();
+        expired_slots.add_slots(slot_count, now);
+        self.replica.store.set_expired_slots(expired_slots.count_slots(now));
     }
 
     /// Returns whether `version` can need no slot here: the node has stored it, has committed

@@ -108,10 +108,9 @@ impl Credits {
         self.spent.split_off(slot_count)
     }
 
-    pub fn expire_spent(&mut self, timeout: Duration, now: Instant) {
-        if now >= self.spend_time + timeout {
-            drop(mem::take(&mut self.spent));
-        }
+    /// Returns the number of slots that it has freed.
+    pub fn expire_spent(&mut self, timeout: Duration, now: Instant) -> u32 {
+        if now >= self.spend_time + timeout { mem::take(&mut self.spent).slot_count() } else { 0 }
     }
 
     pub fn is_requested(&self) -> bool {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::block::Proposal;
+use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_protocol::{BlockKey, Version};
 use qblock_rpc::ServerConnection;
 use qblock_store::Reservation;
@@ -27,6 +28,7 @@ impl Session {
         let space = Rc::new(RefCell::new(SessionSpace {
             connection: connection.clone(),
             credits: Credits::new(Instant::now()),
+            is_revoked: false,
             staged: FxHashMap::default(),
         }));
         acceptor.admission.register_session(&space);
@@ -34,10 +36,25 @@ impl Session {
     }
 }
 
+impl Drop for Session {
+    /// The connection of a process that has exited ends before any of its reservations is overdue.
+    fn drop(&mut self) {
+        let (space, now) = (&mut *self.space.borrow_mut(), Instant::now());
+        let admission = &self.acceptor.admission;
+        let timeout = if space.is_revoked { Duration::ZERO } else { CALL_TIMEOUT };
+        if space.credits.is_idle_for(timeout, now) {
+            admission.retain_expired_slots(space.credits.count_unspent(), now);
+        }
+        admission.expire_reservations(space, timeout, timeout, now);
+    }
+}
+
 /// Dropping it releases all its reservations. No other member relies on them (R15).
 pub(super) struct SessionSpace {
     pub connection: ServerConnection,
     pub credits: Credits,
+    /// Whether the node has closed the connection to take back its credits.
+    pub is_revoked: bool,
     staged: FxHashMap<(BlockKey, Version), (BlockSpace, Instant)>,
 }
 
@@ -70,16 +87,16 @@ impl SessionSpace {
         self.staged.remove(&(key, version)).map(|(space, _)| space)
     }
 
-    /// Releases the staged blocks that are `timeout` old or obsolete, and returns their number.
+    /// Removes the staged blocks that are `timeout` old or obsolete, and returns them.
     pub fn expire_staged(
         &mut self,
         timeout: Duration,
         is_obsolete: impl Fn(BlockKey, Version) -> bool,
         now: Instant,
-    ) -> usize {
+    ) -> Vec<((BlockKey, Version), BlockSpace)> {
         let is_expired = |&(key, version): &_, &mut (_, stage_time): &mut (_, Instant)| {
             now >= stage_time + timeout || is_obsolete(key, version)
         };
-        self.staged.extract_if(is_expired).count()
+        self.staged.extract_if(is_expired).map(|(id, (space, _))| (id, space)).collect()
     }
 }

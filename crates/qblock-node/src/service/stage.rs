@@ -74,7 +74,9 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
     count_refusals(acceptor, &results);
     drop(credit_slots);
     let credits = session.refill_credits(true, Instant::now());
-    let reply = WriteReply { credits, results, is_persisted_only: false };
+    let drops = acceptor.store.get_counters().drops;
+    let freed_slot_total = drops.superseded + drops.unreachable_layer;
+    let reply = WriteReply { credits, results, is_persisted_only: false, freed_slot_total };
     Ok(acceptor.voter.cast_vote(LogSequence::default(), reply).await)
 }
 

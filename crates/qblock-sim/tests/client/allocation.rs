@@ -1,11 +1,13 @@
 //! Discard, tombstones and block status.
 
 use futures::FutureExt;
+use futures::future::join_all;
 use qblock_client::Volume;
 use qblock_protocol::RecordKind;
 use qblock_protocol::message::block::{Accept, ListStripes, Read};
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_sim::{RuleAction, wait_until};
+use tokio::time::timeout;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, VOLUME_BYTES, assert_content, assert_zeros, count_required_slots,
@@ -123,5 +125,21 @@ fn never_shows_fenced_writes_after_large_discard_that_missed_their_member() {
         cluster.kill_process("node-1");
         cluster.start_process("node-0");
         assert_zeros(&second, offset, 2 * BLOCK).await;
+    });
+}
+
+#[test]
+fn limits_record_reads_in_flight_for_concurrent_block_status_requests() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        let reads = record_requests::<Read>(cluster);
+        cluster.network().add_rule(RuleAction::Hold, |message| message.is_reply::<Read>());
+        let mut listings = join_all((0..200).map(|_| volume.list_extents(0, STRIPE)));
+
+        assert!(timeout(TIMEOUT / 60, &mut listings).await.is_err());
+
+        assert!(reads.borrow().len() <= 24, "read_count={}", reads.borrow().len());
+        cluster.network().remove_faults();
+        assert!(listings.await.iter().all(Result::is_ok));
     });
 }

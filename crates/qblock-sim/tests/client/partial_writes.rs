@@ -9,7 +9,7 @@ use qblock_client::{Client, ClientConfig, ErrorKind, MAX_REQUEST_BYTES, Volume};
 use qblock_protocol::MAX_WRITE_STRIPES;
 use qblock_protocol::message::block::{Accept, Stage};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
-use qblock_sim::{Cluster, ClusterOptions, Message};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::space::{delete_snapshot, fill_volume};
@@ -18,6 +18,7 @@ use crate::support::{
     create_options, create_snapshot, create_volume, generate_data, get_error_kind, open_as,
     record_requests, run_on_three_nodes, run_scenario, write_data,
 };
+use crate::write_back::raise_credit_window;
 
 const LARGE_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 const IMAGE_BYTES: u64 = 16 * STRIPE;
@@ -107,6 +108,47 @@ fn applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lack
             assert_eq!(kinds, [Some(ErrorKind::OutOfSpace), Some(ErrorKind::OutOfSpace), None]);
         }
     }
+}
+
+/// Cuts off a client with an admitted write for `duration`, in which another one fills the cluster.
+fn check_write_of_silent_client(duration: Duration) {
+    // The client continues to retry, as it does after a pause of its process.
+    let options = ClusterOptions { request_timeout: 4 * TIMEOUT, ..create_options(&[200; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        create_volume(cluster, "other", false).await;
+        let other_volume = open_as(cluster, "second", "other").await;
+        raise_credit_window(&volume).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("first"));
+        let partition = async {
+            let fill = async {
+                for offset in (0..).step_by(BLOCK as usize) {
+                    other_volume.write(offset, generate_data(2, BLOCK)).await.ok();
+                }
+            };
+            timeout(duration, fill).await.ok();
+            cluster.network().remove_faults();
+        };
+
+        let (result, ()) = join(volume.write(STRIPE, generate_data(1, STRIPE)), partition).await;
+
+        let data = volume.read_bytes(STRIPE, STRIPE as usize).await.unwrap();
+        let is_complete = result.is_ok() && data == generate_data(1, STRIPE);
+        let is_refused = get_error_kind(result.clone()) == Some(ErrorKind::OutOfSpace)
+            && data.iter().all(|&byte| byte == 0);
+        assert!(is_complete || is_refused, "neither applied nor refused: result={result:?}");
+    });
+}
+
+#[test]
+fn completes_admitted_write_after_partition_in_which_cluster_fills() {
+    check_write_of_silent_client(TIMEOUT);
+}
+
+/// An open bug; see `journal/bug-silent-gateway-loses-reservations.md`.
+#[test]
+#[should_panic(expected = "neither applied nor refused: result=Err(Indeterminate(Quorum(Refused")]
+fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
+    check_write_of_silent_client(2 * TIMEOUT);
 }
 
 #[test]

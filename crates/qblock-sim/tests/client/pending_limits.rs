@@ -7,12 +7,12 @@ use qblock_protocol::message::block::{
     Accept, AcceptMode, Commit, PollCreditRecall, UpdateCredits,
 };
 use qblock_protocol::message::pending_limit::SetPendingLimit;
-use qblock_protocol::timeouts::SPACE_TIMEOUT;
+use qblock_protocol::timeouts::{QUORUM_TIMEOUT, SPACE_TIMEOUT};
 use qblock_sim::{Cluster, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::sleep;
 
-use crate::space::run_on_full_cluster;
+use crate::space::{fill_volume, run_on_full_cluster};
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, create_config, create_options, create_volume,
     get_share_slots, measure_duration, open_as, record_requests, run_on_three_nodes, run_scenario,
@@ -113,6 +113,29 @@ fn completes_overwrites_that_stay_pending_for_several_pending_timeouts() {
     for latency_ms in [1500, 2500, 3000, 3500] {
         assert_overwrites_complete(Duration::from_millis(latency_ms));
     }
+}
+
+#[test]
+fn completes_overwrites_of_many_clients_that_wait_for_each_other_beyond_quorum_timeout() {
+    run_scenario(create_options(&[160; 3]), create_config("first"), async |cluster, _, volume| {
+        let (share_bytes, mut volumes) = (u64::from(get_share_slots()) * BLOCK, Vec::new());
+        for name in (0..24).map(|index| format!("guest-{index}")) {
+            create_volume(cluster, &name, false).await;
+            let guest_volume = open_as(cluster, &name, &name).await;
+            write_data(&guest_volume, 0, share_bytes, 1).await;
+            volumes.push(guest_volume);
+        }
+        fill_volume(cluster, &volume).await;
+        let latency = Duration::from_secs(3);
+        for name in cluster.list_node_names() {
+            cluster.get_disk(&name).set_latency(latency..=latency);
+        }
+
+        let writes = volumes.iter().map(|volume| write_data(volume, 0, share_bytes, 2));
+        let max_duration = join_all(writes.map(measure_duration)).await.into_iter().max().unwrap();
+
+        assert!(max_duration > QUORUM_TIMEOUT, "max_duration={max_duration:?}");
+    });
 }
 
 fn assert_overwrites_complete(latency: Duration) {

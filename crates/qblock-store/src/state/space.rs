@@ -34,6 +34,8 @@ pub(crate) struct Space {
     /// Slots that stay free for the third copies of groups that lack a member (R18).
     pub missing_copy_slots: u32,
     pub layered_slots: u32,
+    /// Reservations that silent clients have lost, and on which their writes may still rely (R2).
+    pub expired_slots: u32,
     /// Whether the node copies groups that lack a member, whose rows count as a repair.
     pub is_replacing: bool,
     /// Length of each of the two snapshot files.
@@ -117,9 +119,13 @@ impl State {
         }
     }
 
-    /// Returns the retained slots that do not fit between the limit of `class` and the two shares.
+    /// Returns the retained and expired slots that do not fit between the limit of `class` and the
+    /// two shares.
     pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
-        let excess_slots = self.count_excess_retained_slots();
+        let mut excess_slots = self.count_excess_retained_slots();
+        if matches!(class, SpaceClass::NewBlock | SpaceClass::Relocation) {
+            excess_slots += self.space.expired_slots;
+        }
         if excess_slots == 0 || class.is_overwrite() || class == SpaceClass::WriteBack {
             return 0;
         }

@@ -5,6 +5,12 @@ use qblock_protocol::{BlockKey, GroupId};
 use crate::{SpaceClass, Store};
 
 impl Store {
+    /// Keeps `slot_count` slots from new blocks and relocations, for `SpaceClass::AdmittedWrite`. The
+    /// space between the two limits counts toward them.
+    pub fn set_expired_slots(&self, slot_count: u32) {
+        self.engine.update_state(|state| state.space.expired_slots = slot_count);
+    }
+
     /// Returns the accepted versions with a payload that are not known to be replicated.
     pub fn count_unreplicated_versions(&self) -> u32 {
         self.engine.state().index.totals().unreplicated_count
