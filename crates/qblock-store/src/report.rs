@@ -79,8 +79,6 @@ pub struct SpaceUsage {
     pub retained_slots: u32,
     /// Free slots that only a repair or a replacement may take.
     pub missing_copy_slots: u32,
-    /// Unshared slots whose overwrite can create a key, because their volume has several layers.
-    pub layered_slots: u32,
     /// Dropped slots that become reusable when the drop is durable.
     pub unreferenced_slots: u32,
     /// Keys in the record table, with or without payload.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_protocol::BLOCK_BYTES;
-use qblock_quorum::RetryDeadline;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
@@ -196,7 +195,7 @@ impl VolumeState {
     }
 
     /// Applies the `edits` that `write` has deferred. `ENOSPC` is no longer a valid result, so a part
-    /// waits for the rows of other requests as long as for a quorum.
+    /// waits until other requests have released the rows that it borrows.
     async fn apply_later_parts(
         self: &Rc<Self>,
         stamps: &[&RequestStamp],
@@ -208,12 +207,11 @@ impl VolumeState {
         let mut start = 0;
         while start < edits.len() {
             self.finish_write(write).await;
-            let mut deadline = RetryDeadline::new(self.context.compute_deadline());
             let part = &edits[start..][..(edits.len() - start).min(parts.borrow().get_max_count())];
             write = loop {
                 let space_timeout = self.context.config.space_timeout;
                 match self.apply_edits(stamps, part, space_timeout, parts).await {
-                    Err(VolumeError::OutOfSpace { .. }) if !deadline.check_expiry() => {}
+                    Err(VolumeError::OutOfSpace { .. }) => {}
                     result => break result?,
                 }
             };

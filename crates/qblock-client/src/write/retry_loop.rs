@@ -143,7 +143,10 @@ impl<'a> Write<'a> {
             self.start_accepts();
             return Ok(());
         }
-        let wait_start_time = self.get_wait_start_time();
+        // The stripes that fit must not take precedence while another one cannot succeed.
+        let retries =
+            self.retries.as_ref().filter(|retries| !retries.space_wait.is_failure_expected());
+        let wait_start_time = retries.and_then(|retries| retries.wait_start_time);
         let mut node_demands = FxHashMap::default();
         for index in 0..self.rounds.len() {
             let demands = self.rounds[index].group.members.map(|Member { node_id, .. }| {

@@ -65,6 +65,11 @@ impl SpaceWait {
         self.start_times.iter_mut().flatten().for_each(|start_time| *start_time += duration);
     }
 
+    /// Returns whether the latest refusal had no prospect.
+    pub fn is_failure_expected(&self) -> bool {
+        self.start_times[Prospect::None as usize].is_some()
+    }
+
     /// Restarts the timeouts if one of the overwrites that hold the space has completed.
     pub fn record_progress(&mut self, refusal: SpaceRefusal) {
         let SpaceRefusal { prospect, node_id, freed_slot_total, .. } = refusal;

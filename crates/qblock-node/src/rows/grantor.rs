@@ -39,18 +39,14 @@ struct Delivery {
 /// Returns the rows for all grants together, if `withheld_count` free rows are not available.
 ///
 /// Each key can be charged to both other members, so two thirds let them create as many as this
-/// node can. It grants up to eight ninths if they need those to fill its free slots. Rows
-/// for overwriting its layered slots never come from those that it needs for the same keys.
+/// node can. It grants up to eight ninths if they need those to fill its free slots.
 fn count_grantable_rows(usage: &SpaceUsage, withheld_count: u32) -> u32 {
     let used_count = usage.row_count.saturating_add(withheld_count);
     let free_count = usage.allocated_row_count.saturating_sub(used_count);
     let free_slots = usage.capacity_slots.saturating_sub(usage.required_slots);
     // Granted rows beyond the base length would keep the table from shrinking.
     let base_count = free_count.min(usage.base_row_count.saturating_sub(usage.required_slots));
-    let own_count = usage.layered_slots.min(base_count / 3);
-    let needed_count =
-        (2 * (free_slots + usage.layered_slots)).min(free_count - own_count).max(2 * free_slots);
-    needed_count.clamp(base_count / 3 * 2, free_count - free_count.div_ceil(9))
+    (2 * free_slots).clamp(base_count / 3 * 2, free_count - free_count.div_ceil(9))
 }
 
 impl Grantor {

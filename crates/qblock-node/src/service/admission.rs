@@ -1,7 +1,5 @@
 //! The space that clients hold on this node, and the order in which they receive more (R2).
 
-mod expired_slots;
-
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -12,8 +10,8 @@ use qblock_store::SpaceClass;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use self::expired_slots::ExpiredSlots;
 use super::credits::Credits;
+use super::expired_slots::ExpiredSlots;
 use super::new_keys::NewKeys;
 use super::session::SessionSpace;
 use super::space_queue::SpaceQueue;

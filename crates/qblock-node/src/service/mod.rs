@@ -5,6 +5,7 @@ mod acceptor;
 mod admission;
 mod copies;
 mod credits;
+mod expired_slots;
 mod inspect;
 mod key_order;
 mod new_keys;

@@ -8,10 +8,11 @@ use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
 use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
+use crate::space::fill_volume;
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, create_clone, create_config, create_options,
-    create_snapshot, generate_data, get_error_kind, get_head_key, measure_duration, open_as,
-    run_scenario, write_data,
+    create_snapshot, create_volume, generate_data, get_error_kind, get_head_key, get_share_slots,
+    measure_duration, open_as, run_scenario, write_data,
 };
 
 const FAILED_NODES: [&str; 2] = ["node-0", "node-1"];
@@ -185,5 +186,32 @@ fn fails_queued_large_discards_after_one_timeout() {
         let discard =
             async |index: u64| volume.discard(index * 64 * STRIPE, 64 * STRIPE).await.is_ok();
         assert_timeouts((0..4).map(discard)).await;
+    });
+}
+
+#[test]
+fn overwrites_block_on_full_cluster_while_partly_new_write_of_other_volume_is_refused() {
+    run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
+        create_volume(cluster, "other", false).await;
+        let other_volume = open_as(cluster, "second", "other").await;
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
+        let offsets = [1, 2, 3].map(|index| index * STRIPE - share_bytes);
+        for offset in offsets {
+            write_data(&other_volume, offset, share_bytes, 1).await;
+        }
+        fill_volume(cluster, &volume).await;
+        let refused_writes =
+            offsets.map(|offset| other_volume.write(offset, generate_data(2, 2 * share_bytes)));
+        let overwrite = async {
+            sleep(MIN_SPACE_TIMEOUT / 3).await;
+            measure_duration(write_data(&volume, 0, share_bytes, 3)).await
+        };
+
+        let (results, duration) = join(join_all(refused_writes), overwrite).await;
+
+        assert!(
+            results.into_iter().all(|result| get_error_kind(result) == Some(ErrorKind::OutOfSpace))
+        );
+        assert!(duration < MIN_SPACE_TIMEOUT / 6, "duration={duration:?}");
     });
 }

@@ -73,8 +73,7 @@ impl State {
         Some(row_count.min(max_count)).filter(|&row_count| row_count > self.rows.capacity())
     }
 
-    /// Returns the rows with which the partners can fill the free slots, and overwrite the layered
-    /// ones, while this node is down.
+    /// Returns the rows with which the partners can fill the free slots while this node is down.
     ///
     /// Both other members spend a granted row on each key. The last quarter is for the node's own
     /// keys until the grants have been lowered.
@@ -85,10 +84,6 @@ impl State {
         // A partner that is down keeps its grant, which leaves one partner to provide for.
         let free_count =
             (free_slots / 4 * 9).max(withheld_count.saturating_add(free_slots / 4 * 5));
-        let layered_slots = self.space.layered_slots.min(required.slot_count);
-        let own_count =
-            layered_slots.min(self.space.base_rows.saturating_sub(required.slot_count) / 3);
-        let free_count = free_count.saturating_add(2 * layered_slots + own_count);
         let free_count = (free_count.saturating_add(self.config.reserve_share_slots))
             .max(self.config.count_reserve_rows());
         // Reservations and unconfirmed rows can take the rest before the grants are lowered.

@@ -33,7 +33,6 @@ pub(crate) struct Space {
     pub withheld_rows: u32,
     /// Slots that stay free for the third copies of groups that lack a member (R18).
     pub missing_copy_slots: u32,
-    pub layered_slots: u32,
     /// Reservations that silent clients have lost, and on which their writes may still rely (R2).
     pub expired_slots: u32,
     /// Whether the node copies groups that lack a member, whose rows count as a repair.
@@ -85,7 +84,6 @@ impl State {
             reserved_slots: self.count_reserved_slots(),
             retained_slots: self.space.retained_slots,
             missing_copy_slots: self.space.missing_copy_slots,
-            layered_slots: self.space.layered_slots.min(totals.required.slot_count),
             unreferenced_slots: self.slots.allocator.used_count() - self.count_copy_slots(),
             row_count: self.rows.used_count(),
             granted_row_count: self.space.granted_rows.unwrap_or(0),

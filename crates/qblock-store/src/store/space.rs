@@ -80,11 +80,6 @@ impl Store {
         self.engine.update_state(|state| state.space.withheld_rows = row_count);
     }
 
-    /// Has the table provide for the new keys with which partners can overwrite `slot_count` slots.
-    pub fn set_layered_slots(&self, slot_count: u32) {
-        self.engine.update_state(|state| state.space.layered_slots = slot_count);
-    }
-
     /// Returns the allocated rows that are free, and neither granted nor reserved.
     pub fn count_spare_rows(&self) -> u32 {
         self.engine.state().count_spare_rows()
