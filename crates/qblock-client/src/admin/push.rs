@@ -10,7 +10,8 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
-    ChangeOutcome, ClusterState, NodeId, QUORUM_SIZE, REPLICA_COUNT, StateUpdate,
+    ChangeOutcome, ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision,
+    StateUpdate,
 };
 use tokio::time::sleep;
 
@@ -36,6 +37,36 @@ impl Admin {
         {
             tracing::warn!(
                 "the controllers have committed the change, but fewer than two nodes confirmed their copy"
+            );
+        }
+    }
+
+    /// Sends the known revocations to every node that is up. Nodes do not pass them on, and the
+    /// controllers can stop before the next heartbeat.
+    pub async fn push_revocations(&self) {
+        self.cluster.refresh_state().await.ok();
+        let StateUpdate { revocations, history_id, .. } =
+            self.cluster.state().create_update(Revision::ZERO);
+        let request = &PushState {
+            update: StateUpdate { revocations, history_id, ..StateUpdate::default() },
+        };
+        let mut missing_ids: BTreeSet<_> = (self.cluster.state().iter_nodes())
+            .filter(|node| node.mode != NodeMode::Removed && node.liveness == Liveness::Up)
+            .map(|node| node.node_id)
+            .collect();
+        let calls = missing_ids.clone().into_iter().map(async |node_id| {
+            self.cluster.call_node(node_id, request).await.ok().map(|()| node_id)
+        });
+        let confirmations = FuturesUnordered::from_iter(calls).filter_map(ready);
+        let mut confirmations = pin!(confirmations.take_until(sleep(PUSH_TIMEOUT)));
+        while let Some(node_id) = confirmations.next().await {
+            missing_ids.remove(&node_id);
+        }
+        if !missing_ids.is_empty() {
+            let node_names = Vec::from_iter(missing_ids.iter().map(|&id| self.get_node_name(id)));
+            tracing::warn!(
+                ?node_names,
+                "these nodes learn of the revocation only from the controllers"
             );
         }
     }

@@ -126,7 +126,9 @@ pub(super) async fn revoke_name(
          confirm"
     );
     let confirmation = format!("Revoked every certificate of {role} {name:?}.");
-    options.connect_admin()?.run_command(AdminCommand::Revoke { role, name }).await?;
+    let admin = options.connect_admin()?;
+    admin.run_command(AdminCommand::Revoke { role, name }).await?;
+    admin.push_revocations().await;
     options.output.print_confirmation(confirmation)
 }
 
