@@ -20,8 +20,10 @@ leader delays the registration of a node that is up until it has listened for th
 Cost: after a crash that closes no connection, a node's first heartbeat can wait 2.5 s.
 
 A copy that starts while the leader cannot hear the original is indistinguishable from a moved disk, and succeeds it.
-By reading the code, a new leader also accepts whichever process sends the first heartbeat; that has not been reproduced.
+
+At first a new leader accepted whichever process sent the first heartbeat. It now also delays a process whose start no committed witness records.
+After a restart of the whole cluster, that delays the nodes' first heartbeats by up to 2.5 s.
 
 ## Test
 
-`tests/bugs/access/cloned_node_probe_misses_original.py`.
+`tests/bugs/access/cloned_node_probe_misses_original.py`, and `refuses_cloned_node_whose_heartbeat_reaches_new_leader_first`, which failed before the second change.

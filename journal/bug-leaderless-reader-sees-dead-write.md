@@ -7,16 +7,31 @@ Found by a model-run review of the journal of 965defd.
 A gateway that reaches no leader reads a block from two members. The holder has died with an unacknowledged write on the third. That write later appears.
 No acknowledged data is lost, and no read returns an older version.
 
-## State
+## What a fix needs
 
-Open. These designs were examined, and none was built:
+The bug is open. A fix seems possible. Let A hold the write, and let the reader reach B and C.
 
-- Waiting for the third member breaks promise 3.
-- A later reader that finds the write on one of two members must choose it, because the other copy of an acknowledged write can be on the third. So the first reader has to leave a promise
-  on its two members that outranks the write.
-- It does not know the write's sequence. A promise above the whole attach epoch would also stop a holder that is alive, which the reader cannot tell from a dead one, until the controllers return.
-- A ballot with a generation per block, which a live holder could outrank, avoids that. It changes the disk format, and the promise needs a row for each unwritten block that is read, so reads
-  of a full cluster would fail, against promise 3.
+1. Waiting for A or for a leader breaks promise 3.
+2. A later reader of A and B must choose the write, unless B shows that C cannot have it. So the first reader must leave a durable vote on B and C that outranks the write.
+3. It does not know the write's sequence, so that vote must outrank every ballot that the holder may use without asking a majority.
+4. It cannot tell a dead holder from a live one. A live holder therefore either stops, or from then on asks a majority before it uses a ballot.
+
+## Attempt: the holder stops
+
+The reader itself made the [fence that keeps the revision](bug-unconfirmed-leader-reader-sees-dead-write.md), and pushed it to the members. The test below then passed.
+But one read through a gateway that was cut off from the controllers gave a healthy holder `EIO` on real processes, although that holder reached the leader.
+Without controllers it could not attach again at all. That is the worse bug, so the change was undone.
+
+None of the 188 client tests in the simulator noticed it; `fencing::keeps_writing_after_read_of_client_that_reaches_no_controller` was added for that.
+
+## Not built: the holder prepares
+
+The controllers reserve the epoch after each attachment's. A reader without a leader starts it, with an unclean mark, and R5 then makes its reads final. An earlier
+version of this file objected that each unwritten block would need a row; absence floors avoid that. The holder continues in that epoch, but prepares each ballot on a majority before its accept.
+
+- A write in flight would have to continue under another attach epoch, which the protocol and its checks forbid today.
+- Its prepare needs rows after the write was admitted, so a full cluster could leave it half applied, against promise 4.
+- The controllers must learn of the epoch before they can clear its mark, and every request to them that names an epoch must accept both.
 
 ## Test
 

@@ -33,7 +33,7 @@ Each of a change's two replica sets is now checked separately, and `status` give
 ## Cost
 
 After a majority of the controllers has restarted, nothing can be attached or changed while any group has two silent members,
-until one starts or is removed. `status` and each command name these nodes. Attached volumes are unaffected, and reads work [as without a leader](bug-unconfirmed-leader-reader-sees-dead-write.md).
+until one starts or is removed. `status` and each command name these nodes. Attached volumes are unaffected, and readers can still [fence a dead holder](bug-unconfirmed-leader-reader-sees-dead-write.md).
 
 A revision that at most one member of each group knows can still be reissued. No acknowledged write depends on such an entry.
 

@@ -488,3 +488,15 @@ fn hands_over_to_write_that_arrived_before_snapshot_of_source() {
         assert_content(&source, 0, &data).await;
     });
 }
+
+#[test]
+fn keeps_writing_after_read_of_client_that_reaches_no_controller() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        let data = write_data(&volume, 0, BLOCK, 1).await;
+        kill_controllers(cluster);
+
+        assert_content(&open_as(cluster, "second", "disk").await, 0, &data).await;
+
+        write_data(&volume, 0, BLOCK, 2).await;
+    });
+}
