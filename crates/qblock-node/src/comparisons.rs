@@ -40,6 +40,10 @@ impl Comparisons {
         self.groups.keys().copied().collect()
     }
 
+    pub fn clear_results(&mut self) {
+        self.groups.clear();
+    }
+
     pub fn remove_group(&mut self, group_id: GroupId) {
         self.groups.remove(&group_id);
     }

@@ -22,6 +22,8 @@ pub(crate) struct Events {
     pub release_needed: Notify,
     pub partners_changed: Notify,
     pub repair_space_needed: Notify,
+    /// The map shows that this process was silent, as in a pause or partition.
+    pub absence_detected: Notify,
     /// Sends the next heartbeat at once.
     pub report_changed: Notify,
     /// Set while the disk is hung, to the time for which it has completed nothing.
@@ -30,7 +32,7 @@ pub(crate) struct Events {
     pub is_collecting: Cell<bool>,
     /// Set from a restart until the first digest comparison has ended.
     pub may_have_missed_discards: Cell<bool>,
-    /// Set from a restart until a comparison of all groups has queued the missed writes for repair.
+    /// Set from a restart or absence until a comparison of all groups has queued the missed writes for repair.
     pub may_have_missed_writes: Cell<bool>,
     /// Set only if no volume has an unclean mark, so an idle node need not search the catalog.
     pub are_volumes_clean: Cell<bool>,

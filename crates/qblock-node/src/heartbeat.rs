@@ -140,7 +140,9 @@ fn check_refusal(replica: &Replica, error: ControlError) -> Result<ControlError,
             Err(NodeError::OtherHistory)
         }
         ControlError::NodeRemoved { .. } => Err(NodeError::Removed),
-        ControlError::InvalidArgument(message) => Err(NodeError::InvalidDescription(message)),
+        ControlError::InvalidArgument(message) | ControlError::InvalidValue(message) => {
+            Err(NodeError::InvalidDescription(message))
+        }
         error => Ok(error),
     }
 }

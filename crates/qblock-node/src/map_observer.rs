@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use qblock_protocol::{GroupEntry, GroupId, Revision, StateUpdate};
+use qblock_protocol::{GroupEntry, GroupId, Liveness, Revision, StateUpdate};
 use tokio::time::Instant;
 
 use crate::changes::Changes;
@@ -57,6 +57,13 @@ impl MapObserver {
                 events.resolution_needed.notify_one();
                 events.payload_needed.notify_one();
             }
+        }
+        let is_own_node = |node_id| self.replica.identity.is_own_node(node_id);
+        if update.nodes.iter().any(|it| is_own_node(it.node_id) && it.liveness != Liveness::Up)
+            && !events.may_have_missed_writes.replace(true)
+        {
+            events.report_changed.notify_one();
+            events.absence_detected.notify_one();
         }
         if update.settings.is_some() || !update.nodes.is_empty() {
             self.apply_nodes_and_settings();

@@ -201,7 +201,7 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         format_node_names(iter_running_nodes(status).filter(|node| node.has_witness_file_failed)),
     );
     add_reason(
-        "restarted nodes that have yet to compare their copies",
+        "nodes that were down and have yet to compare their copies",
         format_node_names(
             iter_running_nodes(status)
                 .filter(|node| node.may_have_missed_writes && node.group_count > 0),

@@ -10,7 +10,7 @@ use qblock_protocol::{Role, VolumeEntry};
 use super::catalog::CommandContext;
 use super::settings::apply_setting;
 use super::{AdminRequest, CommandResult, Output, StateMachine};
-use crate::validation::{ensure_argument, validate_label};
+use crate::validation::{ensure_argument, ensure_value, validate_label};
 
 /// A duplicate is recognized until this many later commands have run.
 const RESULT_COUNT: usize = 16_384;
@@ -148,7 +148,7 @@ impl StateMachine {
         duration: Duration,
         unix_seconds: u64,
     ) -> CommandResult {
-        ensure_argument!(
+        ensure_value!(
             (1..=MAX_HOLD_DAYS * 24 * 60 * 60).contains(&duration.as_secs()),
             "a hold must last between 1 second and {MAX_HOLD_DAYS} days, not {duration:?}"
         );

@@ -10,7 +10,7 @@ use qblock_protocol::{
 
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine};
-use crate::validation::{ensure_argument, validate_name, validate_volume_size};
+use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
 
 /// Limit on volumes, snapshots and reverts together. It keeps the whole state within one frame.
 const MAX_CATALOG_ENTRY_COUNT: usize = 100_000;
@@ -253,7 +253,7 @@ fn set_limits(
     limits.max_iops = max_iops.or(limits.max_iops).filter(|&limit| limit > 0);
     limits.max_bandwidth = max_bandwidth.or(limits.max_bandwidth).filter(|&limit| limit > 0);
     let bytes_per_second = limits.max_bandwidth.unwrap_or(u64::MAX);
-    ensure_argument!(
+    ensure_value!(
         bytes_per_second >= BLOCK_BYTES as u64,
         "a bandwidth of {bytes_per_second} bytes per second is less than one block of 64 KiB; add \
          a unit, as in 100MiB, or give 0 for no limit"

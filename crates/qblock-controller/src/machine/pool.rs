@@ -4,7 +4,7 @@ use qblock_protocol::message::control::{ControlError, PoolCommand};
 use qblock_protocol::{BLOCK_BYTES, Pool};
 
 use super::{CommandResult, Output, StateMachine};
-use crate::validation::{ensure_argument, validate_name};
+use crate::validation::{ensure_argument, ensure_value, validate_name};
 
 /// Every change of a pool sends all pools to every process.
 const MAX_POOL_COUNT: usize = 1024;
@@ -62,7 +62,7 @@ impl StateMachine {
 }
 
 fn create_pool(quota_bytes: u64) -> Result<Pool, ControlError> {
-    ensure_argument!(
+    ensure_value!(
         quota_bytes == 0 || quota_bytes >= BLOCK_BYTES as u64,
         "a quota of {quota_bytes} bytes is less than one block of 64 KiB; add a unit, as in 100GiB, \
          or give 0 for no quota"

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::Settings;
 use qblock_protocol::message::control::{ControlError, Setting};
 
-use crate::validation::ensure_argument;
+use crate::validation::{ensure_argument, ensure_value};
 
 const LIMIT_NAMES: [&str; 4] = ["low_water", "high_water", "write_limit", "repair_limit"];
 const MIN_LIMIT_PERCENT: f64 = 1.0;
@@ -41,7 +41,7 @@ fn set_limit(settings: &mut Settings, index: usize, fraction: f64) -> Result<(),
     let Settings { low_water, high_water, write_limit, repair_limit, .. } = settings;
     let limits = [low_water, high_water, write_limit, repair_limit];
     let (name, percent) = (LIMIT_NAMES[index], convert_to_percent(fraction));
-    ensure_argument!(
+    ensure_value!(
         (MIN_LIMIT_PERCENT..=MAX_LIMIT_PERCENT).contains(&percent),
         "{name} must be between {MIN_LIMIT_PERCENT}% and {MAX_LIMIT_PERCENT}%, not {percent}%"
     );
@@ -68,7 +68,7 @@ fn convert_to_percent(fraction: f64) -> f64 {
 }
 
 fn validate_duration(name: &str, duration: Duration) -> Result<(), ControlError> {
-    ensure_argument!(
+    ensure_value!(
         !duration.is_zero() && duration.as_secs() <= MAX_DURATION_DAYS * 24 * 60 * 60,
         "{name} must be above zero and at most {MAX_DURATION_DAYS} days, not {duration:?}"
     );

@@ -190,8 +190,18 @@ async fn refuses_invalid_names_sizes_and_settings() {
             creations.into_iter().chain(resizes).chain(settings.map(AdminCommand::ChangeSetting))
         {
             let result = cluster.run_command(command.clone()).await;
+            let depends_on_state = match command {
+                AdminCommand::Volume { command: VolumeCommand::Resize { size_bytes }, .. } => {
+                    size_bytes == GIB - 1
+                }
+                _ => matches!(command, AdminCommand::ChangeSetting(Setting::LowWater(_))),
+            };
             assert!(
-                matches!(result, Err(ControlError::InvalidArgument(_))),
+                matches!(
+                    (&result, depends_on_state),
+                    (Err(ControlError::InvalidArgument(_)), true)
+                        | (Err(ControlError::InvalidValue(_)), false)
+                ),
                 "{command:?}: {result:?}"
             );
         }

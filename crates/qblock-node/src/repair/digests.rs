@@ -112,8 +112,7 @@ pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
     replica.events.may_have_missed_discards.set(replica.store.get_usage().required_slots > 0);
     let may_have_missed_writes = &replica.events.may_have_missed_writes;
     may_have_missed_writes.set(replica.identity.needs_rollback_check());
-    // Hints are cheaper, and partners deliver theirs within `retry_delay` of this node's return.
-    sleep(replica.scheduler.add_jitter(replica.config.retry_delay * 2)).await;
+    wait_for_hints(&replica).await;
     loop {
         let is_complete = count_abstaining_groups(&replica) == 0;
         let due_groups = select_due_groups(&replica).await;
@@ -135,11 +134,23 @@ pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
         replica.events.may_have_missed_discards.set(false);
         repair_overdue_entries(&replica, newer_entries).await;
         may_have_missed_writes.update(|is_set| is_set && !is_complete);
-        replica
-            .scheduler
-            .wait_for_interval(replica.config.maintenance_interval * interval_count as u32)
-            .await;
+        let interval = replica.config.maintenance_interval * interval_count as u32;
+        tokio::select! {
+            biased;
+            () = replica.events.absence_detected.notified() => {
+                may_have_missed_writes.set(true);
+                wait_for_hints(&replica).await;
+                // This node's digests are unchanged, but those of its partners need not be.
+                replica.comparisons.borrow_mut().clear_results();
+            }
+            () = replica.scheduler.wait_for_interval(interval) => {}
+        }
     }
+}
+
+/// Hints are cheaper, and partners deliver theirs within `retry_delay` of this node's return.
+async fn wait_for_hints(replica: &Replica) {
+    sleep(replica.scheduler.add_jitter(replica.config.retry_delay * 2)).await;
 }
 
 /// Returns the groups to compare with each partner, and removes former groups and partners.

@@ -26,7 +26,9 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::Shell;
+use qblock_client::admin::AdminError;
 use qblock_console::GlobalOptions;
+use qblock_protocol::message::control::ControlError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::LocalRuntime;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -135,7 +137,10 @@ pub fn run_command_line() -> ExitCode {
     let Err(error) = run_command() else { return ExitCode::SUCCESS };
     // Standard error can be a log file on a full disk, for which `eprintln!` would panic.
     let _ = writeln!(stderr(), "error: {error:#}");
-    ExitCode::FAILURE
+    match error.downcast_ref() {
+        Some(AdminError::Refused(ControlError::InvalidValue(_))) => ExitCode::from(2),
+        _ => ExitCode::FAILURE,
+    }
 }
 
 fn run_command() -> Result<()> {

@@ -28,11 +28,12 @@ const CONTAINER_SIGNATURES: [Signature; 9] = [
 const VMDK_DESCRIPTOR_KEY: &str = "createtype";
 
 /// The command that writes the content to standard output, and the signature's offset and value.
-const ARCHIVE_SIGNATURES: [Signature; 11] = [
+const ARCHIVE_SIGNATURES: [Signature; 12] = [
     ("7z e -so", 0, b"7z\xbc\xaf\x27\x1c"),
     ("bzip2 -dc", 4, b"1AY&SY"),
     ("gzip -dc", 0, b"\x1f\x8b\x08"),
     ("lz4 -dc", 0, b"\x04\x22\x4d\x18"),
+    ("lz4 -dc", 0, b"\x02\x21\x4c\x18"),
     ("lzip -dc", 0, b"LZIP\x01"),
     ("tar -xOf", 257, b"ustar"),
     ("unzip -p", 0, b"PK\x03\x04"),
@@ -59,7 +60,9 @@ pub fn check_raw_format(
              qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
              qemu-img convert -n --target-is-zero -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
         )
-    } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES) {
+    } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES)
+        .or(has_tar_checksum(header).then_some("tar -xOf"))
+    {
         format!(
             "is compressed or archived; import its content with:\n  \
              {command} {file} | qblock volume import {name} - --size SIZE  # of the raw image"
@@ -74,6 +77,15 @@ fn detect_container(header: &[u8]) -> Option<&'static str> {
     let is_vmdk_descriptor = !header.contains(&0)
         && String::from_utf8_lossy(header).to_lowercase().contains(VMDK_DESCRIPTOR_KEY);
     match_signature(header, &CONTAINER_SIGNATURES).or(is_vmdk_descriptor.then_some("vmdk"))
+}
+
+/// The header of a V7 archive has no signature. Its checksum counts its own field as spaces.
+fn has_tar_checksum(header: &[u8]) -> bool {
+    let Some(record) = header.get(..512) else { return false };
+    let sum_bytes = |bytes: &[u8]| bytes.iter().copied().map(u32::from).sum::<u32>();
+    let field = &record[148..156];
+    u32::from_str_radix(String::from_utf8_lossy(field).trim_matches([' ', '\0']), 8)
+        == Ok(sum_bytes(record) - sum_bytes(field) + sum_bytes(&[b' '; 8]))
 }
 
 fn match_signature(header: &[u8], signatures: &[Signature]) -> Option<&'static str> {

@@ -52,11 +52,12 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
     let reader = (run_on_thread(move || Ok(ImageReader::open(&path)?)).await)
         .with_context(|| format!("cannot read {file:?}"))?;
     ensure!(!reader.header.is_empty(), "the image {file:?} is empty");
-    if !options.raw {
-        let file_name =
-            if is_standard_stream(file) { "FILE".into() } else { file.to_string_lossy() };
-        check_raw_format(&reader.header, &reader.footer, &file_name, name)?;
-    }
+    let header = reader.header.clone();
+    let file_name = if is_standard_stream(file) { "FILE".into() } else { file.to_string_lossy() };
+    let check_format = |footer: &[u8]| {
+        if options.raw { Ok(()) } else { check_raw_format(&header, footer, &file_name, name) }
+    };
+    check_format(&reader.footer)?;
     reader.size_bytes.map_or(Ok(()), |size_bytes| check_size(size_bytes, options.size))?;
     let expected_bytes = reader.size_bytes.or(options.size);
     ensure!(
@@ -79,7 +80,8 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
     let client = Client::new(admin.cluster().clone(), config);
     let fill_volume = async {
         let volume = open_created_volume(&client, name, volume_id).await?;
-        let size_bytes = write_image(&volume, reader, expected_bytes).await?;
+        let (size_bytes, footer) = write_image(&volume, reader, expected_bytes).await?;
+        check_format(&footer)?;
         volume.close().await;
         Ok(size_bytes)
     };
@@ -123,12 +125,12 @@ async fn open_created_volume(client: &Client, name: &str, volume_id: VolumeId) -
     Ok(volume)
 }
 
-/// Returns the size of the image.
+/// Returns the size and the footer of the image.
 async fn write_image(
     volume: &Volume,
     reader: ImageReader,
     expected_bytes: Option<u64>,
-) -> Result<u64> {
+) -> Result<(u64, Vec<u8>)> {
     let progress = create_progress_bar(expected_bytes)?;
     let (sender, mut chunks) = mpsc::channel(MAX_CONCURRENT_CHUNKS);
     let read_chunks = run_on_thread(move || {
@@ -141,9 +143,9 @@ async fn write_image(
     };
     let write_chunks = (stream::poll_fn(|context| chunks.poll_recv(context)).map(Ok))
         .try_for_each_concurrent(MAX_CONCURRENT_CHUNKS, write_chunk);
-    let (size_bytes, ()) = tokio::try_join!(read_chunks, write_chunks)?;
+    let ((size_bytes, footer), ()) = tokio::try_join!(read_chunks, write_chunks)?;
     check_size(size_bytes, expected_bytes)?;
-    Ok(size_bytes)
+    Ok((size_bytes, footer))
 }
 
 fn check_size(size_bytes: u64, expected_bytes: Option<u64>) -> Result<()> {

@@ -20,7 +20,7 @@ pub struct ImageReader {
     file: File,
     /// The first `HEADER_BYTES` of the image, or all of a shorter one.
     pub header: Vec<u8>,
-    /// The last `FOOTER_BYTES` of the image. Empty for a stream or a shorter image.
+    /// The last `FOOTER_BYTES` of the image. Empty for an unread stream or a shorter image.
     pub footer: Vec<u8>,
     /// `None` for a stream.
     pub size_bytes: Option<u64>,
@@ -49,12 +49,12 @@ impl ImageReader {
         Ok(Self { file, header, footer, size_bytes })
     }
 
-    /// Sends each run of nonzero blocks, and returns the size of the image.
+    /// Sends each run of nonzero blocks, and returns the size and the footer of the image.
     pub fn send_chunks(
         mut self,
         chunks: &mpsc::Sender<Chunk>,
         progress: &ProgressBar,
-    ) -> io::Result<u64> {
+    ) -> io::Result<(u64, Vec<u8>)> {
         let mut offset = 0;
         loop {
             let mut buffer = std::mem::take(&mut self.header);
@@ -66,8 +66,12 @@ impl ImageReader {
                 chunks.blocking_send(chunk).map_err(|_| io::ErrorKind::BrokenPipe)?;
             }
             offset += buffer.len() as u64;
+            if self.size_bytes.is_none() {
+                self.footer.extend(&buffer[buffer.len().saturating_sub(FOOTER_BYTES)..]);
+                self.footer.drain(..self.footer.len().saturating_sub(FOOTER_BYTES));
+            }
             if read_bytes < missing_bytes {
-                return Ok(offset);
+                return Ok((offset, self.footer));
             }
             offset = self.skip_hole(offset)?;
             progress.set_position(offset);

@@ -84,6 +84,9 @@ pub enum ControlError {
          time; see \"Two histories\" in recover.md"
     )]
     OtherHistory { name: String },
+    /// Unlike `InvalidArgument`, the value is invalid in every state of the cluster.
+    #[error("{0}")]
+    InvalidValue(String),
 }
 
 /// Why one replica set change did not start.
