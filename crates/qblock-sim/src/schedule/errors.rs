@@ -130,6 +130,8 @@ impl ErrorChecker {
                 causes.deleted_names.contains(&volume.name)
                     || current.is_some_and(|entry| entry.attach_epoch > *attach_epoch)
             }
+            // An open does not wait if neither a node nor a controller replies.
+            (VolumeError::ClusterUnreachable(_), _) => true,
             (_, ErrorKind::InvalidArgument) => false,
             (_, ErrorKind::NotFound) => {
                 let is_snapshot_deleted = |(_, name): (&str, &str)| {
