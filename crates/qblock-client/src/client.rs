@@ -78,6 +78,7 @@ impl Client {
             }
             if !has_leader {
                 volume.mark_name_unconfirmed(&entry.name);
+                self.session.announce_open().await;
             }
             if !volume.is_read_only() {
                 if has_leader && retained_epoch.is_some() && !entry.is_multi_attach {

@@ -19,6 +19,7 @@
 
 pub mod admin;
 mod admission;
+mod announcement;
 mod attachment;
 mod block_range;
 mod client;

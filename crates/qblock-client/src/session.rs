@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join3;
+use futures::future::join4;
 use qblock_protocol::message::control::{
     DeclineRelease, FetchLatestState, HandleOrigin, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
     OpenTarget, OpenTargets, PollReply, PollSession, RenewSession, ReportOpenVolumes,
@@ -17,6 +17,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 
 use crate::VolumeError;
+use crate::announcement::{ANNOUNCEMENT_INTERVAL, Announcer};
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
 use crate::leader_contact::LeaderContact;
@@ -44,6 +45,9 @@ pub(crate) struct Session {
     /// The leader's latest check of the records, and the latest since which they were complete.
     received_check_id: Cell<u64>,
     confirmed_check_id: Cell<u64>,
+    announcer: Announcer,
+    /// Whether a volume was opened without the leader since its records were last seen to be complete.
+    has_unreported_open: Cell<bool>,
     /// Notified when the last handle of the client is dropped.
     pub ended: Notify,
 }
@@ -73,6 +77,8 @@ impl Session {
             retained_targets: RefCell::default(),
             received_check_id: Cell::new(0),
             confirmed_check_id: Cell::new(0),
+            announcer: Announcer::default(),
+            has_unreported_open: Cell::new(false),
             ended: Notify::new(),
         })
     }
@@ -121,6 +127,12 @@ impl Session {
     /// Runs until `ended`, and then reports the closes. The connection can outlast the session, so
     /// the controllers have no other evidence of them.
     pub async fn run(self: Rc<Self>) {
+        let repeat_announcements = async {
+            loop {
+                sleep(ANNOUNCEMENT_INTERVAL).await;
+                self.update_announcements().await;
+            }
+        };
         let report_changes = async {
             loop {
                 self.context.open_volumes_changed.notified().await;
@@ -130,9 +142,11 @@ impl Session {
         tokio::select! {
             biased;
             () = self.ended.notified() => {}
-            _ = join3(self.poll_controllers(), report_changes, self.leader_contact.run_ticks()) => {}
+            _ = join4(self.poll_controllers(), report_changes, repeat_announcements,
+                self.leader_contact.run_ticks()) => {}
             never = self.context.cluster.inform_removed_nodes() => match never {},
         }
+        self.update_announcements().await;
         self.report_open_volumes().await;
     }
 
@@ -144,6 +158,18 @@ impl Session {
             () = self.wait_until_leader_silent() => {}
             () = self.send_open_volumes() => {}
         }
+    }
+
+    /// Must follow each open that the controllers have not recorded.
+    pub async fn announce_open(&self) {
+        self.has_unreported_open.set(true);
+        self.update_announcements().await;
+    }
+
+    async fn update_announcements(&self) {
+        let is_required = self.has_unreported_open.get() || self.is_leader_silent();
+        let targets = if is_required { self.list_open_volumes() } else { OpenTargets::new() };
+        self.announcer.announce_targets(&self.context, targets).await;
     }
 
     async fn send_open_volumes(&self) {
@@ -186,6 +212,7 @@ impl Session {
                     .is_some_and(|recorded| recorded.contains_key(volume_id))
         });
         if recorded_targets == Some(targets) {
+            self.has_unreported_open.set(false);
             return self.confirmed_check_id.set(check_id);
         }
         if let Ok(mut report) = self.open_volume_report.try_lock() {

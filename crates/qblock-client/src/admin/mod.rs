@@ -24,8 +24,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::control::{
     AdminCommand, AdminReply, Administer, ControlError, ControlReply, FetchLatestState,
-    ListOpenVolumes, ListPools, ListProcesses, NodeCommand, OpenVolumes, PoolStatus, ProcessStatus,
-    VolumeCommand,
+    ListOpenVolumes, ListPools, ListProcesses, NodeCommand, OpenTarget, OpenVolumes, PoolStatus,
+    ProcessStatus, VolumeCommand,
 };
 use qblock_protocol::{
     BlockIndex, ClusterState, GroupId, Method, NodeId, NodeMode, VolumeEntry, VolumeId,
@@ -44,6 +44,7 @@ use self::snapshot_usage::RetainedBytesCache;
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
+use crate::announcement::list_announced_clients;
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -125,6 +126,7 @@ impl Admin {
         command: AdminCommand,
         pool: Option<String>,
     ) -> Result<Option<VolumeId>, AdminError> {
+        self.check_announcements(&command).await?;
         let mut request = Administer { pool, ..Administer::new(0, command) };
         loop {
             request.request_id = self.cluster.generate_random();
@@ -158,6 +160,29 @@ impl Admin {
                 return Ok(volume_id);
             }
         }
+    }
+
+    /// Refuses a command that requires a closed volume if nodes know a client that has it open. A
+    /// client withdraws its announcement only after its report, so the controllers must be asked later.
+    async fn check_announcements(&self, command: &AdminCommand) -> Result<(), AdminError> {
+        let AdminCommand::Volume { name, command } = command else { return Ok(()) };
+        let target = match command {
+            VolumeCommand::Delete { is_forced: false } => OpenTarget::Snapshot,
+            VolumeCommand::Revert { is_forced: false, .. } | VolumeCommand::Rename { .. } => {
+                OpenTarget::Head
+            }
+            _ => return Ok(()),
+        };
+        let request = FetchLatestState { known_revision: self.cluster.state().revision() };
+        self.cluster.merge_signed_state(self.call_leader(&request).await?);
+        let volume_id = self.cluster.state().find_volume(name).map(|volume| volume.volume_id);
+        let Some(volume_id) = volume_id else { return Ok(()) };
+        let client_names =
+            Vec::from_iter(list_announced_clients(&self.cluster, volume_id, target).await);
+        if client_names.is_empty() {
+            return Ok(());
+        }
+        Err(ControlError::VolumeOpen { name: name.clone(), client_names }.into())
     }
 
     pub async fn create_volume(

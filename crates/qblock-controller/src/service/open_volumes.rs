@@ -191,6 +191,14 @@ impl Leader {
             restricted_names.is_empty() || restricted_names.contains(&session.name)
         });
         records.extend(sessions.map(|session| (session, volume.volume_id)));
+        // A new leader cannot yet tell an ended session from one that has not found it.
+        let is_decided = || {
+            self.get_silence_start(None).elapsed() >= self.replica.config.holder_timeout
+                || records.iter().all(|(session, _)| self.is_session_absent(session))
+        };
+        if !is_decided() && !self.wait_until(is_decided).await {
+            return Err(self.create_retry_error());
+        }
         records.retain(|(session, _)| self.is_session_absent(session));
         for (session, volume_id) in records {
             self.commit(Command::CloseVolume(volume_id, vec![session])).await?;

@@ -3,6 +3,7 @@
 mod accept;
 mod acceptor;
 mod admission;
+mod announcements;
 mod copies;
 mod credits;
 mod expired_slots;
@@ -25,6 +26,7 @@ use std::rc::Rc;
 use qblock_rpc::Router;
 
 pub(crate) use self::acceptor::Acceptor;
+use self::announcements::Announcements;
 use self::copies::CopyServer;
 pub(crate) use self::copies::handle_verify_copy;
 pub(crate) use self::inspect::handle_list_copies;
@@ -34,7 +36,12 @@ use crate::replica::Replica;
 use crate::route::bind_handler;
 
 pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
+    let announcements = Rc::new(Announcements::default());
     router
+        .route(bind_handler(&announcements, Announcements::list_clients))
+        .route(async move |session: Rc<Session>, request| {
+            announcements.record_announcement(&session.connection, request)
+        })
         .route(bind_handler(replica, state::handle_fetch_state))
         .route(bind_handler(replica, state::handle_fetch_entries))
         .route(async |session: Rc<Session>, request| {

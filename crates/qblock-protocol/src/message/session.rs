@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::control::{OpenTarget, OpenTargets};
 use crate::{
-    GroupId, HistoryId, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId,
+    GroupId, HistoryId, Holder, Member, NodeId, Revision, SignedUpdate, StateUpdate, VolumeId,
     define_methods,
 };
 
@@ -14,6 +15,8 @@ define_methods! {
     4: ReportWitnesses => (), [Admin, Node, Gateway];
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
     6: PushSignedState => bool, [Admin, Gateway];
+    8: AnnounceOpenVolumes => (), [Admin, Gateway];
+    9: ListAnnouncedClients => Vec<String>, [Admin];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -80,6 +83,23 @@ pub struct PushState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PushSignedState {
     pub updates: Vec<SignedUpdate>,
+}
+
+/// Replaces the open volumes that a node knows of a session, which cannot report them to the
+/// controllers. The node keeps them until the connection ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceOpenVolumes {
+    pub holder: Holder,
+    /// Higher in each announcement of a session.
+    pub sequence: u64,
+    pub targets: OpenTargets,
+}
+
+/// Asks a node for the names of the clients that have announced `target` or the head as open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAnnouncedClients {
+    pub volume_id: VolumeId,
+    pub target: OpenTarget,
 }
 
 /// Tells a controller the last positions seen on connections that have ended.

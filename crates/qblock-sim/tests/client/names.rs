@@ -51,6 +51,26 @@ fn neither_reads_nor_writes_volume_whose_cached_name_was_given_to_another() {
 }
 
 #[test]
+fn reads_no_other_volume_after_learning_only_second_of_two_renames() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        let (data, volume_id) = (write_data(&volume, 0, BLOCK, 1).await, volume.volume_id());
+        volume.close().await;
+        create_volume(cluster, "target", false).await;
+        client.fetch_leader_state().await;
+        isolate_first_client(cluster, &[]);
+        cluster.administer_volume("target", create_rename("archive")).await.unwrap();
+        cluster.administer_volume("disk", create_rename("target")).await.unwrap();
+        client.cluster().merge_state(cluster.borrow_state().select_entries([], [volume_id]));
+        let outdated = client.open_volume("target").await.unwrap();
+
+        cluster.network().remove_faults();
+
+        assert_eq!(get_error_kind(outdated.read(0, 1).await), Some(ErrorKind::NotFound));
+        assert_content(&client.open_volume("target").await.unwrap(), 0, &data).await;
+    });
+}
+
+#[test]
 fn reuses_no_name_while_client_is_cut_off_with_majority() {
     let (name, size_bytes) = ("disk".to_owned(), VOLUME_BYTES);
     let create_volume = AdminCommand::CreateVolume {

@@ -10,6 +10,7 @@ use qblock_protocol::Role;
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, ProcessReport, ReportOpenVolumes, ReportProcess, VolumeCommand,
 };
+use qblock_protocol::message::session::AnnounceOpenVolumes;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
@@ -321,7 +322,9 @@ fn refuses_deletion_and_revert_while_gateway_cannot_report_its_open_volumes() {
         client.cluster().call_controller(&report).await.unwrap().unwrap();
         cluster.administer_volume("disk", create_revert(false)).await.unwrap();
         cluster.network().add_rule(RuleAction::Drop, |message| {
-            &*message.sender == "first" && message.receiver.starts_with("controller")
+            &*message.sender == "first"
+                && (message.receiver.starts_with("controller")
+                    || message.is_request::<AnnounceOpenVolumes>())
         });
         let _volume = client.open_volume("disk").await.unwrap();
 
@@ -335,6 +338,30 @@ fn refuses_deletion_and_revert_while_gateway_cannot_report_its_open_volumes() {
             };
             assert_eq!(gateway_names, ["first"]);
         }
+    });
+}
+
+#[test]
+fn refuses_deletion_revert_and_rename_while_only_nodes_know_client() {
+    run_on_three_nodes(async |cluster, _, volume| {
+        create_snapshot(cluster, "disk", "base").await;
+        volume.close().await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            &*message.sender == "second" && message.receiver.starts_with("controller")
+        });
+        let reader = open_as(cluster, "second", "disk").await;
+        assert_open_on(cluster, "second").await;
+        for name in ["node-0", "node-1", "node-2"] {
+            cluster.kill_process(name);
+            cluster.start_process(name);
+        }
+        sleep(Duration::from_secs(10)).await;
+        cluster.kill_process("node-0");
+        assert_open_on(cluster, "second").await;
+
+        drop(reader);
+
+        cluster.administer_volume("disk", DELETE).await.unwrap();
     });
 }
 
