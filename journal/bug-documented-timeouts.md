@@ -10,6 +10,9 @@ Found by an independent model-run test of 965defd.
 
 Reporting the shutdown while the volumes drain was not chosen, because a gateway that is killed during the drain would count as stopped on purpose.
 
+The gateway cannot keep the limit for `reconnect-delay=120`. No gateway process exists at QEMU's last attempt, and QEMU fails the request on its own
+timer. Only a listener that outlives the gateway could hold that attempt.
+
 ## Test
 
 `tests/bugs/clients/documented_timeouts.py`. It uses the new `reconnect-delay`, and a restart of 119 s instead of 113 s.

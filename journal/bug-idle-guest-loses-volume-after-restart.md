@@ -12,17 +12,27 @@ first guest gets `EPERM` when it reconnects.
 QEMU reconnects only for a request. Until then the restarted gateway has nothing open, and
 [the writer's record alone refuses nothing](bug-restart-releases-attachment.md).
 
-## State
+## Fix
 
-Open. Two fixes were considered, and neither was built:
+The gateway keeps a file for each connection to its Unix socket (`local_clients.rs`). After a restart it opens the volume for each client
+that runs and still has its old socket, which sock_diag(7) shows. It closes that handle when the client reconnects or exits.
 
-| Fix | Drawback |
+This also keeps another client's write through the restarted gateway from ending the idle guest's record, after which an unforced deletion succeeded.
+
+| Rejected fix | Reason |
 | --- | --- |
 | Refuse other gateways while the writer's gateway runs and its record remains | A hypervisor that has rebooted would block the failover of all its guests |
-| Store each writer's process ID, start time and boot ID, and keep the volume open after the restart while that process lives and has not reconnected | It covers only the Unix socket. It also refuses a program that survives the restart and continues on another gateway |
+| Keep the volume open while the client's process lives | It refuses a program that notices the restart and continues on another gateway |
 
-The second is the one to try, with the fault tests and a check of such programs.
+## Cost
+
+While such a handle is the only one, a refusal or hand-over takes 450 ms more.
+
+## What remains
+
+Both bugs remain for a TCP client, a client in another network or PID namespace, and a gateway that cannot write its directory. No fix was built for them;
+the first rejected one, limited to one boot, is left to try. A QEMU that has noticed the restart is unprotected until its next attempt, up to 16 s later.
 
 ## Test
 
-`tests/bugs/clients/idle_guest_loses_volume_after_restart.py`, an expected failure.
+`tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`. With `--tcp`, both are expected failures.

@@ -10,7 +10,19 @@ The first two were found by a model-run review of the journal of 965defd, the th
 
 ## Cost
 
-A live TCP connection that was idle gets one `EIO` if its next write repeats one of a newer connection's first 256, which has been overwritten.
+A live TCP connection that was idle gets `EIO` for each write that repeats an overwritten one of a newer connection's first 256, until it
+sends another write or completes a read. Reads did not count at first, so 32 of 32 trims failed in `live_tcp_write_gets_eio.py`.
+
+A live older TCP connection that closes without awaiting its replies loses the writes before `NBD_CMD_DISC`. Applying those that overlap
+nothing was rejected: they could still start after the newer connection's next write.
+
+## Failed attempt
+
+`experiments/tcp-overwrite-refusal.patch` refuses an older TCP connection's write to any range that a newer connection has written, and stops
+advertising multi-conn there. `--no-resend` passed. But a load of two TCP connections to one volume, without any fault, got `EPERM` for 316 of 692 writes,
+so it was not kept. It also left a proxy in front of the Unix socket, and multi-attach volumes.
+
+Refusing only a connection that was silent meanwhile was not built: an idle connection of a live client is silent too.
 
 ## What remains
 
@@ -21,4 +33,4 @@ A live TCP connection that was idle gets one `EIO` if its next write repeats one
 ## Test
 
 `tests/bugs/clients/late_and_dropped_writes.py` and `late_disconnect_overwrites.py`; `crates/qblock-nbd/tests/reconnection.rs`.
-With `--no-resend`, the first is an expected failure.
+With `--no-resend`, the first is an expected failure, as is `disconnect_drops_live_tcp_writes.py`.

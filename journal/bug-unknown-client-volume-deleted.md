@@ -18,16 +18,26 @@ A rename does not wait for silent gateways at all, because it has no `--force`.
 An unforced command waits for the gateways that are expected to run. A shutdown removes a gateway from them, and a Rust client
 is never among them.
 
-## State
+## Fix
 
-Open. To the controllers, a gateway that has started behind a partition equals one that is powered off.
+While the controllers may not know its open volumes, a client announces each to the three members of its first stripe's group: before the open returns,
+and then every second (`announcement.rs`). A node keeps that in memory until the connection ends. An unforced deletion, revert or rename asks those members first.
 
 | Rejected fix | Reason |
 | --- | --- |
 | Refuse an open without the controllers | It breaks promise 3 |
 | Wait for every gateway that has ever run | Each powered-off workstation would make all deletions need `--force`. It also misses new gateways and Rust clients |
-| Record each open on a majority of a group, and read that before the command | Not attempted. It needs a new durable record on the nodes, which a full disk must also accept |
+| A durable record on the nodes | A full disk must accept it, and a client that dies would never end it |
+
+## Cost
+
+These commands fetch the catalog and ask three nodes. A silent member delays them, and an open without the controllers, by 0.5 s.
+
+## What remains
+
+The command misses a client if none of the three nodes is connected to both, or if the open follows its query. Requiring that group for
+an open would break promise 3 for the other groups. This remainder has no test.
 
 ## Test
 
-`tests/bugs/clients/unknown_gateway_volume_deleted.py`, an expected failure.
+`tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.

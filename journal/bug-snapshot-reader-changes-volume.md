@@ -1,0 +1,24 @@
+# A snapshot's reader gets another snapshot
+
+Found by an independent model-run test of the clients.
+
+## Symptom
+
+After its gateway's restart, a guest silently read another snapshot that had taken the name.
+
+## Cause
+
+QEMU reconnects by name, and former names were checked only for writes.
+
+## Fix
+
+The gateway's record of each local client has the volume and layer. A process that reconnects to another snapshot gets `EIO`.
+A TCP client cannot be identified, so the bug remains there, without a test of its own.
+
+## Cost
+
+That process must restart to read the new snapshot.
+
+## Test
+
+`tests/bugs/clients/snapshot_reader_changes_volume.py`, also with `--recreate`.

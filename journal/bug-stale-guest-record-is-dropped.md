@@ -1,0 +1,23 @@
+# A stale guest's record is dropped
+
+Found by an independent model-run test of the clients.
+
+## Symptom
+
+A stale guest overwrote a new volume of the same name, after another guest had written through its gateway or the controllers were rebuilt.
+
+## Cause
+
+An attach removed all records of its gateway's earlier sessions, also displaced ones. Former names exist only on the controllers.
+
+## Fix
+
+An attach keeps displaced records. The rebuild is open, without an attempt: it needs the former names in the catalog that the nodes store.
+
+## Cost
+
+After a failover and a move back, a revert or the reuse of the name locks that gateway until `volume unlock`.
+
+## Test
+
+`tests/bugs/clients/stale_guest_record_is_dropped.py` with `--tcp`. With `--rebuild` it is an expected failure.
