@@ -14,16 +14,22 @@ A refused discard was divided, on the assumption that each part returns its rows
 
 Before the first part, the client asks every member for a vote, and divides the discard only if all reply. Otherwise the request fits as a whole, or gets `ENOSPC`.
 
-## What remains
+Independent model-run tests then found three ways to stop a discard between two parts:
 
-A member that stops between two parts still leaves the discard half applied, with `EIO`. An independent model-run test showed it:
-`tests/bugs/history/divided_trim_half_applied.py`, an expected failure. Never dividing would refuse large discards on every full cluster, and a longer wait only postpones the error.
-A fix needs [a tombstone that takes over the row of the key that it replaces](bug-overwrites-refused-with-node-down.md); that was not built.
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| A member stops | Its rows did not return | [The tombstone takes over the row of the key that it replaces](bug-overwrites-refused-with-node-down.md) |
+| A snapshot is taken | The seal shared the remaining blocks, whose tombstones then needed rows for good | The client ends no attachment between the writes of a discard |
+| Other volumes' refused trims hold the rows | A later part gave up after 20 s | It waits without a timeout, since it only borrows the rows, and a part of each grant is kept for it |
+
+We first removed the vote before the first part, and restored it: a member that has been absent for long can have no granted row left.
 
 ## Test
 
-`tests/bugs/pressure/discard_half_applied_with_node_down.py`, and `partial_writes::applies_all_or_none_of_discard_*` with a killed and a paused member.
+`tests/bugs/pressure/discard_half_applied_with_node_down.py` and `tests/bugs/history/divided_trim_half_applied.py`.
+In the simulator, `partial_writes::applies_all_or_none_of_discard_*`, `completes_divided_discard_if_member_stops_after_first_part` and `layer_space::*_divided_discard_*`.
 
 ## Cost
 
-One round trip per refused attempt, or a call timeout if a member is silent. [The shortage itself](bug-overwrites-refused-with-node-down.md) is another bug.
+One round trip per refused attempt, or a call timeout if a member is silent. With a member down, a discard that needs more rows at once than its grant has gets `ENOSPC`.
+A snapshot or hand-over waits for a discard above 32 MiB or a divided one, as for a single write, and fails if that takes over 10 s.

@@ -17,17 +17,24 @@ The blocks that can need space are one write, which precedes all others: both pa
 blocks of up to 4,097 stripes. That covers every NBD request. The write joins the queues of all its blocks at once, because locking them one after the
 other could deadlock with a chain of requests between them.
 
-## What remains
+## Beyond 4,097 stripes
 
-One `discard` of the Rust client can cover more stripes. The rest proceeds stripe by stripe, and can run out of rows. One write for all of them
-would take about 20 KiB of memory per stripe, and 128 TiB has 2^27. Reserving rows by count, without keys, would avoid that; it was not built.
+One `discard` of the Rust client can cover more stripes, and the rest could run out of rows. The client now reads their records first. The first write has the stripes
+with a block of a snapshot or parent, and the others need no space. If more than 4,097 stripes have such a block, the request is refused before any change, with the offset at which to split it.
+
+| Option (reasoning) | Verdict |
+| --- | --- |
+| One write for all stripes | About 20 KiB of memory per stripe, and 128 TiB has 2^27 |
+| Reserve rows by count | Needs a reservation that outlives connections and replica set changes. Not built |
+| Create the keys as absent records first | A purge removes them before the second pass |
+| Check the free space first, or let the table grow into the recovery reserve | Neither is a reservation, and neither helps with a member down |
 
 ## Test
 
-`tests/bugs/clients/large_trim_half_applied.py`, `tests/bugs/pressure/large_write_zeroes_half_applied.py`, and
-`partial_writes::refuses_large_discard_*` in the simulator. `refuses_discard_whose_stripes_after_largest_write_lack_rows` is the expected failure for what remains.
+`tests/bugs/clients/large_trim_half_applied.py` and `tests/bugs/pressure/large_write_zeroes_half_applied.py`. In the simulator, `partial_writes::refuses_large_discard_*` and `refuses_discard_*`.
 
 ## Cost
 
 In a debug build on six local nodes, a trim of 4 GiB in a clone with two blocks per stripe took 0.5 s, and raised the gateway's peak memory by 84 MiB.
 Each volume runs one such trim at a time; nothing bounds their sum. A snapshot of the volume waits for it. A full cluster now refuses the whole trim where it used to apply a part.
+A Rust client must split a discard of over 4 GiB of shared stripes, also on an empty cluster.

@@ -24,6 +24,9 @@ With less free space, nothing is kept. The controllers cannot know whether the n
 of a node in a cluster without that headroom: above 81% on six nodes, or 49% if each of three racks has two. The documents promise that a restart causes no error.
 A new leader decides again from the free space that is left. Such a cluster ends like one that filled just before the node failed.
 
+Where the copies do not fit at all, no rule helps. Where they fit with less than a quarter to spare, a restart and a loss look the same until the node returns, and each
+new block beyond the spare space must be either refused or given the copies' space. A smaller margin only moves the errors to restarts, so we left it.
+
 ## Test
 
 `tests/bugs/pressure/no_space_for_missing_copies.py`, and `planner::keeps_space_from_new_blocks_for_copies_of_node_within_grace_period`.

@@ -12,28 +12,27 @@ Such an overwrite takes no further slot, but it is a new key, and spends a row o
 
 ## Fix
 
-Each node counts the unshared slots of the volumes that have had a snapshot, and its table and grants provide for overwriting them all. The count
-falls only after a day, so a backup's snapshot does not make the table shrink and grow again.
+A key whose commit removes a key of a lower layer takes over that key's rows, so it claims a granted row only until it commits. The absent member holds the replaced key, or keeps a row for it.
+Once a node stores a volume with a deleted snapshot, other keys leave a sixteenth of each grant, at most 64 rows, to such claims.
+
+We had twice rejected this, because the returning member can remove the replaced key only if it knows of the deletion. That was a wrong guess: every listing and
+every reply to a hint already carries the partner's newer catalog, so repair cannot bring the keys without the deletion.
 
 | Attempt | Result |
 | --- | --- |
-| Grant more of the existing rows | The node had no spare row for its own keys in the middle of a large discard. Repair then took a granted row for a key that its partners still claimed, and the simulator's check of R16 was one row short. The additional grants now come from additional rows. Repair is unchanged |
-| Count the shared layers too | A golden image took a slot from a small node for good |
-| Let the new key take over the row of the one that it replaces | Not built. It would cover every case, but the returning member could vote only if it knew of the deletion and had one free row, so a read could fail where now a write is refused |
+| Grant more of the existing rows | The node had no spare row for its own keys in the middle of a large discard |
+| Grow the table and the grants by the unshared slots of volumes with snapshots | It covered neither a full cluster nor a deletion during the outage, and the script failed in three of seven runs under load. By reading, the count and the grants each had a period of 5 s, and the script stops the node after 5 s. Removed |
+| Keep the sixteenth on every node | Four tests without a deleted snapshot failed; three got `ENOSPC` early |
 
-## What remains
+The simulator's check of R16 now counts the row of a replaced key as available to its successor, and no longer counts a key both as stored and as claimed.
 
-A node provides the rows only while it runs and has free slots. A volume's first snapshot that is deleted during the outage, or on a full cluster, is not covered.
-The write is refused without any change.
-
-The script, which stops the node 5 s after the deletion, passed its first three runs, and then failed in three of seven on a
-loaded machine, at 187 to 191 of 200 MiB. The cause is not diagnosed, so it is an expected failure again.
+By reading, one case loses a kept row: during one outage, a key reaches A only by a write-back, and its successor reaches B only by one. No test or schedule has shown it.
 
 ## Test
 
-`tests/bugs/pressure/overwrites_refused_with_node_down.py`, and `layer_space::overwrites_blocks_of_deleted_snapshots_while_member_is_down`.
-`overwrites_blocks_whose_first_snapshot_is_deleted_while_member_is_down` is the expected failure for what remains.
+`tests/bugs/pressure/overwrites_refused_with_node_down.py` passed seven of seven runs on a loaded machine. In the simulator, `layer_space::overwrites_blocks_*`,
+`discards_blocks_of_deleted_snapshot_after_clones_have_spent_grants_of_absent_member` and `reads_replacing_keys_through_member_that_missed_them_and_deletion_without_controllers`.
 
 ## Cost
 
-Up to three rows, 0.8% of a slot, for each counted slot, as far as the table's free rows do not suffice.
+With a node down, each partner stores up to 64 fewer new blocks.

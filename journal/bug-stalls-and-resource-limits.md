@@ -8,7 +8,8 @@ Stalls of seconds with 1,000 nodes and on a large node; a request of 77 s; gatew
 
 ## State
 
-The stalls, the gateway's memory and the two rare failures are open, without an attempted fix or a test.
+The stalls, the gateway's memory under overload and the two rare failures are open, without an attempted fix or a test.
+[Block status requests](bug-block-status-exhausts-memory.md) were another cause of such memory, and are fixed.
 
 ## A request of 77 s on a full cluster
 

@@ -130,7 +130,8 @@ impl Rows {
         let (usage, spare_count) = (store.get_usage(), store.count_spare_rows());
         // The table grows once its last spare row is taken, if it can take a slot.
         let kept_count = match store.count_available_slots(SpaceClass::NewBlock) {
-            0 => self.replica.config.store.reserve_share_slots,
+            // An unaligned overwrite of one share has one more key.
+            0 => 2 * self.replica.config.store.reserve_share_slots,
             _ => 0,
         };
         let grantor = self.grantor.borrow();

@@ -1,12 +1,14 @@
 //! Overwrites and discards that create keys, on nodes without free slots or rows (R14, R16).
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, select};
 use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::NodeCommand;
+use qblock_protocol::message::rows::RequestRows;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
@@ -269,5 +271,53 @@ fn reads_replacing_keys_through_member_that_missed_them_and_deletion_without_con
         for offset in (0..end).step_by(BLOCK as usize) {
             assert_content(&reader, offset, &generate_data(offset + 1, BLOCK)).await;
         }
+    });
+}
+
+#[test]
+fn completes_divided_discard_whose_rows_stay_in_use_beyond_all_timeouts() {
+    run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
+        let end = fill_slots_and_rows(cluster, &volume).await;
+        seal_head_layer(cluster).await;
+        // The first part stays pending on the nodes.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Commit>()
+                || [&message.sender, &message.receiver].iter().all(|name| name.starts_with("node"))
+        });
+        let recovery = sleep(2 * TIMEOUT).map(|()| cluster.network().remove_faults());
+
+        join(volume.discard(0, end), recovery).await.0.unwrap();
+
+        assert_zeros(&volume, 0, end).await;
+    });
+}
+
+#[test]
+fn overwrites_unaligned_share_of_deleted_snapshot_while_refused_discards_demand_rows() {
+    run_scenario(create_options(&[48; 3]), create_config("first"), async |cluster, _, volume| {
+        fill_slots_and_rows(cluster, &volume).await;
+        seal_head_layer(cluster).await;
+        let nodes = cluster.list_running_nodes();
+        let demand_rows = async {
+            loop {
+                for (grantee, grantor) in
+                    nodes.iter().flat_map(|node| nodes.iter().map(move |other| (node, other)))
+                {
+                    let [member, grantor] =
+                        [grantee, grantor].map(|node| node.get_member().unwrap());
+                    if member != grantor {
+                        let request = RequestRows { grantee: member, account: None, demand: 512 };
+                        grantee.cluster().call_node(grantor.node_id, &request).await.unwrap();
+                    }
+                }
+                sleep(TIMEOUT / 600).await;
+            }
+        };
+        let share_bytes = u64::from(get_share_slots()) * BLOCK;
+        let write = sleep(TIMEOUT / 10).then(|()| write_data(&volume, BLOCK / 2, share_bytes, 1));
+
+        let data = select(pin!(write), pin!(demand_rows)).await.factor_first().0;
+
+        assert_content(&volume, BLOCK / 2, &data).await;
     });
 }
