@@ -31,7 +31,7 @@ node, and votes up to 1 s later if one that is not its partner is silent.
 
 Rejected: callers selected per rack, or only those without a leader. Either leaves a running process that knows and does not tell.
 
-## What cannot be fixed
+## What remains
 
 Two removed nodes A and B and a gateway G with their map still serve old data if they exchange no message in time with a
 controller, node or gateway that knows of the removal. Take a group with the members A, B and C.
@@ -52,6 +52,9 @@ which breaks promise 2. Every way out changes one of the premises:
 
 So `--force` is the operator's statement that the disk will not return. The monitor and the commands also know of a removal, and
 call nobody: the monitor's role may change nothing, and a command does not keep running.
+
+An independent model-run review found that the argument holds only for a rebuild in place. A rebuild into new volume identifiers and names,
+which leaves the old group unavailable, would make the old data a right answer. That is not built.
 
 ## Test
 

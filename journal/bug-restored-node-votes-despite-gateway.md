@@ -30,6 +30,8 @@ Recognizing the restored file by its inode number or change time does not help. 
 equals a move of the current files to a new machine, after which promise 3 requires the same answer.
 
 The writing gateway could prevent it, if it returns first and had synced the position before its acknowledgement. That is not built.
+An independent model-run review therefore rejected the claim that no fix exists: a write with two copies can wait for a third durable
+record on the gateway or the controllers, at the cost of write availability.
 
 If the block is read or resolved before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
 write, a read of any unwritten block of its group does that. Without a commit mark, B's record looks like a dead gateway's unacknowledged
