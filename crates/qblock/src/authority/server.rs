@@ -10,7 +10,7 @@ use qblock_client::ClusterDirectory;
 use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
 use qblock_protocol::message::control::{ControlError, GetStatus};
-use qblock_protocol::{Liveness, NodeId, Role};
+use qblock_protocol::{ClusterState, Liveness, NodeId, Revision, Role};
 use qblock_rpc::{PeerIdentity, Router};
 use tokio::time::Instant;
 
@@ -123,6 +123,20 @@ impl Authority {
         Ok(Some(reported.map(|node| node.node_id).collect()))
     }
 
+    /// Returns the leader's state if it has another history, which the cached state never merges.
+    async fn fetch_other_history(&self) -> Result<Option<ClusterState>> {
+        let cluster = self.admin.cluster();
+        let request = GetStatus { known_revision: cluster.state().revision() };
+        let history_id = cluster.call_controller(&request).await??.update.history_id;
+        if !cluster.state().is_other_history(history_id) {
+            return Ok(None);
+        }
+        let request = GetStatus { known_revision: Revision::ZERO };
+        let mut state = ClusterState::default();
+        state.merge(cluster.call_controller(&request).await??.update);
+        Ok(Some(state))
+    }
+
     /// Fails without a leader, because only the leader knows the latest revocations.
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
         let processes = self.admin.fetch_expected_processes().await?;
@@ -130,10 +144,13 @@ impl Authority {
         if reported_ids.is_none() && (role != Role::Node || !self.is_cluster_new()) {
             self.admin.fetch_state().await?;
         }
+        let other_state = self.fetch_other_history().await?;
         let state = self.admin.cluster().state();
+        // Either history can be the one that the operator keeps.
+        let iter_states = || other_state.iter().chain([&*state]);
         for (role, name) in [(peer.role, peer.name.as_str()), (role, name)] {
             ensure!(
-                !state.revocations().contains(role, name),
+                !iter_states().any(|state| state.revocations().contains(role, name)),
                 "{role} {name:?} has been revoked, and its name cannot be used again"
             );
         }
@@ -153,9 +170,11 @@ impl Authority {
         let is_running = (processes.iter())
             .any(|process| (process.role, &*process.name) == (role, name) && process.is_running);
         let is_node_up = role == Role::Node
-            && state.find_node(name).is_some_and(|node| match &reported_ids {
-                Some(node_ids) => node_ids.contains(&node.node_id),
-                None => node.liveness == Liveness::Up,
+            && iter_states().filter_map(|state| state.find_node(name)).any(|node| {
+                match &reported_ids {
+                    Some(node_ids) => node_ids.contains(&node.node_id),
+                    None => node.liveness == Liveness::Up,
+                }
             });
         ensure!(
             !is_running && !is_node_up,
