@@ -116,12 +116,15 @@ pub(super) fn list_pressure_goals(
 
 /// A node that lacks space with no copy left to relocate gives its empty groups to larger nodes.
 /// Otherwise it would refuse every new block of those groups, and they would stay empty.
+///
+/// So does one whose quota leaves no slot for new blocks. R13 would never admit its last group, and
+/// its groups of tombstones keep the table from shrinking.
 pub(super) fn find_empty_node_goal(
     space: LocalSpace,
     lacks_space: bool,
     settings: &Settings,
 ) -> Option<Goal> {
-    (lacks_space && space.required_slots == 0)
+    (lacks_space && (space.required_slots == 0 || space.write_limit == 0.0))
         .then(|| Goal::for_all_groups(ChangeReason::Full, settings.high_water))
 }
 
