@@ -23,6 +23,7 @@ use crate::floor_defaults::FloorDefaults;
 use crate::floors::{Floors, GroupFloors};
 use crate::membership::{Metadata, MetadataChange};
 use crate::pending_limits::{LimitChange, LimitLedger};
+use crate::purge::{PurgeHistory, PurgeSummary};
 use crate::repair::ScrubCursor;
 use crate::rows::{LedgerChange, RowLedger};
 
@@ -81,6 +82,8 @@ pub(crate) enum Change {
     ScrubCursor(ScrubCursor),
     /// Sets or removes an entry of [`Contents::unfinished_joins`].
     UnfinishedJoin(GroupId, Option<GroupEpoch>),
+    /// Extends an incarnation's summary in [`Contents::purge_history`].
+    Purge(Member, PurgeSummary),
 }
 
 /// Everything in the journal except the cluster state.
@@ -100,6 +103,9 @@ struct Contents {
     /// is known to have no purge since. A snapshot has them as changes too.
     #[serde(skip)]
     unfinished_joins: BTreeMap<GroupId, GroupEpoch>,
+    /// A snapshot has it as changes too.
+    #[serde(skip)]
+    purge_history: PurgeHistory,
 }
 
 #[derive(Deserialize)]
@@ -125,6 +131,10 @@ impl Contents {
         iter::once(Change::FloorDefaults(self.floors.defaults().clone()))
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
+            .chain(
+                (self.purge_history.iter_summaries())
+                    .map(|(member, summary)| Change::Purge(member, summary.clone())),
+            )
             .chain(
                 self.unfinished_joins
                     .iter()
@@ -156,6 +166,7 @@ impl Contents {
                 _ = self.unfinished_joins.insert(group_id, epoch)
             }
             Change::UnfinishedJoin(group_id, None) => _ = self.unfinished_joins.remove(&group_id),
+            Change::Purge(member, summary) => self.purge_history.merge_summary(member, summary),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -176,6 +187,7 @@ impl Contents {
                 self.apply_change(Change::UnfinishedJoin(*group_id, end_epoch));
             }
         }
+        self.purge_history.apply_state(update);
         if let Some(deleted) = &update.deleted_volumes {
             self.floors.retain_volumes(|volume_id| !deleted.value.contains(volume_id));
             self.swept_layer_counts.retain(|&volume_id, _| !deleted.value.contains(volume_id));
@@ -231,6 +243,10 @@ impl Journal {
                 }
             }
         }
+        if is_damaged {
+            // A missing entry can then be lost instead of purged.
+            contents.purge_history = PurgeHistory::default();
+        }
         Ok(Self {
             contents: RefCell::new(contents),
             needs_snapshot: Cell::new(is_damaged),
@@ -265,6 +281,10 @@ impl Journal {
 
     pub fn get_scrub_cursor(&self) -> Option<ScrubCursor> {
         self.contents.borrow().scrub_cursor
+    }
+
+    pub fn purge_history(&self) -> Ref<'_, PurgeHistory> {
+        Ref::map(self.contents.borrow(), |contents| &contents.purge_history)
     }
 
     pub fn has_unfinished_join(&self, group_id: GroupId) -> bool {

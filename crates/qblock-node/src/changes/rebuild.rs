@@ -25,6 +25,7 @@ use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::replace_floors;
+use crate::purge::PurgeSummary;
 use crate::replica::Replica;
 use crate::service::{handle_list_copies, handle_verify_copy};
 
@@ -67,14 +68,15 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     // A survivor is the first source of a payload, because a restored disk can have other content.
     nodes.sort_by_key(|node| !survivors.contains(&node.to_member()));
     let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
+    let mut purges = PurgeSummary::default();
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
         if is_member || !has_survivor || node.liveness == Liveness::Up {
             let copies =
-                list_copies(replica, node_id, is_member, group_id).await.map_err(|source| {
-                    JoinError::SourceUnavailable { name: node.name.clone(), source }
-                })?;
+                list_copies(replica, node_id, is_member, group_id, &mut purges).await.map_err(
+                    |source| JoinError::SourceUnavailable { name: node.name.clone(), source },
+                )?;
             for source in copies {
                 sources.entry(source.copy.key).or_default().push(source);
             }
@@ -84,8 +86,14 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
-            // If a survivor has no entry, surplus copies are of a block that was purged since.
-            if has_survivor && sources.iter().all(|source| source.may_precede_purge) {
+            // If a survivor has no entry, surplus copies are of a block that was purged since. A
+            // restored disk shows that only for the versions that precede its last purge.
+            let purged_version = purges.versions.get(&key.volume_id);
+            let is_purged = |source: &Source| {
+                source.may_precede_purge
+                    && (has_survivor || Some(&source.copy.state.record.version) <= purged_version)
+            };
+            if sources.iter().all(is_purged) {
                 drop_entry(replica, header, key).await
             } else {
                 merge_copies(replica, header, key, &sources).await
@@ -97,11 +105,13 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     Ok(())
 }
 
+/// Also adds the node's purged versions to `purges`.
 async fn list_copies(
     replica: &Replica,
     node_id: NodeId,
     is_member: bool,
     group_id: GroupId,
+    purges: &mut PurgeSummary,
 ) -> Result<Vec<Source>, CallError> {
     let is_local = replica.identity.is_own_node(node_id);
     let mut sources = Vec::new();
@@ -117,6 +127,9 @@ async fn list_copies(
                     replica.cluster.call_node(node_id, &ListCachedCopies(start)).await?
                 }
             };
+            for (volume_id, version) in page.purged_versions {
+                purges.raise_version(volume_id, version);
+            }
             let is_member = is_member && !is_cached;
             let may_precede_purge = !is_member && !page.is_from_unfinished_join;
             sources.extend(page.copies.into_iter().map(|copy| Source {

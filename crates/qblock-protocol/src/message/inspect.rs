@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::control::NodeReport;
 use crate::{
-    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, VolumeEntry, VolumeId,
+    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Version, VolumeEntry, VolumeId,
     define_methods,
 };
 
@@ -66,6 +66,9 @@ pub struct CopyPage {
     /// Whether the node copied the first group's entries in order to join it, and knows of no purge
     /// in that group since.
     pub is_from_unfinished_join: bool,
+    /// If an earlier incarnation of the node is a member of the first group and has purged in it: the
+    /// highest tombstone of each volume that it has purged.
+    pub purged_versions: BTreeMap<VolumeId, Version>,
 }
 
 /// Lists the cached copies of the cursor's group. A page can be empty before the end.
