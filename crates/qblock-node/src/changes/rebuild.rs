@@ -87,7 +87,7 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
             // If a survivor has no entry, surplus copies are of a block that was purged since. A
-            // restored disk shows that only for the versions that precede its last purge.
+            // restored disk shows that only for the versions that are known to precede its image.
             let purged_version = purges.versions.get(&key.volume_id);
             let is_purged = |source: &Source| {
                 source.may_precede_purge

@@ -11,6 +11,8 @@ use super::metadata::{MetadataChange, Registration};
 use super::witness_file::WitnessWriter;
 use crate::NodeError;
 use crate::identity::IdentityEvent;
+use crate::journal::Change;
+use crate::purge::PurgeSummary;
 use crate::replica::Replica;
 
 /// Fails if the stored map gives the stored member another name than the certificate does.
@@ -112,10 +114,16 @@ pub(crate) fn check_witness_file(replica: &Replica, recovery: &Recovery) -> Resu
         WitnessWriter::open(path, replica.config.store.cluster_id).map_err(convert_error)?;
     // Any other store requests a new incarnation, whose number a reinstalled cluster can reuse.
     if recovery.outcome == RecoveryOutcome::Intact {
+        let stored_member = replica.identity.get_member();
         for (history_id, witness) in witnesses {
             if !replica.cluster.state().is_other_history(history_id) {
                 check_witness(replica, witness);
             }
+        }
+        // Only here is the state still that of the restored disk.
+        if let Some(retired) = stored_member.filter(|_| replica.identity.get_member().is_none()) {
+            let summary = PurgeSummary::from_stored_state(&replica.cluster.state(), retired);
+            replica.journal.append(Change::Purge(retired, summary));
         }
     }
     if let Some(member) = replica.identity.get_member() {

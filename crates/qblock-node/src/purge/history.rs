@@ -5,19 +5,32 @@
 
 use std::collections::BTreeMap;
 
-use qblock_protocol::{GroupId, Member, StateUpdate, Version, VolumeId};
+use qblock_protocol::{ClusterState, GroupId, Member, StateUpdate, Version, VolumeId};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PurgeSummary {
-    /// The groups with a purge, as long as the incarnation is their member.
+    /// The groups that `versions` applies to, as long as the incarnation is their member.
     pub group_ids: RoaringBitmap,
-    /// The highest purged tombstone of each volume, in any group.
+    /// For each volume, the highest version whose tombstone can have been purged, in any group.
     pub versions: BTreeMap<VolumeId, Version>,
 }
 
 impl PurgeSummary {
+    /// Covers the purges from before `member` joined its groups. The disk that has stored `state` is
+    /// later than all writes of the attachments that have ended in it.
+    pub fn from_stored_state(state: &ClusterState, member: Member) -> Self {
+        let groups = state.iter_groups().filter(|(_, group)| group.is_voter(member));
+        let versions = state.iter_volumes().map(|volume| {
+            (volume.volume_id, Version { attach_epoch: volume.attach_epoch, sequence: 0 })
+        });
+        Self {
+            group_ids: groups.map(|(group_id, _)| group_id.get()).collect(),
+            versions: versions.collect(),
+        }
+    }
+
     pub fn raise_version(&mut self, volume_id: VolumeId, version: Version) {
         let highest = self.versions.entry(volume_id).or_insert(version);
         *highest = version.max(*highest);

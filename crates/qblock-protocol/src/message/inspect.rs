@@ -66,8 +66,8 @@ pub struct CopyPage {
     /// Whether the node copied the first group's entries in order to join it, and knows of no purge
     /// in that group since.
     pub is_from_unfinished_join: bool,
-    /// If an earlier incarnation of the node is a member of the first group and has purged in it: the
-    /// highest tombstone of each volume that it has purged.
+    /// If an earlier incarnation of the node is a member of the first group: the version of each volume
+    /// up to which a missing entry counts as purged.
     pub purged_versions: BTreeMap<VolumeId, Version>,
 }
 
