@@ -243,7 +243,7 @@ impl Journal {
                 }
             }
         }
-        if is_damaged {
+        if recovery.outcome != RecoveryOutcome::Intact {
             // A missing entry can then be lost instead of purged.
             contents.purge_history = PurgeHistory::default();
         }

@@ -1,0 +1,40 @@
+# Group rebuild restores discarded blocks
+
+Found by an independent model-run test of 4b6a304. The [use of surplus copies](bug-group-rebuild-ignores-surplus-copies.md) caused it.
+
+## Symptom
+
+Blocks were discarded after a drain, and purged. All three members returned to an image with every write. After `group rebuild`,
+128 of 128 discarded blocks had their old content from the drained node.
+
+## Cause
+
+Without an intact member, every surplus copy counted. A restored disk lacks an entry both if the block was written after the image
+and if it was purged before it, and nothing told the two apart.
+
+## Fix
+
+Each incarnation journals the groups in which it has purged, and the highest purged tombstone of each volume. A node whose witness file
+shows a rollback adds the groups and attach epochs of its stored state. The rebuild drops a key that no member's disk lists if all its
+copies are at or below such a version. A damaged store has no such evidence.
+
+| Option | Result |
+| --- | --- |
+| Count a restored member as intact | Rejected by reasoning: it loses the blocks that were written after its image |
+| Only the purged versions | Passed the script. 7 discarded blocks returned in 13 rebuilds under load, presumably in groups whose members had all joined since the purge |
+| Also the stored attach epochs | No mismatch in 24 rebuilds under that load; 39 in 15 before the fix |
+
+37 of those 39 were discarded blocks that had returned. The other two appeared together with such blocks, and were not diagnosed.
+
+A discard that no remaining disk can date is still lost like any other write: if all members' disks are empty or damaged, or if all members
+joined after the purge and either the discarding attachment had not ended at their images or no witness file showed the rollback.
+
+## Cost
+
+One journal record for each purge message, and one version for each volume. As beside an intact member, a block that every
+restored member had missed at its image is not taken from a surplus copy.
+
+## Test
+
+`tests/bugs/recovery/group_rebuild_restores_discarded_blocks.py` failed before the fix and passed 3 of 3 runs.
+`group_rebuild_keeps_blocks_written_after_purge.py` guards against the opposite error. Only the load runs covered the attach epochs.
