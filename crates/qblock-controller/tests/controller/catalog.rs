@@ -7,6 +7,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::{LayerId, Liveness, MAX_VOLUME_BYTES, Role};
 use qblock_rpc::{Refusal, RpcError};
+use tokio::time::timeout;
 
 use crate::harness::{GIB, Peer, TestCluster, TestNode, build_creation, describe_node, run_test};
 
@@ -127,7 +128,9 @@ async fn creates_volume_although_node_without_groups_cannot_store_state() {
         heartbeat.report.max_state_bytes = Some(1);
         node.peer.call_leader(&heartbeat).await.unwrap();
 
-        let result = cluster.run_command(build_creation("disk", false)).await;
+        // The node's limit would also lapse once it counts as down.
+        let creation = cluster.run_command(build_creation("disk", false));
+        let result = timeout(Duration::from_secs(3), creation).await.expect("nothing delays it");
 
         assert!(result.is_ok(), "result={result:?}");
     })

@@ -281,9 +281,13 @@ fn check_replacement_after_cluster_has_filled(lose_node: impl AsyncFnOnce(&Rc<Cl
         }
         cluster.network().remove_rule(delay_rule);
         // The grace period can outlast the writes by more than `TIMEOUT`.
-        while cluster.borrow_state().find_node("node-3").unwrap().liveness == Liveness::Down {
-            sleep(Duration::from_secs(1)).await;
-        }
+        wait_until(Settings::default().replacement_grace_period, || {
+            match cluster.borrow_state().find_node("node-3").unwrap().liveness {
+                Liveness::Down => Err("the grace period of node-3 has not ended".into()),
+                _ => Ok(()),
+            }
+        })
+        .await;
 
         wait_until(TIMEOUT, || {
             let state = cluster.borrow_state();
