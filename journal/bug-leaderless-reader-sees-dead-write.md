@@ -20,7 +20,14 @@ The bug is open. A fix seems possible. Let A hold the write, and let the reader 
 
 The reader itself made the [fence that keeps the revision](bug-unconfirmed-leader-reader-sees-dead-write.md), and pushed it to the members. The test below then passed.
 But one read through a gateway that was cut off from the controllers gave a healthy holder `EIO` on real processes, although that holder reached the leader.
-Without controllers it could not attach again at all. That is the worse bug, so the change was undone.
+Without controllers it could not attach again at all. By reasoning, it also costs more than availability:
+
+- It aborts a live holder's writes in flight, so a mere read leaves them half applied.
+- The controllers do not know of the reader's epoch, and issue the same number to the next attachment or snapshot. A node that has the reader's entry then serves that epoch without
+  the real entry, and no unclean mark reaches the controllers. That needs the reserved epoch below.
+- Nodes must take the reader's unsigned entry, which [they no longer do](bug-unbounded-revisions.md).
+
+These are worse than an unacknowledged write that appears late, so the change was undone.
 
 None of the 188 client tests in the simulator noticed it; `fencing::keeps_writing_after_read_of_client_that_reaches_no_controller` was added for that.
 
