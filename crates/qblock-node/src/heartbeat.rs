@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::NodeError;
 use crate::changes::record_outcomes;
 use crate::identity::IdentityEvent;
+use crate::journal::Change;
 use crate::map_observer::MapObserver;
 use crate::membership::{
     MetadataChange, Registration, check_for_duplicate, check_incarnation, check_witness,
@@ -176,6 +177,7 @@ async fn send_heartbeats(
         let request = Heartbeat {
             witness: Witness { member, position: replica.identity.get_position() },
             description: replica.config.description.clone(),
+            previous_quota_bytes: replica.journal.get_acknowledged_quota_bytes(),
             known_revision,
             highest_revision: replica.cluster.state().highest_revision(),
             history: replica.cluster.state().summarize_history(),
@@ -210,6 +212,10 @@ fn apply_reply(sender: &HeartbeatSender, reply: HeartbeatReply) {
     reply.witnesses.into_iter().for_each(|witness| check_witness(replica, witness));
     let whole_state = reply.encoded_state.and_then(|bytes| postcard::from_bytes(&bytes).ok());
     replica.cluster.merge_state(whole_state.unwrap_or(reply.update));
+    let quota_bytes = replica.config.description.quota_bytes;
+    if replica.journal.get_acknowledged_quota_bytes() != Some(quota_bytes) {
+        replica.journal.append(Change::AcknowledgedQuota(quota_bytes));
+    }
     sender.missing_copies.handle_assignment(reply.space.missing_copy_bytes);
     replica.pacer.assign_replacement_rate(reply.replacement_bytes_per_second);
     sender.planning.record_cluster_space(reply.space);

@@ -84,6 +84,7 @@ pub(crate) enum Change {
     UnfinishedJoin(GroupId, Option<GroupEpoch>),
     /// Extends an incarnation's summary in [`Contents::purge_history`].
     Purge(Member, PurgeSummary),
+    AcknowledgedQuota(u64),
 }
 
 /// Everything in the journal except the cluster state.
@@ -106,6 +107,9 @@ struct Contents {
     /// A snapshot has it as changes too.
     #[serde(skip)]
     purge_history: PurgeHistory,
+    /// The configured quota in the latest accepted heartbeat. A snapshot has it as a change too.
+    #[serde(skip)]
+    acknowledged_quota_bytes: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -131,6 +135,7 @@ impl Contents {
         iter::once(Change::FloorDefaults(self.floors.defaults().clone()))
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
+            .chain(self.acknowledged_quota_bytes.map(Change::AcknowledgedQuota))
             .chain(
                 (self.purge_history.iter_summaries())
                     .map(|(member, summary)| Change::Purge(member, summary.clone())),
@@ -167,6 +172,7 @@ impl Contents {
             }
             Change::UnfinishedJoin(group_id, None) => _ = self.unfinished_joins.remove(&group_id),
             Change::Purge(member, summary) => self.purge_history.merge_summary(member, summary),
+            Change::AcknowledgedQuota(bytes) => self.acknowledged_quota_bytes = Some(bytes),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -285,6 +291,10 @@ impl Journal {
 
     pub fn purge_history(&self) -> Ref<'_, PurgeHistory> {
         Ref::map(self.contents.borrow(), |contents| &contents.purge_history)
+    }
+
+    pub fn get_acknowledged_quota_bytes(&self) -> Option<u64> {
+        self.contents.borrow().acknowledged_quota_bytes
     }
 
     pub fn has_unfinished_join(&self, group_id: GroupId) -> bool {

@@ -67,6 +67,13 @@ impl StateMachine {
         })
     }
 
+    /// Returns the quota of `member` if its configured quota is unknown, as after a rebuild.
+    pub fn find_quota_without_configuration(&self, member: Member) -> Option<u64> {
+        let registration = self.registrations.get(&member.node_id);
+        let is_unknown = registration.is_none_or(|known| known.configured_quota_bytes.is_none());
+        self.get_current_node(member).filter(|_| is_unknown).map(|node| node.quota_bytes)
+    }
+
     pub(super) fn register_node(
         &mut self,
         name: String,

@@ -1,7 +1,8 @@
 //! Handlers for node registration and heartbeats.
 
 use qblock_protocol::message::control::{
-    ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, RegisterNode, RegisterNodeReply,
+    ControlError, Heartbeat, HeartbeatReply, MAX_CONTROL_WAIT, NodeDescription, RegisterNode,
+    RegisterNodeReply,
 };
 use qblock_protocol::{HistorySummary, Liveness, Revision, StateUpdate};
 use qblock_rpc::ServerConnection;
@@ -64,6 +65,7 @@ impl Leader {
         let Heartbeat {
             witness,
             description,
+            previous_quota_bytes,
             known_revision,
             highest_revision,
             history,
@@ -95,6 +97,14 @@ impl Leader {
         self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();
         if self.borrow_machine().is_description_new(witness, &description) {
+            // Only a change of the configured quota applies it, so a lost one is first replaced.
+            let lost_bytes = self.borrow_machine().find_quota_without_configuration(witness.member);
+            if let Some(quota_bytes) = lost_bytes
+                && previous_quota_bytes.is_some_and(|bytes| bytes != description.quota_bytes)
+            {
+                let description = NodeDescription { quota_bytes, ..description.clone() };
+                self.commit(Command::DescribeNode { witness, description }).await?;
+            }
             self.commit(Command::DescribeNode { witness, description }).await?;
         }
         self.wait_until(|| self.borrow_machine().are_groups_placed()).await;

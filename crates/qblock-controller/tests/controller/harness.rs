@@ -117,6 +117,7 @@ impl TestNode {
         Heartbeat {
             witness: Witness { member: self.member, position },
             description: self.description.clone(),
+            previous_quota_bytes: None,
             known_revision: Revision::ZERO,
             highest_revision: Revision::ZERO,
             stored_revision: Revision::ZERO,

@@ -53,6 +53,8 @@ pub struct Heartbeat {
     /// The node's member and its current durable position.
     pub witness: Witness,
     pub description: NodeDescription,
+    /// The configured quota in the latest accepted heartbeat, which rebuilt controllers have lost.
+    pub previous_quota_bytes: Option<u64>,
     pub known_revision: Revision,
     /// Includes the entries that clients have pushed. Controllers below it have lost state.
     pub highest_revision: Revision,
