@@ -9,11 +9,11 @@ failed for lack of space although large empty nodes were up.
 
 ## Fix
 
-If a member's own node fails to collect the copies, the command aborts that change and takes the next candidate. Reported space
+If a node fails to collect the copies, the command aborts that change and takes the next candidate. Reported space
 would not decide it: the size of a lost group is unknown until its copies are listed.
 
-Cost: up to three failed collections per group.
+Cost: up to nine failed collections per group.
 
 ## Test
 
-`tests/bugs/recovery/group_rebuild_chooses_small_node.py`.
+`tests/bugs/recovery/group_rebuild_chooses_small_node.py`. `group_rebuild_chooses_small_spare.py` showed that excluding only the members' own nodes was not enough.

@@ -26,6 +26,14 @@ direction within 5 s. The one result serves two readers.
 - In the background, each probes two targets per second, and those that failed. `status`, and with it the metrics, is `degraded`
   and names a link that has failed for 10 s. By then a stopped target is down, and is no longer probed.
 
+An independent test of this fix found three faults, each now with a case:
+
+| Case | Fault | Fix |
+| --- | --- | --- |
+| `maintenance_check_ignores_silent_gateway.py` | A gateway that was restarted, or has an administrator's certificate, never counted as silent | Every gateway with an open record needs a current result |
+| `maintenance_check_uses_outdated_probes.py` | A node could stop while the check waited for the probes | It checks the processes again afterwards |
+| `status_unavailable_while_io_works.py` | The controllers' probes alone made a node count as down | That also needs most gateways |
+
 Rejected: reporting the gateway's failed connections. That misses an idle gateway, and a link that loses only large packets.
 
 ## Cost
@@ -34,7 +42,7 @@ The check takes about 1 s longer, and up to about 12 s longer while a link drops
 to every node, which was not measured at scale. The background probes are two handshakes and 64 KiB per second for each controller and gateway.
 
 `status` takes up to half a second per node to notice a link, and starts again after a change of leader. The links of Rust
-clients are not probed.
+clients are not probed, and one with a gateway's certificate and an open volume prevents every stop.
 
 ## Test
 

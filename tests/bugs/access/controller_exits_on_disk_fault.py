@@ -3,6 +3,7 @@
 Default: its database was copied without the preallocated space, and its filesystem is full until 8 s after a failed write.
 --running: the filesystem of the running controller refuses its writes for 8 s, as a full copy-on-write one does.
 --unreadable: every read of its database fails. With --all, that holds for all three for 8 s, and none may discard it.
+--unwritable: every write fails for 15 s from its start, and it must keep the database.
 """
 
 import os
@@ -28,10 +29,10 @@ def start_tracer(cluster, name, system_call, error):
     return tracer
 
 
-def restart_with_read_errors(cluster, name):
+def restart_with_errors(cluster, name, system_call="pread64"):
     cluster.stop_process(name)
     cluster.start_process(name, prefix=["sh", "-c", 'read line; exec "$@"', "sh"], stdin=subprocess.PIPE)
-    tracer = start_tracer(cluster, name, "pread64", "EIO")
+    tracer = start_tracer(cluster, name, system_call, "EIO")
     cluster.processes[name].stdin.close()
     return tracer
 
@@ -62,13 +63,17 @@ def inject_fault(cluster):
         names = [f"controller-{index}" for index in range(3)]
         for name in names:
             cluster.processes[name].terminate()
-        tracers = [restart_with_read_errors(cluster, name) for name in names]
+        tracers = [restart_with_errors(cluster, name) for name in names]
         assert wait_until(lambda: all("Input/output error" in cluster.read_log(name) for name in names), 60)
         time.sleep(8)
     elif "--unreadable" in sys.argv:
-        tracers = [restart_with_read_errors(cluster, NAME)]
+        tracers = [restart_with_errors(cluster, NAME)]
         path = cluster.get_path(NAME, "data", "raft.redb.discarded")
         assert wait_until(lambda: os.path.exists(path) or cluster.processes[NAME].poll(), 60, 0.02)
+    elif "--unwritable" in sys.argv:
+        tracers = [restart_with_errors(cluster, NAME, "pwrite64")]
+        assert wait_until(lambda: "Input/output error" in cluster.read_log(NAME), 60)
+        time.sleep(15)
     elif "--running" in sys.argv:
         tracers = [start_tracer(cluster, NAME, "pwrite64", "ENOSPC")]
         cluster.run_qblock("volume", "create", "second", "--size", "1MiB")

@@ -23,6 +23,8 @@ use serde::Serialize;
 use super::{Admin, AdminError};
 
 const CONCURRENT_GROUP_COUNT: usize = 8;
+/// Limits the attempts for one group, because a source that is down fails every receiver.
+const MAX_FAILED_RECEIVER_COUNT: usize = 8;
 /// Time in which a node must have copied one group.
 const COLLECTION_TIMEOUT: Duration = Duration::from_hours(1);
 
@@ -99,7 +101,7 @@ impl Admin {
             let state = self.cluster.state();
             state.get_group(group_id).copied().filter(|group| state.is_majority_lost(group))
         };
-        // The lost members' own nodes that have failed to collect the copies, as on a smaller disk.
+        // The nodes that have failed to collect the copies, as on a small disk.
         let (mut failed_ids, mut last_error) = (BTreeSet::new(), None);
         while let Some(group) = find_lost_group() {
             let (change_epoch, outcome) = match group.change {
@@ -110,7 +112,7 @@ impl Admin {
                     };
                     match self.prepare_member(group_id, &group, change).await {
                         Err(error @ RebuildError::Collection(_))
-                            if change.joining.node_id == change.leaving.node_id =>
+                            if failed_ids.len() < MAX_FAILED_RECEIVER_COUNT =>
                         {
                             failed_ids.insert(change.joining.node_id);
                             last_error = Some(error);

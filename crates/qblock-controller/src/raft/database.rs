@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -191,6 +191,19 @@ impl Database {
         self.reserve.allocate_blocks();
         Ok(())
     }
+}
+
+/// Distinguishes an unreadable file from one whose writes or syncs fail with the same error.
+pub(super) fn has_read_error(directory: &Path) -> bool {
+    let read_file = || {
+        let (file, mut buffer, mut offset) =
+            (File::open(directory.join(FILE_NAME))?, vec![0; 1 << 20], 0);
+        while let length @ 1.. = file.read_at(&mut buffer, offset)? {
+            offset += length as u64;
+        }
+        io::Result::Ok(())
+    };
+    read_file().is_err_and(|error| is_medium_error(&error))
 }
 
 pub(super) fn discard_database(directory: &Path) -> io::Result<()> {

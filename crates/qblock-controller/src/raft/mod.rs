@@ -23,7 +23,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
-use std::{fmt, io, mem};
+use std::{fmt, io};
 
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
@@ -32,7 +32,7 @@ use qblock_rpc::{Link, Listener, Network, Router};
 use serde::{Deserialize, Serialize};
 use tokio::select;
 
-use self::database::{DatabaseError, discard_database};
+use self::database::{DatabaseError, discard_database, has_read_error};
 use self::log::RaftLog;
 use self::log_store::LogStore;
 use self::membership::{JoinRefusal, Membership};
@@ -51,6 +51,9 @@ openraft::declare_raft_types!(
 
 type Raft = openraft::Raft<TypeConfig, StateStore>;
 type RaftId = u64;
+
+/// Consecutive failures to read the database after which it counts as lost.
+const MAX_READ_FAILURE_COUNT: u32 = 6;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct ControllerAddress {
@@ -108,20 +111,24 @@ pub async fn run_controller(
     let mut listener = SharedListener { address, listener: Rc::new(RefCell::new(listener)) };
     let convert_error =
         |source| ControllerError::Storage { data_directory: config.data_directory.clone(), source };
-    let mut was_unreadable = false;
+    // A second discard without a successful open would overwrite the first one's file.
+    let (mut read_failure_count, mut is_discarded) = (0, false);
     loop {
         let error = match Storage::open(&config.data_directory).and_then(StateStore::new) {
             Ok(state_store) => {
+                is_discarded = false;
                 run_until_rollback(&network, listener.clone(), &config, state_store).await?
             }
             Err(error) => error,
         };
-        let is_repeated =
-            mem::replace(&mut was_unreadable, matches!(error, DatabaseError::Unreadable(_)));
+        let is_unreadable = matches!(error, DatabaseError::Unreadable(_))
+            && !is_discarded
+            && has_read_error(&config.data_directory);
+        read_failure_count = if is_unreadable { read_failure_count + 1 } else { 0 };
         let reason = match error {
             DatabaseError::Damaged(reason) => reason,
             DatabaseError::Unreadable(error)
-                if is_repeated
+                if read_failure_count >= MAX_READ_FAILURE_COUNT
                     && is_state_kept_by_others(&network, &mut listener, &config).await =>
             {
                 error.to_string()
@@ -135,6 +142,7 @@ pub async fn run_controller(
         };
         tracing::warn!(reason, "discarding the database and rejoining as a new learner");
         discard_database(&config.data_directory).map_err(convert_error)?;
+        is_discarded = true;
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use qblock_protocol::message::control::OpenTarget;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
 };
@@ -115,7 +116,11 @@ impl Leader {
         _: &ServerConnection,
         CheckLinks { max_age }: CheckLinks,
     ) -> HandlerResult<LinkStatus> {
-        let mut status = LinkStatus::default();
+        let serving_gateway_names = (self.borrow_machine().open_volumes().iter_all_records())
+            .filter(|(_, _, record)| record.is_gateway && record.is_blocking(OpenTarget::Snapshot))
+            .map(|(session, _, _)| session.name.clone())
+            .collect();
+        let mut status = LinkStatus { serving_gateway_names, ..LinkStatus::default() };
         for (name, source) in &mut self.links.borrow_mut().sources {
             if source.check_time.is_some_and(|time| time.elapsed() <= max_age) {
                 let targets = source.failure_times.keys().cloned().collect();
@@ -135,6 +140,6 @@ impl Leader {
         let sources = &mut self.links.borrow_mut().sources;
         sources.retain(|_, source| source.is_reporting());
         let failures = sources.iter().map(|(name, it)| (name.clone(), it.lasting_failures.clone()));
-        Ok(LinkStatus { failed_targets: failures.collect() })
+        Ok(LinkStatus { failed_targets: failures.collect(), ..LinkStatus::default() })
     }
 }

@@ -60,4 +60,6 @@ pub struct GetLinkStatus;
 pub struct LinkStatus {
     /// The targets that each source cannot reach. A source without a current result has no entry.
     pub failed_targets: BTreeMap<ProcessName, BTreeSet<ProcessName>>,
+    /// The gateways that have a volume open, also across a restart. Only [`CheckLinks`] lists them.
+    pub serving_gateway_names: BTreeSet<String>,
 }

@@ -159,6 +159,11 @@ impl Authority {
             return Ok(());
         }
         ensure!(parse_enrolled_role(&peer.name) == Some(role), "the token is for another role");
+        ensure!(
+            reported_ids.is_none() || (role == Role::Node && state.find_node(name).is_some()),
+            "until the nodes have confirmed the controllers' state, only those nodes can enroll; see \
+             `qblock status`"
+        );
         // An older token can be from before a restore that has lost its revocation.
         ensure!(
             (state.group_count() > 0 && !reported_ids.as_ref().is_some_and(BTreeSet::is_empty))

@@ -6,13 +6,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use humantime::format_duration;
-use qblock_client::admin::Admin;
+use qblock_client::admin::{Admin, Status};
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
 use qblock_protocol::{ClusterState, Role};
 use tokio::time::{sleep, timeout};
 
 use super::GlobalOptions;
-use super::maintenance_links::{Voters, check_links};
+use super::maintenance_links::{Voters, check_links, probe_all_links};
 use crate::units::{parse_duration, parse_label};
 
 /// Time within which a new leader receives the reports of the running controllers.
@@ -82,6 +82,16 @@ impl Command {
 }
 
 async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
+    let (status, voters) = check_processes(admin, scope).await?;
+    let failed_targets = probe_all_links(admin, &voters).await?;
+    check_links(admin, &failed_targets, &status, scope, &voters)?;
+    // A process can have stopped during the probes.
+    let (status, voters) = check_processes(admin, scope).await?;
+    check_links(admin, &failed_targets, &status, scope, &voters)?;
+    Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
+}
+
+async fn check_processes(admin: &Admin, scope: &HoldScope) -> Result<(Status, Voters)> {
     let status = admin.probe_node_status().await?;
     let node_count =
         admin.cluster().state().iter_nodes().filter(|node| scope.contains(node)).count();
@@ -98,8 +108,7 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
         availability.unavailable_group_count,
         availability.unavailable_volumes.len(),
     );
-    check_links(admin, &status, scope, &voters).await?;
-    Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
+    Ok((status, voters))
 }
 
 /// Checks that the controllers keep a majority.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use qblock_client::admin::{Admin, Status};
 use qblock_protocol::Role;
-use qblock_protocol::message::control::HoldScope;
-use qblock_protocol::message::link::{CheckLinks, ProcessName};
+use qblock_protocol::message::control::{HoldScope, ProcessStatus};
+use qblock_protocol::message::link::{CheckLinks, LinkStatus, ProcessName};
 use tokio::time::{Instant, sleep};
 
 /// Exceeds two rounds of probes that time out, and the time after which a gateway counts as down.
@@ -28,16 +28,16 @@ pub(super) struct Voters {
 type FailedTargets = BTreeMap<ProcessName, BTreeSet<ProcessName>>;
 
 /// Fails unless the remaining controllers reach each other, and each gateway a majority of every group.
-pub(super) async fn check_links(
+pub(super) fn check_links(
     admin: &Admin,
+    failed_targets: &FailedTargets,
     status: &Status,
     scope: &HoldScope,
     voters: &Voters,
 ) -> Result<()> {
     let has_nodes = admin.cluster().state().iter_nodes().any(|node| scope.contains(node));
-    let failed_targets = probe_all_links(admin, voters).await?;
     if voters.may_stop_any {
-        check_controller_links(&failed_targets, scope, voters)?;
+        check_controller_links(failed_targets, scope, voters)?;
     }
     let gateways_by_targets: BTreeMap<_, _> = (failed_targets.iter())
         .filter(|((role, _), targets)| {
@@ -91,26 +91,25 @@ fn check_controller_links(
 }
 
 /// Returns the results of probes that started after the call.
-async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<FailedTargets> {
+pub(super) async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<FailedTargets> {
     let start_time = Instant::now();
     loop {
         let request = CheckLinks { max_age: start_time.elapsed() };
-        let results = admin.cluster().call_controller(&request).await??.failed_targets;
+        let links = admin.cluster().call_controller(&request).await??;
         let status = admin.fetch_leader_status().await?;
+        let mut gateways = admin.fetch_expected_processes().await?;
+        // A gateway can run with an administrator's certificate.
+        gateways.retain(|it| it.role == Role::Gateway || it.report.gateway.is_some());
         let controllers = (voters.remaining_names.iter())
             .filter(|_| voters.may_stop_any)
             .map(|name| (Role::Controller, name.clone()));
-        let gateways = (admin.fetch_expected_processes().await?.into_iter())
-            .filter(|it| match it.role {
-                Role::Gateway => !status.down_gateways.contains(&it.name),
-                // A gateway can run with an administrator's certificate.
-                _ => it.is_running && it.report.gateway.is_some(),
-            })
-            .map(|it| (it.role, it.name));
-        let mut pending = controllers.chain(gateways).filter(|it| !results.contains_key(it));
-        let Some((role, name)) = pending.next() else {
-            check_silent_gateways(admin, &status.down_gateways).await?;
-            return Ok(results);
+        let running = (gateways.iter())
+            .filter(|it| it.is_running && !status.down_gateways.contains(&it.name))
+            .map(|it| (it.role, it.name.clone()));
+        let pending = controllers.chain(running).find(|it| !links.failed_targets.contains_key(it));
+        let Some((role, name)) = pending else {
+            check_silent_gateways(admin, &links, &gateways).await?;
+            return Ok(links.failed_targets);
         };
         ensure!(
             start_time.elapsed() < RESULT_TIMEOUT,
@@ -121,12 +120,25 @@ async fn probe_all_links(admin: &Admin, voters: &Voters) -> Result<FailedTargets
 }
 
 /// A gateway that is cut off from the leader still serves its guests, over unknown links.
-async fn check_silent_gateways(admin: &Admin, silent_names: &[String]) -> Result<()> {
-    let mut user_names = admin.fetch_open_volumes().await?.into_values().flatten();
-    if let Some(name) = user_names.find(|name| silent_names.contains(name)) {
+async fn check_silent_gateways(
+    admin: &Admin,
+    links: &LinkStatus,
+    gateways: &[ProcessStatus],
+) -> Result<()> {
+    let user_names = BTreeSet::from_iter(admin.fetch_open_volumes().await?.into_values().flatten());
+    let source_names = BTreeSet::from_iter(
+        links
+            .failed_targets
+            .keys()
+            .filter_map(|(role, name)| (*role != Role::Controller).then_some(name)),
+    );
+    let mut serving_names = (gateways.iter().map(|gateway| &gateway.name))
+        .filter(|&name| user_names.contains(name))
+        .chain(&links.serving_gateway_names);
+    if let Some(name) = serving_names.find(|name| !source_names.contains(name)) {
         bail!(
             "gateway {name:?} has open volumes and does not report which nodes it reaches; start or \
-             reconnect it, or run `qblock gateway remove`"
+             reconnect it, or run `qblock volume unlock` or `qblock gateway remove` if its guests have ended"
         );
     }
     Ok(())

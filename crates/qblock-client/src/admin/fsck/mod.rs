@@ -13,11 +13,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::message::inspect::LocateBlock;
+use qblock_protocol::message::inspect::{CopyReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, Revision,
-    VolumeId,
+    GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind,
+    Revision, VolumeId,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -91,7 +91,11 @@ impl Admin {
         report_progress: impl Fn(u32, u32),
     ) -> FsckReport {
         let group_count = group_ids.len() as u32;
-        let checker = CopyChecker { is_payload_verified: true, ..CopyChecker::new(self) };
+        let checker = CopyChecker {
+            is_payload_verified: true,
+            counts_pending_records: ignored_node_id.is_some(),
+            ..CopyChecker::new(self)
+        };
         checker.unreachable_node_ids.borrow_mut().extend(ignored_node_id);
         let concurrency =
             self.list_node_ids().len().clamp(MIN_CONCURRENT_GROUPS, MAX_CONCURRENT_GROUPS);
@@ -125,6 +129,8 @@ pub struct GroupCheck {
 pub struct CopyChecker<'a> {
     admin: &'a Admin,
     is_payload_verified: bool,
+    /// Set if a member is ignored, whose vote can have committed a record that one other has.
+    counts_pending_records: bool,
     /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
     unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
 }
@@ -139,7 +145,12 @@ struct Suspect {
 impl<'a> CopyChecker<'a> {
     /// Returns a checker that reads the members' indexes and no payload.
     pub fn new(admin: &'a Admin) -> Self {
-        Self { admin, is_payload_verified: false, unreachable_node_ids: RefCell::default() }
+        Self {
+            admin,
+            is_payload_verified: false,
+            counts_pending_records: false,
+            unreachable_node_ids: RefCell::default(),
+        }
     }
 
     /// Returns `None` if no member is reachable.
@@ -222,6 +233,11 @@ impl<'a> CopyChecker<'a> {
         volume_id: VolumeId,
         copies: &BlockCopies,
     ) -> BTreeMap<LayerId, Record> {
+        let mut copies = BlockCopies(copies.0.clone());
+        for (_, CopyReport { state, .. }) in &mut copies.0 {
+            state.is_committed |=
+                self.counts_pending_records && state.record.kind == RecordKind::Payload;
+        }
         let state = self.admin.cluster.state();
         match state.get_volume(volume_id) {
             Some(volume) => copies.find_reachable_records(volume),
