@@ -22,6 +22,9 @@ An invalid last frame ends the log. The node then votes at once, and forms a maj
 For the second, a restarted node [adopts its reachable partners' latest records](bug-restored-node-votes-despite-gateway.md) before it votes.
 The first plan was to do so only after an invalid, nonzero frame. Format 1 does not format its log, so a damaged frame can look like any old page.
 
+An independent model-run review refuted the claim that a damaged frame is never recognizable: its salt and position can be intact. If such a frame
+fits in one sector, no power loss tore it, so the node now reports damage and catches up before it votes. `--frame --holder-down` then passed 3 of 3 runs.
+
 ## What remains
 
 Let A hold the invalid block or frame, B be down, and C have missed the write. Two executions leave the same bytes on A, C and the controllers:
@@ -32,11 +35,11 @@ Let A hold the invalid block or frame, B be down, and C have missed the write. T
 The gateway of 0.1.0 stored nothing, and no change can add evidence to a disk that 0.1.0 wrote. So every rule breaks one promise until B returns.
 
 - For an invalid block, the node waits. That is the regression; the alternative is the lost write of 965defd.
-- For an invalid frame, the node answers. It cannot know that there was a frame or for which block, so waiting would stop every group with a member down.
+- For a frame with a lost sector, a damaged header or several sectors, the node answers. It cannot know that there was a frame or for which block, so waiting would stop every group with a member down.
 
 Classifying the damage, such as a flipped bit against zeroed sectors, was rejected: disks also lose sectors to zeros.
 
 ## Test
 
-`tests/bugs/recovery/upgrade_after_crash.py --frame` passes. The expected failures are the wait, without that option, and the old
-read, with `--holder-down` added.
+`tests/bugs/recovery/upgrade_after_crash.py --frame` passes, also with `--holder-down` or `--zeroed`. The expected failures are the wait, without that option, and the old
+read, with all three. The review could not refute the argument for those two.

@@ -5,6 +5,7 @@ Expected (promise 3): the two running members serve the acknowledged content.
 --frame: node-0 and node-1 have acknowledged it, one bit of node-0's last log frame is flipped, and ALL nodes start.
 Expected (promise 1): the new content.
 --holder-down, with --frame: node-1 does not return. Expected (promise 2): not the old content.
+--zeroed, with --frame: the frame's sector is zeroed instead.
 --control leaves out the damage.
 """
 
@@ -55,8 +56,12 @@ def damage_last_write(path, earlier_content):
             )
             offsets = [page for page in pages if content[page : page + 4096] != earlier_content[page : page + 4096]]
             print_progress(f"changed pages outside the block: {offsets}")
-            file.seek(offsets[-1] + 50)
-            file.write(bytes([content[offsets[-1] + 50] ^ 1]))
+            if "--zeroed" in sys.argv:
+                file.seek(offsets[-1])
+                file.write(bytes(512))
+            else:
+                file.seek(offsets[-1] + 50)
+                file.write(bytes([content[offsets[-1] + 50] ^ 1]))
         else:
             file.seek(block_offset + BLOCK_BYTES // 2)
             file.write(bytes(BLOCK_BYTES // 2))

@@ -12,12 +12,13 @@ use qblock_protocol::{BlockKey, PAGE_BYTES, PageMask};
 use super::Engine;
 use super::files::Files;
 use super::replay::read_extents;
-use crate::StoreFailed;
 use crate::format::{
     DISK_FORMAT_VERSION, Frame, LogExtents, SlotIndex, Superblock, decode_version_1_frame,
+    is_version_1_frame_damaged,
 };
 use crate::index::CopyKey;
 use crate::state::ReadMode;
+use crate::{LogSequence, StoreFailed};
 
 /// Changes `superblock` to the current format. The caller writes it.
 pub(super) async fn migrate_superblock(
@@ -58,6 +59,10 @@ async fn migrate_log(files: &Files, superblock: &mut Superblock) -> io::Result<(
         && frame.header.open_count >= end.open_count
     {
         end = frame.get_end();
+    }
+    let remainder = &ring[(end.position - tail.position) as usize..];
+    if is_version_1_frame_damaged(remainder, end.position, files.salt) {
+        proven_sequence = proven_sequence.max(LogSequence(end.sequence.0 + 1));
     }
     tracing::info!(sequence = ?end.sequence, "migrating the store from format 1");
     superblock.log_extents = extents.locate_bytes(0..end.position - tail.position).collect();

@@ -28,7 +28,7 @@ pub(crate) use row_map::{MapSector, ROWS_PER_MAP_SECTOR, ROWS_PER_SEGMENT, SECTO
 use sector::{SECTOR_BYTES, SECTOR_DATA_BYTES, Stamp};
 pub(crate) use sector::{are_sectors_valid, create_empty_sectors};
 pub(crate) use superblock::{LogBoundary, SUPERBLOCK_OFFSETS, Superblock};
-pub(crate) use version_1::decode_version_1_frame;
+pub(crate) use version_1::{decode_version_1_frame, is_version_1_frame_damaged};
 
 /// Version of the superblock, log and record table formats.
 pub const DISK_FORMAT_VERSION: u32 = 3;

@@ -5,6 +5,7 @@ use qblock_protocol::PAGE_BYTES;
 use zerocopy::FromBytes;
 use zerocopy::little_endian::{U32, U64};
 
+use super::sector::SECTOR_BYTES;
 use super::{Frame, FrameHeader, compute_crc};
 use crate::LogSequence;
 
@@ -19,6 +20,17 @@ struct StoredHeader {
     last_sequence: U64,
     proven_sequence: U64,
     open_count: U32,
+}
+
+/// Returns whether `data` starts with an invalid frame for `position` that fits in one sector. A
+/// power loss cannot tear such a frame.
+pub(crate) fn is_version_1_frame_damaged(data: &[u8], position: u64, salt: u64) -> bool {
+    StoredHeader::read_from_prefix(data).is_ok_and(|(stored, _)| {
+        stored.salt == salt
+            && stored.position == position
+            && size_of::<StoredHeader>() + stored.body_bytes.get() as usize <= SECTOR_BYTES
+            && decode_version_1_frame(data, position, salt).is_none()
+    })
 }
 
 /// Returns the valid frame at the start of `data`, if there is one for `position`.
