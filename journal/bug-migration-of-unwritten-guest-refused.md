@@ -11,12 +11,13 @@ A gateway restarts under an idle guest, which then migrates twice without a writ
 By reading the code, the ended session keeps its `Writer` record. On a migration back, `list_writer_sessions` takes the destination
 for that writer. On a migration onward, `mark_transfer_sources` marks only that record, so a destination that restarts is displaced.
 
-The same record caused three more bugs, found by an independent model-run test of the clients:
+The same record caused more bugs, found by an independent model-run test of the clients:
 
 | Symptom | Script |
 | --- | --- |
 | After a failover to the source, the destination's stale guest overwrote data | `migrated_guest_survives_failover.py` |
 | A forced detach locked only the gateway that the guest had left | `forced_detach_misses_migrated_guest.py` |
+| A second forced detach locked only the writer that was already locked, which now does not count | `unwritten_guest_is_overlooked.py` |
 | A completed migration displaced the ended session, which refused later guests | `tcp_migration_refused_after_restart.py`, `reimaged_volume_is_locked.py` |
 
 ## Fix
@@ -26,7 +27,7 @@ a deletion, but no longer shows where the guest runs. A source's attach does not
 
 ## Cost
 
-A forced detach can lock both gateways of a migration. If a TCP guest is idle from its gateway's restart until after the transfer, and then writes
+A forced detach can lock both gateways of a migration, and a repeated one locks the readers. If a TCP guest is idle from its gateway's restart until after the transfer, and then writes
 while a session of the destination is silent, the destination needs `volume unlock`.
 
 ## Test

@@ -12,7 +12,7 @@ The permission and the mark of its source remained.
 
 ## Fix
 
-An attach that displaces the source or the destination cancels the transfer.
+An attach that displaces the source or the destination cancels the transfer. So does the destination's close of a volume that nobody else has open.
 
 ## Cost
 
@@ -20,4 +20,4 @@ The transfer must then be repeated.
 
 ## Test
 
-`tests/bugs/clients/transfer_is_taken_for_withdrawal.py`, also with `--second-guest`.
+`tests/bugs/clients/transfer_is_taken_for_withdrawal.py`, also with `--second-guest`, and `unwritten_guest_is_overlooked.py`.

@@ -51,8 +51,11 @@ impl StateMachine {
 
     /// Lists the recorded writers that may still run the guest, in that session or a later one.
     pub(super) fn list_writer_names(&self, volume_id: VolumeId) -> BTreeSet<String> {
-        &self.list_names(volume_id, |record| record.usage == Usage::Writer)
-            & &self.list_names(volume_id, OpenRecord::may_have_guest)
+        let mut names = self.list_names(volume_id, |record| record.usage == Usage::Writer);
+        names.retain(|name| {
+            self.get_volume(volume_id).is_ok_and(|volume| !volume.locked_gateways.contains(name))
+        });
+        &names & &self.list_names(volume_id, OpenRecord::may_have_guest)
     }
 
     pub fn list_names(
@@ -168,6 +171,14 @@ impl StateMachine {
                 session.name == report.holder.name && !self.open_volumes.has_final_report(session)
             });
             self.supersede_records(volume_id, |session| sessions.contains(session));
+            // The guest has migrated and stopped without a write.
+            if self.is_transfer_permitted(volume_id, &report.holder.name)
+                && self
+                    .list_sessions(volume_id, |record| record.is_blocking(OpenTarget::Head))
+                    .is_empty()
+            {
+                self.transfers.remove(&volume_id);
+            }
         }
         if report.sequence == ReportOpenVolumes::FINAL_SEQUENCE {
             for volume_id in report.targets.keys() {
