@@ -20,7 +20,8 @@ nothing was rejected: they could still start after the newer connection's next w
 
 `experiments/tcp-overwrite-refusal.patch` refuses an older TCP connection's write to any range that a newer connection has written, and stops
 advertising multi-conn there. `--no-resend` passed. But a load of two TCP connections to one volume, without any fault, got `EPERM` for 316 of 692 writes,
-so it was not kept. It also left a proxy in front of the Unix socket, and multi-attach volumes.
+so it was not kept. That cost is availability only: the bug is open by choice, not because no fix exists.
+The patch also left a proxy in front of the Unix socket, and multi-attach volumes.
 
 Refusing only a connection that was silent meanwhile was not built: an idle connection of a live client is silent too.
 

@@ -36,8 +36,10 @@ These commands fetch the catalog and ask three nodes. A silent member delays the
 ## What remains
 
 The command misses a client if none of the three nodes is connected to both, or if the open follows its query. Requiring that group for
-an open would break promise 3 for the other groups. This remainder has no test.
+an open would break promise 3 for the other groups. For gateways that the controllers have seen, the second rejected fix would
+close this at the cost of availability only. It was not built.
 
 ## Test
 
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
+With `--kill`, the script is an expected failure.

@@ -4,9 +4,11 @@
 The gateway is shut down, cut off from the controllers and started again. A guest then connects and reads.
 
 Requires root. --control omits the shutdown, so the controllers expect the gateway to run.
+--kill then kills the gateway, which ends its announcement on the nodes.
 """
 
 import signal
+import sys
 
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
 
@@ -21,6 +23,8 @@ def test_deletion():
         if not IS_CONTROL:
             cluster.start_gateway(0)
         cluster.start_qemu(0, "desktop").check_command("read 0 4k")
+        if "--kill" in sys.argv:
+            cluster.stop_gateway(0, signal.SIGKILL)
         is_deleted = cluster.run_qblock("volume", "delete", "desktop", "--yes", check=False).returncode == 0
         return is_deleted, f"is_open_volume_deleted={is_deleted}"
 
