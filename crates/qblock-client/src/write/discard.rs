@@ -15,6 +15,7 @@ use qblock_protocol::{
 use qblock_quorum::ReadTarget;
 use tokio::time::timeout;
 
+use super::discard_parts::DividedDiscardGuard;
 use crate::admission::RequestCost;
 use crate::block_range::{get_block_offset, get_touched_indexes};
 use crate::read::Reader;
@@ -62,11 +63,11 @@ impl VolumeState {
             let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
             reader.list_candidates(get_touched_indexes(&range, STRIPE_BYTES)).await?;
         }
+        // This can end the attachment, so it precedes the guard.
+        self.resolve_indeterminate_writes(&range).await?;
         // Only the holder may discard, even if the range is empty.
         drop(self.acquire_attachment(&[stamp]).await?);
-        let _guard = self.begin_divided_discard();
-        self.resolve_indeterminate_writes(&range).await?;
-        let result = discard.discard_range(range).await;
+        let result = discard.discard_range(range, self.begin_divided_discard()).await;
         result.map_err(
             |error| {
                 if discard.is_changed.get() { error.into_indeterminate() } else { error }
@@ -78,7 +79,11 @@ impl VolumeState {
 impl LargeDiscard {
     /// The blocks that can need space are one write, which precedes all others (R2). A partial block
     /// can need a slot, and the tombstone of a block in a lower layer or a parent needs rows.
-    async fn discard_range(self: &Rc<Self>, range: Range<u64>) -> Result<(), VolumeError> {
+    async fn discard_range(
+        self: &Rc<Self>,
+        range: Range<u64>,
+        guard: DividedDiscardGuard,
+    ) -> Result<(), VolumeError> {
         let block_bytes = BLOCK_BYTES as u64;
         let whole_range =
             range.start.next_multiple_of(block_bytes)..range.end - range.end % block_bytes;
@@ -98,6 +103,8 @@ impl LargeDiscard {
             self.run_part(async |volume, stamp| volume.discard_block_set(stamp, ranges).await)
                 .await?;
         }
+        // The other stripes can take longer than a snapshot waits.
+        drop(guard);
         if is_complete {
             return Ok(());
         }
@@ -162,7 +169,16 @@ impl LargeDiscard {
                     requests.extend(next_parts.map(|part| {
                         let cost = RequestCost::from_discard(0, part.end - part.start);
                         self.run_part(async move |volume, stamp| {
-                            volume.submit_request(cost, stamp, part, None).await.map(|()| true)
+                            loop {
+                                match volume
+                                    .submit_request(cost, stamp.clone(), part.clone(), None)
+                                    .await
+                                {
+                                    // A new snapshot shares the stripe, and others may have changed (R2).
+                                    Err(VolumeError::OutOfSpace { .. }) => {}
+                                    result => return result.map(|()| true),
+                                }
+                            }
                         })
                     }));
                 }

@@ -17,7 +17,7 @@ use crate::space::{delete_snapshot, fill_volume, run_on_full_cluster};
 use crate::support::{
     BLOCK, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots, create_clone,
     create_config, create_options, create_snapshot, create_volume, generate_data, get_error_kind,
-    get_share_slots, open_as, run_scenario, write_data,
+    get_share_slots, measure_duration, open_as, run_scenario, write_data,
 };
 
 /// Leaves the blocks of `disk` in a sealed layer that no snapshot shares.
@@ -320,4 +320,37 @@ fn overwrites_unaligned_share_of_deleted_snapshot_while_refused_discards_demand_
 
         assert_content(&volume, BLOCK / 2, &data).await;
     });
+}
+
+#[test]
+fn completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_deleted() {
+    const STRIPE_COUNT: u64 = 200;
+    run_scenario(
+        create_options(&[250; 3]),
+        create_config("first"),
+        async |cluster, client, volume| {
+            for index in 0..STRIPE_COUNT {
+                write_data(&volume, index * STRIPE, BLOCK, index).await;
+            }
+            create_volume(cluster, "filler", false).await;
+            fill_slots_and_rows(cluster, &client.open_volume("filler").await.unwrap()).await;
+            set_slot_counts(cluster, 100).await;
+            let latency = TIMEOUT / 100;
+            for name in cluster.list_node_names() {
+                cluster.get_disk(&name).set_latency(latency..=latency);
+            }
+            let first_part = cluster.network().wait_for_message(Message::is_request::<Accept>);
+            let backup = first_part.then(async |_| {
+                create_snapshot(cluster, "disk", "backup").await;
+                sleep(TIMEOUT).await;
+                delete_snapshot(cluster, "backup").await;
+            });
+            let discard = volume.discard(0, STRIPE_COUNT * STRIPE).map(Result::unwrap);
+
+            let (duration, ()) = join(measure_duration(discard), backup).await;
+
+            assert!(duration > TIMEOUT, "the discard did not lack rows: duration={duration:?}");
+            assert_zeros(&volume, (STRIPE_COUNT - 1) * STRIPE, BLOCK).await;
+        },
+    );
 }

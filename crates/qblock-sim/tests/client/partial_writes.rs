@@ -398,3 +398,49 @@ fn drains_after_large_discard_was_dropped() {
         assert_content(&volume, 0, &data).await;
     });
 }
+
+#[test]
+fn creates_snapshot_during_large_discard_that_outlasts_drain_timeout() {
+    const STRIPE_COUNT: u64 = 320;
+    run_on_three_nodes(async |cluster, _, volume| {
+        for index in 0..STRIPE_COUNT {
+            write_data(&volume, index * STRIPE, PAGE, index).await;
+        }
+        let latency = Duration::from_millis(1500);
+        for name in cluster.list_node_names() {
+            cluster.get_disk(&name).set_latency(latency..=latency);
+        }
+        let snapshot = sleep(latency).then(|()| create_snapshot(cluster, "disk", "new"));
+
+        join(volume.discard(0, STRIPE_COUNT * STRIPE), snapshot).await.0.unwrap();
+
+        assert_zeros(&volume, (STRIPE_COUNT - 1) * STRIPE, PAGE).await;
+    });
+}
+
+#[test]
+fn completes_large_discard_over_indeterminate_write_that_lacks_rows_of_absent_member() {
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
+        create_volume(cluster, "other", false).await;
+        let other_volume = open_as(cluster, "second", "other").await;
+        raise_credit_window(&volume).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("first") && message.is_request::<Accept>()
+        });
+        assert!(
+            volume.write(STRIPE, generate_data(1, BLOCK)).await.unwrap_err().is_indeterminate()
+        );
+        cluster.kill_process("node-2");
+        for offset in (0..).step_by(BLOCK as usize) {
+            if other_volume.write(offset, generate_data(2, PAGE)).await.is_err() {
+                break;
+            }
+            other_volume.discard(offset, BLOCK).await.unwrap();
+        }
+        cluster.network().remove_faults();
+
+        volume.discard(0, LARGE_BYTES).await.unwrap();
+
+        assert_zeros(&volume, 0, 2 * STRIPE).await;
+    });
+}

@@ -366,35 +366,50 @@ fn reads_overwrites_of_blocks_that_full_member_lacks_after_repeated_failures() {
     });
 }
 
+async fn check_read_from_persisted_copy(cluster: &Rc<Cluster>, volume: &Volume, offset: u64) {
+    suspend_all_limits(cluster).await;
+    let network = cluster.network();
+    network.add_rule(RuleAction::Drop, |message| {
+        let mode = message.decode_request::<Accept>().map(|accept| accept.mode);
+        message.is_from("first")
+            && !message.is_to(FAILING_NODE)
+            && mode == Some(AcceptMode::Replicated)
+    });
+    let data = generate_data(offset, BLOCK);
+    timeout(BURST_DURATION, volume.write(offset, data)).await.unwrap_err();
+    network.add_rule(RuleAction::Hold, |message| message.is_from("first"));
+    let members = list_members(cluster, volume, offset);
+    let holder =
+        members.iter().find(|name| ![FAILING_NODE, "node-3"].contains(&name.as_str())).unwrap();
+    let blocks = vec![("disk".to_owned(), offset)];
+    kill_node_and_controllers(cluster, holder);
+    let full_node = cluster.get_node("node-3").unwrap();
+    let slot_count = full_node.store().count_available_slots(SpaceClass::WriteBack);
+    let _reservation = full_node.store().reserve(SpaceClass::WriteBack, slot_count).await.unwrap();
+    assert_readable(cluster, blocks.clone()).await;
+
+    cluster.kill_process(FAILING_NODE);
+    cluster.start_process(holder);
+
+    assert_readable(cluster, blocks).await;
+}
+
 #[test]
 fn reads_returned_version_from_member_that_only_persisted_it() {
-    run_with_full_member(async |cluster, volume, offset| {
-        suspend_all_limits(cluster).await;
-        let network = cluster.network();
-        network.add_rule(RuleAction::Drop, |message| {
-            let mode = message.decode_request::<Accept>().map(|accept| accept.mode);
-            message.is_from("first")
-                && !message.is_to(FAILING_NODE)
-                && mode == Some(AcceptMode::Replicated)
+    run_with_full_member(check_read_from_persisted_copy);
+}
+
+#[test]
+fn reads_returned_version_from_persisted_copy_if_third_member_fills_after_write() {
+    let options = ClusterOptions { group_count: 256, ..create_options(&[400, 400, 400, 48]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let mut offsets = iter_offsets(cluster, &volume, "node-3");
+        write_data(&volume, offsets.next().unwrap(), BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("first") && message.is_to("node-3") && message.is_request::<Accept>()
         });
-        let data = generate_data(offset, BLOCK);
-        timeout(BURST_DURATION, volume.write(offset, data)).await.unwrap_err();
-        network.add_rule(RuleAction::Hold, |message| message.is_from("first"));
-        let members = list_members(cluster, volume, offset);
-        let holder =
-            members.iter().find(|name| ![FAILING_NODE, "node-3"].contains(&name.as_str())).unwrap();
-        let blocks = vec![("disk".to_owned(), offset)];
-        kill_node_and_controllers(cluster, holder);
-        let full_node = cluster.get_node("node-3").unwrap();
-        let slot_count = full_node.store().count_available_slots(SpaceClass::WriteBack);
-        let _reservation =
-            full_node.store().reserve(SpaceClass::WriteBack, slot_count).await.unwrap();
-        assert_readable(cluster, blocks.clone()).await;
-
-        cluster.kill_process(FAILING_NODE);
-        cluster.start_process(holder);
-
-        assert_readable(cluster, blocks).await;
+        check_read_from_persisted_copy(cluster, &volume, offsets.next().unwrap()).await;
     });
 }
 
