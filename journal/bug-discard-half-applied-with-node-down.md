@@ -19,17 +19,23 @@ Independent model-run tests then found three ways to stop a discard between two 
 | Trigger | Cause | Fix |
 | --- | --- | --- |
 | A member stops | Its rows did not return | [The tombstone takes over the row of the key that it replaces](bug-overwrites-refused-with-node-down.md) |
-| A snapshot is taken | The seal shared the remaining blocks, whose tombstones then needed rows for good | The client ends no attachment between the writes of a discard |
+| A snapshot is taken | The seal shared the remaining blocks, whose tombstones then needed rows for good | The client ends no attachment between the parts |
 | Other volumes' refused trims hold the rows | A later part gave up after 20 s | It waits without a timeout, since it only borrows the rows, and a part of each grant is kept for it |
 
 We first removed the vote before the first part, and restored it: a member that has been absent for long can have no granted row left.
 
+The first version also held the attachment for the whole of any discard above 32 MiB. An independent model-run test found two regressions. Such a discard waited for itself when resolving
+an indeterminate write had to renew the attachment; the resolution now comes first. And a snapshot failed during a trim of 24 s. Extending the drain's timeout ran into the command's
+15 s, and more concurrent stripes did not help on slow disks. A snapshot now passes after the first write, and a later stripe that it makes lack rows waits for them.
+
 ## Test
 
 `tests/bugs/pressure/discard_half_applied_with_node_down.py` and `tests/bugs/history/divided_trim_half_applied.py`.
-In the simulator, `partial_writes::applies_all_or_none_of_discard_*`, `completes_divided_discard_if_member_stops_after_first_part` and `layer_space::*_divided_discard_*`.
+In the simulator, `partial_writes::applies_all_or_none_of_discard_*`, `completes_divided_discard_if_member_stops_after_first_part` and `layer_space::*_divided_discard_*`;
+for the regressions, `creates_snapshot_during_large_discard_*` and `completes_large_discard_*`.
 
 ## Cost
 
 One round trip per refused attempt, or a call timeout if a member is silent. With a member down, a discard that needs more rows at once than its grant has gets `ENOSPC`.
-A snapshot or hand-over waits for a discard above 32 MiB or a divided one, as for a single write, and fails if that takes over 10 s.
+A snapshot or hand-over waits for a divided discard, as for a single write, and fails if that takes over 10 s. A discard that has changed a block has no timeout for space:
+it ends when rows are free or its connection closes, and later discards above 32 MiB wait behind it.

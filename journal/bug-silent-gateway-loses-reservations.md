@@ -20,7 +20,8 @@ The first version reported them as held by other writes. The other volume then w
 ## What remains
 
 A partition of over 65 s ends the write for lack of a quorum. But a gateway that is paused for that long continues afterwards, and can find the space gone. That needs more new
-blocks in flight on a node than its reserve, about 2% of its quota or 2 MiB. A node cannot tell such a gateway from a dead one, so keeping the slots for good would leak them at every crash.
+blocks in flight on a node than its reserve, about 2% of its quota or 2 MiB. We had argued that keeping the slots longer would leak them at every crash. An independent
+model-run review refuted that: a node could keep them until the gateway's attach epochs are fenced. That was not built.
 
 ## Test
 

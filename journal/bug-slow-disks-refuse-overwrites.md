@@ -20,4 +20,4 @@ The reply to a `Stage` has the number of slots that overwrites have freed. An ov
 
 ## Cost
 
-One more field in a reply.
+One more field in a reply. The wait has no upper bound while other overwrites complete; the node's precedence for the longest wait is what ends it.
