@@ -54,6 +54,9 @@ fn refuses_deletion_of_volume_that_was_opened_without_controllers() {
         create_snapshot(cluster, "disk", "base").await;
         volume.close().await;
         kill_controllers(cluster);
+        cluster
+            .network()
+            .add_rule(RuleAction::Drop, |message| message.is_request::<AnnounceOpenVolumes>());
         let _reader = open_as(cluster, "second", "disk").await;
 
         cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
