@@ -23,7 +23,7 @@ direction within 5 s. The one result serves two readers.
   controllers must be a majority that reach each other, and each gateway must reach them and a majority of every group.
   A gateway that has open volumes and does not report prevents every stop, because its links are unknown. At first it
   prevented only that of a node, and the random test saw its first write fail after an approved stop of a controller.
-- In the background, each probes two targets per second, and those that failed. `status`, and with it the metrics, is `degraded`
+- In the background, each probes three targets every 4 s, and those that failed. `status`, and with it the metrics, is `degraded`
   and names a link that has failed for 10 s. By then a stopped target is down, and is no longer probed.
 
 An independent test of this fix found three faults, each now with a case:
@@ -39,9 +39,10 @@ Rejected: reporting the gateway's failed connections. That misses an idle gatewa
 ## Cost
 
 The check takes about 1 s longer, and up to about 12 s longer while a link drops packets. It opens a connection from every gateway
-to every node, which was not measured at scale. The background probes are two handshakes and 64 KiB per second for each controller and gateway.
+to every node, which was not measured at scale. The background probes take 24 KiB per second for each controller and gateway.
+At first they ran twice a second, which took a sixth of a link of 2 Mbit/s and failed `slow_poll_keeps_session.py`.
 
-`status` takes up to half a second per node to notice a link, and starts again after a change of leader. The links of Rust
+`status` takes up to 1.3 s per node to notice a link, and starts again after a change of leader. The links of Rust
 clients are not probed, and one with a gateway's certificate and an open volume prevents every stop.
 
 ## Test

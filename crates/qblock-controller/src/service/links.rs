@@ -14,8 +14,9 @@ use tokio::time::Instant;
 use super::HandlerResult;
 use super::leader::Leader;
 
-/// Targets per assignment in addition to the failed ones, unless a check needs all.
-const ROTATION_TARGET_COUNT: usize = 2;
+/// Targets per `ROTATION_INTERVAL` in addition to the failed ones, unless a check needs all.
+const ROTATION_TARGET_COUNT: usize = 3;
+const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
 /// The status omits a shorter failure. A stopped target counts as down before this time.
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// Time without a report after which a source's results are outdated.
@@ -31,6 +32,7 @@ pub(super) struct LinkMonitor {
 struct Source {
     assignment: Option<Assignment>,
     rotation_index: usize,
+    rotation_time: Option<Instant>,
     /// Start of the first assignment in each target's current series of failures.
     failure_times: BTreeMap<ProcessName, Instant>,
     /// The targets that failed in assignments at least `MIN_FAILURE_DURATION` apart.
@@ -97,14 +99,17 @@ impl Leader {
         source.record_result(request);
         let (id, has_all_targets) = ((self.term, *assignment_count), source.is_check_requested);
         source.assignment = Some(Assignment { id, start_time: Instant::now(), has_all_targets });
-        source.rotation_index =
-            (source.rotation_index + ROTATION_TARGET_COUNT) % candidates.len().max(1);
+        let mut rotation_count = 0;
+        if source.rotation_time.is_none_or(|time| time.elapsed() >= ROTATION_INTERVAL) {
+            (source.rotation_time, rotation_count) = (Some(Instant::now()), ROTATION_TARGET_COUNT);
+        }
+        source.rotation_index = (source.rotation_index + rotation_count) % candidates.len().max(1);
         candidates.rotate_left(source.rotation_index);
         let failed =
             BTreeSet::from_iter(source.failure_times.keys().map(|(role, name)| (*role, name)));
         let targets = (candidates.into_iter().enumerate())
             .filter(|&(index, (role, name, _))| {
-                has_all_targets || index < ROTATION_TARGET_COUNT || failed.contains(&(role, name))
+                has_all_targets || index < rotation_count || failed.contains(&(role, name))
             })
             .map(|(_, (role, name, address))| ((role, name.clone()), address.clone()))
             .collect();
