@@ -8,6 +8,7 @@ use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttach
 use qblock_protocol::{AttachEpoch, LayerId, Version};
 use qblock_quorum::{FailurePeriod, RetryDeadline};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::pending_set::PendingSet;
@@ -22,6 +23,8 @@ const CLOSE_FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after a failed drain in which the controllers' repeated request is refused without another.
 const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// Time after which a leader that answers lookups counts as unable to commit.
+const COMMIT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -65,9 +68,11 @@ pub(crate) struct AttachmentState {
     attach_lock: Mutex<()>,
     /// The attempts to attach since the controllers last answered one.
     unanswered_period: Cell<Option<FailurePeriod>>,
-    /// An attachment that was retained while the volume was closed. The guest can have run elsewhere in
-    /// that time, and only a new `Attach` makes it stale.
-    pub reopened_epoch: Cell<Option<AttachEpoch>>,
+    /// Whether the volume was opened under an attachment that had outlasted its writers. The guest can
+    /// have run elsewhere in that time, and only a new `Attach` makes it stale.
+    pub is_reattach_required: Cell<bool>,
+    /// Replaces `is_reattach_required` until a leader can commit, so that no write waits for one.
+    pub is_reattach_deferred: Cell<bool>,
 }
 
 /// What follows the end of an attachment.
@@ -77,6 +82,8 @@ pub(crate) enum DetachMode {
     Release,
     /// Like `Release`, at the controllers' request for another client.
     HandOver,
+    /// Like `Release`, before this client's own `Attach`. Fails unless the leader can commit.
+    Reattach,
     /// The attachment continues if the volume is open.
     ReleaseIfClosed,
     /// The client takes the next attachment if the volume is open.
@@ -125,9 +132,11 @@ impl VolumeState {
         stamps: &[&RequestStamp],
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         self.refresh_lock().await;
-        if let Some(attach_epoch) = self.attachment.reopened_epoch.take() {
-            // Without a leader this fails, and the attachment continues.
-            Box::pin(self.end_attachment(attach_epoch, DetachMode::HandOver)).await.ok();
+        if self.attachment.is_reattach_required.take()
+            && let Some(attachment) = self.get_attachment()
+            && Box::pin(self.end_attachment(attachment.epoch, DetachMode::Reattach)).await.is_err()
+        {
+            self.attachment.is_reattach_deferred.set(true);
         }
         let guard = self.attachment.drain_lock.read().await;
         self.check_stamps(stamps)?;
@@ -199,6 +208,7 @@ impl VolumeState {
             expected_epoch: self.observe_entry()?.attach_epoch,
         };
         let reply = self.context.cluster.call_controller(&request).await??;
+        self.attachment.is_reattach_deferred.set(false);
         self.install_attachment(reply, request.expected_epoch);
         Ok(())
     }
@@ -243,6 +253,9 @@ impl VolumeState {
         if is_continued && is_required() && !fetch_latest_state(&self.context.cluster).await {
             return Err(VolumeError::LeaderUnconfirmed);
         }
+        if mode == DetachMode::Reattach && is_required() && !self.probe_commit().await {
+            return Err(VolumeError::LeaderUnconfirmed);
+        }
         if !is_required() {
             return Ok(());
         }
@@ -256,6 +269,27 @@ impl VolumeState {
         let reply = self.context.cluster.call_controller(&request).await??;
         self.install_attachment(reply, attach_epoch);
         Ok(())
+    }
+
+    /// Returns whether the leader commits a command. Nobody holds epoch 0, so its `Detach` has no effect.
+    async fn probe_commit(&self) -> bool {
+        fetch_latest_state(&self.context.cluster).await
+            && (timeout(COMMIT_PROBE_TIMEOUT, self.send_detach(AttachEpoch::ZERO)).await)
+                .is_ok_and(|result| result.is_ok())
+    }
+
+    /// Makes the next write repeat a deferred `Attach`, if the leader can commit.
+    pub fn resume_reattach(self: &Rc<Self>) {
+        if !self.attachment.is_reattach_deferred.take() {
+            return;
+        }
+        let volume = Rc::clone(self);
+        spawn_local(async move {
+            match volume.probe_commit().await {
+                true => volume.attachment.is_reattach_required.set(true),
+                false => volume.attachment.is_reattach_deferred.set(true),
+            }
+        });
     }
 
     /// Waits for the running writes, and holds up the later ones until the guard is dropped.

@@ -62,7 +62,8 @@ impl Client {
                 return Err(ControlError::VolumeIncomplete { name: entry.name.clone() }.into());
             }
             let state = self.session.get_volume_state(&entry);
-            let retained_epoch = state.get_held_epoch().filter(|_| !state.is_open());
+            let is_retained =
+                state.get_held_epoch().is_some() && !(state.is_open() && state.has_writer());
             let volume = Volume::new(self.clone(), Rc::clone(&state), &entry, snapshot.clone());
             if has_leader {
                 let is_reported =
@@ -81,8 +82,11 @@ impl Client {
                 self.session.announce_open().await;
             }
             if !volume.is_read_only() {
-                if has_leader && retained_epoch.is_some() && !entry.is_multi_attach {
-                    state.attachment.reopened_epoch.set(retained_epoch);
+                if is_retained && !entry.is_multi_attach {
+                    match has_leader {
+                        true => state.attachment.is_reattach_required.set(true),
+                        false => state.attachment.is_reattach_deferred.set(true),
+                    }
                 }
                 self.fence_silent_holder(&state).await;
             }

@@ -1,6 +1,6 @@
 //! The rule that a write never applies after a change of writer that followed its arrival.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ pub(crate) struct HandleState {
     pub is_abandoned: Cell<bool>,
     /// The volume's name, while only a cached catalog has shown it.
     pub unconfirmed_name: RefCell<Option<String>>,
+    /// A clone of `WriterHistory::writer_token`, from the handle's first write or discard.
+    writer_token: OnceCell<Rc<()>>,
 }
 
 impl HandleState {
@@ -31,6 +33,7 @@ impl HandleState {
             open_epoch,
             is_abandoned: Cell::new(false),
             unconfirmed_name: RefCell::new(None),
+            writer_token: OnceCell::new(),
         })
     }
 
@@ -81,6 +84,8 @@ pub(crate) struct WriterHistory {
     /// The stamps up to this one are older than a lookup that found the lock.
     refused_sequence: Cell<u64>,
     lock_lookup: SharedCall<()>,
+    /// Its clones count the handles that have written.
+    writer_token: Rc<()>,
 }
 
 impl WriterHistory {
@@ -138,6 +143,11 @@ impl VolumeState {
         Ok(entry)
     }
 
+    /// Returns whether a handle that has written is still open, or has unfinished requests.
+    pub fn has_writer(&self) -> bool {
+        Rc::strong_count(&self.writer_history.writer_token) > 1
+    }
+
     /// Stamps a request of `handle` that arrives now.
     pub fn create_stamp(self: &Rc<Self>, handle: &Rc<HandleState>) -> RequestStamp {
         let (entry, history) = (self.observe_entry().ok(), &self.writer_history);
@@ -180,6 +190,7 @@ impl VolumeState {
     /// next write, or write its queue or its cache over reverted content or another writer's data.
     pub fn check_stamp(&self, stamp: &RequestStamp) -> Result<(), VolumeError> {
         let (entry, history) = (self.observe_entry()?, &self.writer_history);
+        stamp.handle.writer_token.get_or_init(|| Rc::clone(&history.writer_token));
         // An attachment's entry is current, and a volume with a holder is never renamed.
         stamp.handle.check_name(&entry)?;
         let own = &self.context.holder;

@@ -252,6 +252,7 @@ impl Session {
                     self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     self.expire_closed_volumes();
+                    self.volumes.borrow().values().for_each(VolumeState::resume_reattach);
                 }
                 Err(error) => {
                     tracing::debug!(%error, "session poll failed");

@@ -79,8 +79,12 @@ impl<'a> VolumeDevice<'a> {
     }
 
     fn may_be_stale(&self) -> bool {
-        let is_stale =
-            |other: &Rc<Volume>| other.volume_id() == self.volume.volume_id() && other.is_stale();
+        // A change of writer after `admitted_epoch` makes this client's own handle stale.
+        let is_stale = |other: &Rc<Volume>| {
+            other.volume_id() == self.volume.volume_id()
+                && other.open_epoch() >= self.admitted_epoch
+                && other.is_stale()
+        };
         if self.client_start_ticks.is_none() && self.timed_out_handles.borrow().iter().any(is_stale)
         {
             return true;

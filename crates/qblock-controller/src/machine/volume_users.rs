@@ -133,6 +133,15 @@ impl StateMachine {
         }
     }
 
+    /// Returns whether `user` is a silent user whose gateway has reported the head as open. A revert
+    /// has then locked or displaced that gateway, and an unlock applies to `user` too.
+    fn is_user_of_recorded_gateway(&self, user: &Holder, volume_id: VolumeId) -> bool {
+        self.open_volumes.has_final_report(user)
+            && self.list_sessions(volume_id, may_reconnect).iter().any(|session| {
+                session.name == user.name && !self.open_volumes.has_final_report(session)
+            })
+    }
+
     pub fn is_holder_gateway(&self, volume_id: VolumeId) -> bool {
         !self.client_attached_ids.contains(&volume_id)
     }
@@ -187,7 +196,10 @@ impl StateMachine {
         }
         for (volume_id, origin) in &report.origins {
             let Ok(volume) = self.get_volume(*volume_id) else { continue };
-            if is_gateway && new_ids.contains(volume_id) && origin.open_epoch < volume.revert_epoch
+            if is_gateway
+                && new_ids.contains(volume_id)
+                && origin.open_epoch < volume.revert_epoch
+                && !self.is_user_of_recorded_gateway(&report.holder, *volume_id)
             {
                 // The revert did not know this guest, and so has not locked its gateway.
                 let mut volume = volume.clone();
@@ -274,7 +286,12 @@ impl StateMachine {
         mut silent_sessions: BTreeSet<Holder>,
     ) -> Result<(), ControlError> {
         let (volume_id, writer) = (request.volume_id, request.holder.clone());
-        let previous_holder = self.get_volume(volume_id)?.holder.clone();
+        let previous = self.get_volume(volume_id)?;
+        let previous_holder = previous.holder.clone();
+        // A session attaches directly after its own clean detach for a new guest, which is not the
+        // source of a pending transfer.
+        let is_reattach =
+            previous.ended_attachment == Some((writer.clone(), previous.attach_epoch));
         let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
         volume.writer_epoch = volume.attach_epoch;
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
@@ -296,8 +313,8 @@ impl StateMachine {
                     }
                     return *session == writer;
                 }
-                let is_exempt =
-                    session.name == writer.name || destination_name.as_ref() == Some(&session.name);
+                let is_exempt = session.name == writer.name
+                    || (!is_reattach && destination_name.as_ref() == Some(&session.name));
                 if is_silent && !is_exempt && record.usage != Usage::Snapshot {
                     volume.displaced_sessions.insert(session.clone(), volume.attach_epoch);
                     // A failover ends the migration.
