@@ -130,6 +130,13 @@ impl Volume {
         }
     }
 
+    /// Reverses [`Self::mark_placeholder`] for a user that has reconnected.
+    pub fn unmark_placeholder(&self) {
+        self.state
+            .placeholder_count
+            .update(|count| count - usize::from(self.is_placeholder.take()));
+    }
+
     /// Identifies a snapshot within its volume, unlike its name, which can be reused.
     pub fn snapshot_layer_id(&self) -> Option<LayerId> {
         match self.target {
@@ -439,7 +446,7 @@ impl Drop for Volume {
         } else {
             self.state.remove_head_handle(&self.origin);
         }
-        self.state.placeholder_count.update(|count| count - usize::from(self.is_placeholder.get()));
+        self.unmark_placeholder();
         self.state.last_close_time.set(Instant::now());
     }
 }

@@ -64,6 +64,11 @@ impl LocalClient {
         matches!(query_peer_inode(self.socket_inode), Ok(None))
     }
 
+    pub fn has_same_process_and_export(&self, other: &Self) -> bool {
+        (self.process_id, self.start_ticks, &self.export_name)
+            == (other.process_id, other.start_ticks, &other.export_name)
+    }
+
     pub fn has_target(&self, volume: &Volume) -> bool {
         self.target == format_target(volume)
     }
@@ -117,10 +122,7 @@ impl LocalClients {
 
     /// Iterates over the connections that the client's process had to the same export name.
     fn iter_earlier(&self, client: &LocalClient) -> impl Iterator<Item = &LocalClient> {
-        self.disconnected.iter().filter(|other| {
-            (other.process_id, other.start_ticks, &other.export_name)
-                == (client.process_id, client.start_ticks, &client.export_name)
-        })
+        self.disconnected.iter().filter(|other| other.has_same_process_and_export(client))
     }
 
     pub fn find_admitted_epoch(&self, client: &LocalClient) -> Option<AttachEpoch> {

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
 use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -134,6 +134,26 @@ struct Export {
     write_tracker: WriteTracker,
     /// The handles of connections that have timed out, until the controllers have recorded them.
     timed_out_handles: RefCell<Vec<Rc<Volume>>>,
+    /// The writable handles of `keep_export_open` that no connection has taken yet.
+    placeholders: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
+}
+
+impl Export {
+    fn list_placeholders(&self) -> Vec<Rc<Volume>> {
+        self.placeholders.borrow().iter().filter_map(|(_, volume)| volume.upgrade()).collect()
+    }
+
+    /// Returns the handle that was kept open for `client`, if this is its reconnection. Unlike a new
+    /// handle, it is stale after a takeover, revert or deletion while the client was idle.
+    fn take_placeholder(&self, client: &LocalClient) -> Option<Rc<Volume>> {
+        let mut placeholders = self.placeholders.borrow_mut();
+        let index = placeholders.iter().position(|(other, volume)| {
+            volume.strong_count() > 0
+                && other.has_same_process_and_export(client)
+                && !other.is_idle()
+        })?;
+        placeholders.swap_remove(index).1.upgrade().inspect(|volume| volume.unmark_placeholder())
+    }
 }
 
 impl Worker {
@@ -178,10 +198,13 @@ impl Worker {
     async fn handle_command(self: Rc<Self>, command: Command) {
         match command {
             Command::OpenExport(assignment, reply) => {
+                // The lookup and the handshake can take longer than `RECONNECT_TIMEOUT`.
+                let placeholders = (self.exports.borrow().get(&assignment.export_name))
+                    .map_or_else(Vec::new, |export| export.list_placeholders());
                 match self.client.open_volume(&assignment.export_name).await {
                     Ok(volume) => {
                         let export = self.register_export(assignment, volume.volume_id());
-                        self.serve_export(&export, &Rc::new(volume), reply).await;
+                        self.serve_export(&export, Rc::new(volume), placeholders, reply).await;
                     }
                     Err(error) => drop(reply.send(Err(error.to_string()))),
                 }
@@ -209,6 +232,7 @@ impl Worker {
                 volume_id: volume_id.into(),
                 write_tracker,
                 timed_out_handles: RefCell::default(),
+                placeholders: RefCell::default(),
             })
         });
         export.volume_id.set(volume_id);
@@ -231,7 +255,11 @@ impl Worker {
             return;
         };
         volume.mark_placeholder();
-        let _export = self.register_export(assignment, volume.volume_id());
+        let export = self.register_export(assignment, volume.volume_id());
+        let volume = Rc::new(volume);
+        if !volume.is_read_only() {
+            export.placeholders.borrow_mut().push((client.clone(), Rc::downgrade(&volume)));
+        }
         let wait_for_client = async {
             while client.is_idle() && client.is_running() {
                 sleep(IDLE_CHECK_INTERVAL).await;
@@ -245,25 +273,36 @@ impl Worker {
         }
     }
 
-    async fn serve_export(
-        &self,
-        export: &Export,
-        volume: &Rc<Volume>,
-        reply: oneshot::Sender<Result<OpenExport, String>>,
-    ) {
-        let export_name = &export.assignment.export_name;
-        let mut device = VolumeDevice::new(
-            export_name,
+    fn create_device<'a>(&'a self, export: &'a Export, volume: &'a Volume) -> VolumeDevice<'a> {
+        VolumeDevice::new(
+            &export.assignment.export_name,
             &self.client,
             volume,
             &self.predecessors,
             &export.timed_out_handles,
             &self.counters,
             &self.poller,
-        );
+        )
+    }
+
+    async fn serve_export(
+        &self,
+        export: &Export,
+        volume: Rc<Volume>,
+        placeholders: Vec<Rc<Volume>>,
+        reply: oneshot::Sender<Result<OpenExport, String>>,
+    ) {
+        let export_name = &export.assignment.export_name;
+        let info = self.create_device(export, &volume).describe_export();
         let (session_sender, session) = oneshot::channel();
-        let _ = reply.send(Ok(OpenExport { info: device.describe_export(), session_sender }));
+        let _ = reply.send(Ok(OpenExport { info, session_sender }));
         let Ok(mut session) = session.await else { return };
+        let placeholder = (!placeholders.is_empty())
+            .then(|| LocalClient::from_session(&mut session, export_name, &volume))
+            .and_then(|client| export.take_placeholder(&client?));
+        drop(placeholders);
+        let volume = &placeholder.unwrap_or(volume);
+        let mut device = self.create_device(export, volume);
         let mut local_client = LocalClient::from_session(&mut session, export_name, volume);
         device.admitted_epoch = (local_client.as_ref())
             .and_then(|client| self.local_clients.find_admitted_epoch(client))

@@ -34,6 +34,8 @@ pub(crate) struct OpenRecord {
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
     /// record then no longer shows where the guest runs.
     pub is_superseded: bool,
+    /// Whether a later session of the gateway has opened and closed the volume.
+    pub has_successor_closed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,7 @@ impl OpenRecord {
             former_name: None,
             is_transfer_source: false,
             is_superseded: false,
+            has_successor_closed: false,
         }
     }
 
@@ -143,7 +146,12 @@ impl OpenVolumeTable {
                 .filter(|&former_name| is_gateway && is_head && name != Some(former_name))
                 .cloned();
             let mut record = match is_head.then(|| previous.remove(&volume_id)).flatten() {
-                Some(record) => OpenRecord { is_gateway, is_superseded: false, ..record },
+                Some(record) => OpenRecord {
+                    is_gateway,
+                    is_superseded: false,
+                    has_successor_closed: false,
+                    ..record
+                },
                 None if name.is_none() && former_name.is_none() => continue,
                 None if is_head => {
                     OpenRecord { former_name, ..OpenRecord::new(is_gateway, Usage::Reader) }
@@ -157,6 +165,12 @@ impl OpenVolumeTable {
         }
         if !volumes.is_empty() {
             self.sessions.insert(holder.clone(), SessionRecord { sequence: *sequence, volumes });
+        }
+        for &volume_id in previous.keys().filter(|_| is_gateway) {
+            self.retain_records(volume_id, |session, record| {
+                record.has_successor_closed |= session.name == holder.name;
+                true
+            });
         }
         Some(previous.into_keys().collect())
     }

@@ -87,7 +87,8 @@ impl Leader {
     }
 
     /// If `request` completes a transfer from a running gateway, lists that writer's earlier sessions.
-    /// Their guest is the one that has migrated.
+    /// Their guest has migrated only if a later session has opened the volume. Otherwise it can still
+    /// reconnect with a pending write.
     fn list_migrated_sessions(&self, request: &Attach) -> Vec<Holder> {
         let (machine, volume_id) = (self.borrow_machine(), request.volume_id);
         if !machine.is_transfer_permitted(volume_id, &request.holder.name)
@@ -97,8 +98,16 @@ impl Leader {
         }
         let writer_names = machine.list_names(volume_id, |record| record.usage == Usage::Writer);
         let mut sessions = self.list_replaced_sessions(volume_id);
+        let mut successors = machine.list_sessions(volume_id, |record| {
+            record.is_gateway && record.is_blocking(OpenTarget::Head)
+        });
+        successors.retain(|session| !self.is_session_absent(session));
+        let closed_sessions =
+            machine.list_sessions(volume_id, |record| record.has_successor_closed);
         sessions.retain(|session| {
             writer_names.contains(&session.name)
+                && (closed_sessions.contains(session)
+                    || successors.iter().any(|successor| successor.name == session.name))
                 && !machine.open_volumes().has_final_report(session)
         });
         sessions

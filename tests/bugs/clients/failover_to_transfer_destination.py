@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""A transfer is permitted, and the source's gateway is killed under the guest, whose next write waits. The gateway
+starts again while QEMU's reconnection backs off. The guest is replaced on the destination, writes and stops.
+
+The stale guest's write must not overwrite that data. --control: no transfer. --late-transfer: the transfer
+follows the restart. --reader: another client reads through the restarted gateway before the failover.
+"""
+
+import signal
+import sys
+import time
+
+from local_cluster import IS_CONTROL, LocalCluster, run_test
+
+
+def test_failover():
+    with LocalCluster() as cluster:
+        guest = cluster.start_qemu(0, "quickstart")
+        guest.check_command("write -P 1 0 4k")
+        if not IS_CONTROL and "--late-transfer" not in sys.argv:
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        cluster.stop_gateway(0, signal.SIGKILL)
+        guest.process.stdin.write(b"write -P 0xee 0 4k\n")
+        time.sleep(4)
+        # SIGSTOP extends QEMU's backoff until after the failover, also on a loaded machine.
+        guest.process.send_signal(signal.SIGSTOP)
+        cluster.start_gateway(0)
+        if "--reader" in sys.argv:
+            reader = cluster.open_export(0, "quickstart")
+            reader.pread(1, 0)
+        time.sleep(3)
+        if not IS_CONTROL and "--late-transfer" in sys.argv:
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        replacement = cluster.open_export(1, "quickstart")
+        if replacement.pread(1, 0) != b"\1":
+            raise RuntimeError("the guest reconnected before the failover")
+        replacement.pwrite(b"\2" * 4096, 0)
+        replacement.shutdown()
+        guest.process.send_signal(signal.SIGCONT)
+        output = guest.read_output(60).splitlines()[0]
+        value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
+        return value != 2, f"the stale guest printed {output!r}; value={value:#x}, expected 0x2"
+
+
+run_test(test_failover)
