@@ -1,11 +1,11 @@
 //! `qblock node run`.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use qblock_client::ClusterDirectory;
 use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
@@ -67,6 +67,7 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
     let mut config = create_config(&directory, &arguments, listener.local_address())?;
     config.name = Some(directory.name().into());
     config.disk_probe_interval = Some(DISK_PROBE_INTERVAL);
+    let _witness_lock = lock_witness_directory(&directory, &arguments.data)?;
     config.witness_path = Some(directory.path().join("witness"));
     config.filesystem_id = read_filesystem_id(&arguments.data);
     // Peers can take this long to notice the connections that a reboot has ended.
@@ -84,6 +85,28 @@ pub(super) async fn run_node(options: &GlobalOptions, arguments: RunArguments) -
         error = node.run(listener) => Err(error.into()),
         error = reporter.with_host(arguments.host).run() => Err(error),
         () = listen_for_termination()? => Ok(node.flush().await?),
+    }
+}
+
+/// Makes this process the only writer of the witness file. The boot that a second process recorded
+/// there would retire this one at its next start (R9).
+fn lock_witness_directory(directory: &ClusterDirectory, data_path: &Path) -> Result<File> {
+    let path = directory.path();
+    let format_context = || format!("cannot lock the credentials directory {path:?}");
+    let file = File::open(path).with_context(format_context)?;
+    let get_file_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    // This process already holds the lock on `data_path`.
+    if get_file_id(file.metadata()?) == get_file_id(fs::metadata(data_path)?) {
+        return Ok(file);
+    }
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!(
+            "node {:?} is already running with the credentials directory {path:?}; stop that \
+             process, or enroll this one under a new name with an empty data directory",
+            directory.name()
+        ),
+        Err(TryLockError::Error(error)) => Err(error).with_context(format_context),
     }
 }
 

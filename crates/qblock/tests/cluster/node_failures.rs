@@ -202,6 +202,35 @@ fn refuses_copy_of_running_node_and_keeps_original() {
 }
 
 #[test]
+fn keeps_incarnation_after_refusing_copy_that_shares_credentials_directory() {
+    let cluster = TestCluster::start("--nodes 3 --quota 64MiB");
+    cluster.wait_for_health("ok");
+    let (data_path, copy_path) =
+        (cluster.path().join("node-0/data"), cluster.path().with_file_name("copy"));
+    cluster.send_signal("node-0", Signal::STOP);
+    let copy = Command::new("cp").arg("-a").arg(data_path).arg(copy_path).status();
+    assert!(copy.unwrap().success());
+
+    // A paused original answers no duplicate probe.
+    for signal in [Signal::CONT, Signal::STOP] {
+        cluster.send_signal("node-0", signal);
+        let mut command = cluster.create_command("node run --data copy --listen 127.0.0.1:0");
+        command.arg("--config").arg(cluster.path().join("node-0/config.toml"));
+        let mut duplicate = KillOnDrop(command.stderr(Stdio::piped()).spawn().unwrap());
+        wait_until(|| duplicate.0.try_wait().unwrap().is_some(), |&has_exited| has_exited);
+        let message = read_to_string(duplicate.0.stderr.take().unwrap()).unwrap();
+        assert!(message.contains("\"node-0\" is already running"), "message={message}");
+
+        cluster.kill_process("node-0");
+        cluster.start_process("node-0");
+
+        cluster.wait_for_health("ok");
+        let log = std::fs::read_to_string(cluster.path().join("node-0/log")).unwrap();
+        assert!(!log.contains("rolled back"), "log={log}");
+    }
+}
+
+#[test]
 fn refuses_other_group_count_and_keeps_data_until_it_is_corrected() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB --groups 64");
     let (volume, data) = (cluster.create_volume("disk", "8MiB"), generate_data(1, 8 * MIB));
