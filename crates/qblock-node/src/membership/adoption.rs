@@ -9,6 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{TryStreamExt, stream};
+use qblock_protocol::Method;
 use qblock_protocol::message::block::ReadCopy;
 use qblock_protocol::message::change::{ListRecentEntries, RecentEntries};
 use qblock_protocol::message::repair::Entry;
@@ -16,9 +17,10 @@ use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, Content, GroupEntry, Member, PageMask, PayloadStatus,
     RecordKind, VolumeId,
 };
+use qblock_quorum::CallError;
 use qblock_store::{AcceptKind, Reservation, Scope, SpaceClass};
 
-use super::retry_on_timeout;
+use super::CALL_ATTEMPT_COUNT;
 use crate::entries::{LISTING_PAGE_SIZE, MUTATIONS_PER_COMMIT};
 use crate::replica::Replica;
 
@@ -74,8 +76,8 @@ pub(super) async fn adopt_recent_entries(replica: &Replica, partner: Member, fen
     let mut after = None;
     while let Some(sender) = replica.identity.get_member() {
         let request = ListRecentEntries { sender, after };
-        let call = || replica.cluster.call_node(partner.node_id, &request);
-        let Some(RecentEntries { entries, update }) = retry_on_timeout(replica, call).await else {
+        let Ok(RecentEntries { entries, update }) = call_partner(replica, partner, &request).await
+        else {
             return;
         };
         let groups = BTreeMap::from_iter(update.groups.iter().copied());
@@ -93,6 +95,23 @@ pub(super) async fn adopt_recent_entries(replica: &Replica, partner: Member, fen
             return;
         }
     }
+}
+
+/// The reply waits for `partner`'s disk, so each attempt has `call_timeout`, not `reply_timeout`.
+async fn call_partner<M: Method>(
+    replica: &Replica,
+    partner: Member,
+    request: &M,
+) -> Result<M::Reply, PartnerUnavailable> {
+    for _ in 0..CALL_ATTEMPT_COUNT {
+        match replica.cluster.call_node(partner.node_id, request).await {
+            Ok(reply) => return Ok(reply),
+            Err(CallError::TimedOut(_)) => {}
+            Err(_) => break,
+        }
+    }
+    tracing::warn!(?partner, "cannot adopt the recent records of an unavailable partner");
+    Err(PartnerUnavailable)
 }
 
 struct Adoption<'a> {
@@ -127,8 +146,7 @@ impl Adoption<'_> {
             && (record.kind, state.payload_status) == (RecordKind::Payload, PayloadStatus::Present)
         {
             let request = ReadCopy { key, version: record.version, pages: PageMask::ALL };
-            let call = || replica.cluster.call_node(partner.node_id, &request);
-            let block = retry_on_timeout(replica, call).await.ok_or(PartnerUnavailable)?;
+            let block = call_partner(replica, partner, &request).await?;
             let Some(block) = block.filter(|block| block.verify(key).is_ok()) else {
                 return Ok(());
             };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_protocol::message::block::{Accept, Commit, Prepare, Read};
-use qblock_protocol::message::change::{CompareWitnesses, OfferGroups};
+use qblock_protocol::message::change::{CompareWitnesses, ListRecentEntries, OfferGroups};
 use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
 use qblock_protocol::message::repair::CompareDigests;
 use qblock_protocol::message::session::PushState;
@@ -324,6 +324,15 @@ async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Role
     (roles, value)
 }
 
+fn drop_vote_requests(cluster: &Cluster, holder_name: String) {
+    cluster.network().add_rule(RuleAction::Drop, move |message| {
+        message.is_request::<CompareDigests>()
+            || (message.is_to(&holder_name) && message.is_request::<Read>())
+            || ((message.is_to(&holder_name) || message.is_from(&holder_name))
+                && message.is_request::<Prepare>())
+    });
+}
+
 fn start_processes_except(cluster: &Rc<Cluster>, excluded_name: &str) {
     let names = cluster.list_process_names().into_iter();
     names.filter(|name| name != excluded_name).for_each(|name| cluster.start_process(&name));
@@ -334,13 +343,7 @@ fn keeps_unwitnessed_write_whose_other_holder_is_reachable_but_casts_no_vote() {
     for is_marked in [false, true] {
         Cluster::run(ClusterOptions::default(), async |cluster| {
             let (roles, value) = lose_unwitnessed_write(&cluster, is_marked).await;
-            let holder_name = roles.second.clone();
-            cluster.network().add_rule(RuleAction::Drop, move |message| {
-                message.is_request::<CompareDigests>()
-                    || (message.is_to(&holder_name) && message.is_request::<Read>())
-                    || ((message.is_to(&holder_name) || message.is_from(&holder_name))
-                        && message.is_request::<Prepare>())
-            });
+            drop_vote_requests(&cluster, roles.second.clone());
 
             cluster.start_process(&roles.second);
             start_processes_except(&cluster, &roles.second);
@@ -349,6 +352,24 @@ fn keeps_unwitnessed_write_whose_other_holder_is_reachable_but_casts_no_vote() {
             assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
         });
     }
+}
+
+#[test]
+fn adopts_unwitnessed_write_from_holder_whose_listing_exceeds_reply_timeout() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, value) = lose_unwitnessed_write(&cluster, false).await;
+        drop_vote_requests(&cluster, roles.second.clone());
+        let is_listing = Message::is_request::<ListRecentEntries>;
+        let rule_id = cluster.network().add_rule(RuleAction::Hold, is_listing);
+
+        cluster.start_process(&roles.second);
+        start_processes_except(&cluster, &roles.second);
+        sleep(Duration::from_secs(5)).await;
+        cluster.network().remove_rule(rule_id);
+
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+        assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
+    });
 }
 
 #[test]
