@@ -8,4 +8,5 @@ A restored node skips a reachable partner after three timeouts of 1 s. It then o
 
 ## Fix
 
-Open. Each attempt needs the ordinary call timeout.
+Each of the three attempts has the ordinary call timeout of 5 s, and a skipped partner is logged. Cost: a slow partner delays the
+node's first vote by up to 15 s per request instead of 3 s. Test: `adopts_unwitnessed_write_from_holder_whose_listing_exceeds_reply_timeout`.
