@@ -38,3 +38,4 @@ restored member had missed at its image is not taken from a surplus copy.
 
 `tests/bugs/recovery/group_rebuild_restores_discarded_blocks.py` failed before the fix and passed 3 of 3 runs.
 `group_rebuild_keeps_blocks_written_after_purge.py` guards against the opposite error. Only the load runs covered the attach epochs.
+With `--erased`, the first script is an expected failure.

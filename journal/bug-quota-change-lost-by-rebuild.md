@@ -22,3 +22,4 @@ node's first request after the rebuild is for a new incarnation. `node set-quota
 ## Test
 
 `tests/bugs/recovery/quota_change_lost_by_rebuild.py`, which failed before the fix.
+With `--erased`, the script is an expected failure.

@@ -81,3 +81,9 @@ a listener closed. One of the two listeners was removed then. To measure the oth
 processes each had a read in flight while their gateway was killed and restarted. All 43,460 reconnections
 over about 840 kills succeeded, 12,520 of them with four busy loops per core. A killed process cannot
 prevent this race, so the gateway is unchanged, and the cause of the one failure remains an inference.
+
+## One running copy after the loss of a rack
+
+At 1c94b33, `replaces_lost_rack_without_losing_another_copy` failed once with `lowest_count=1`, at a load average of about 200 on 32 cores.
+No block of an idle volume lacked a copy, and the final `fsck` was clean. Writes had stalled for 2 s just before the kill, so the probable cause
+is a write with two copies, one of them in the lost rack, which promise 1 permits. That is not confirmed, and the test is unchanged.

@@ -3,9 +3,11 @@
 that has every write, detect the rollback, and are rebuilt, as docs/recover.md describes.
 
 Expected (O17): the blocks keep their latest content, zeros. With --control, the drained node's disk is erased first.
+With --erased, the members get empty disks instead of the image.
 """
 
 import signal
+import sys
 import time
 
 from local_cluster import (
@@ -47,6 +49,8 @@ def run_test():
         cluster.kill_processes(*MEMBERS)
         for name in MEMBERS:
             cluster.restore_image(name, "image")
+        if "--erased" in sys.argv:
+            cluster.erase_disks(*MEMBERS)
         if IS_CONTROL:
             cluster.erase_disks("node-0")
             cluster.start_processes("node-0")

@@ -2,10 +2,12 @@
 """A node restarts with a lower `quota` in its file while the controllers are lost.
 
 Expected (S9): its files stay within that quota. With --control, the controllers are only stopped.
+With --erased, the node also gets an empty disk.
 """
 
 import re
 import signal
+import sys
 import time
 
 from local_cluster import CONTROLLERS, IS_CONTROL, MIB, LocalCluster, run_scenario, write_generation
@@ -17,6 +19,8 @@ def run_test():
     with LocalCluster("--quota", "128MiB", "--nodes", 3, "--groups", 16) as cluster:
         cluster.kill_processes(*CONTROLLERS)
         cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
+        if "--erased" in sys.argv:
+            cluster.erase_disks("node-0")
         path = cluster.directory / "node-0/config.toml"
         path.write_text(re.sub(r"quota = \d+", f"quota = {QUOTA_BYTES}", path.read_text()))
         cluster.start_processes("node-0")

@@ -40,6 +40,7 @@ impl Driver {
     async fn write_without_marks(&self) {
         let cluster = &self.cluster;
         let full_name = self.pick_item(&cluster.list_node_names());
+        self.error_checker.record_full_filesystem();
         cluster.fill_filesystem(&full_name, 0);
         cluster.network().add_rule(RuleAction::Drop, move |message| {
             message.sender.starts_with("gateway")
