@@ -9,6 +9,7 @@ Expected (promise 1): the new content.
 --control leaves out the damage.
 """
 
+import contextlib
 import os
 import signal
 import sys
@@ -67,7 +68,18 @@ def damage_last_write(path, earlier_content):
             file.write(bytes(BLOCK_BYTES // 2))
 
 
+class OverwriteNotStored(HarnessError):
+    """0.1.0 did not reach the state from which the upgrade starts."""
+
+
 def run_test():
+    for _ in range(2):
+        with contextlib.suppress(OverwriteNotStored):
+            return crash_and_upgrade()
+    return crash_and_upgrade()
+
+
+def crash_and_upgrade():
     with LocalCluster(
         "--quota", "256MiB", "--nodes", 3, "--groups", 16, binary=os.environ["QBLOCK_PREVIOUS"]
     ) as cluster:
@@ -85,7 +97,7 @@ def run_test():
             cluster.send_signal("node-1", signal.SIGSTOP)
             handle.aio_pwrite(NEW, 0)
             if not wait_until(lambda: handle.poll(300) is not None and NEW in path.read_bytes(), 20, 0):
-                raise HarnessError("node-0 has not stored the overwrite after 20 s")
+                raise OverwriteNotStored("node-0 has not stored the overwrite after 20 s")
             time.sleep(0.5)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
