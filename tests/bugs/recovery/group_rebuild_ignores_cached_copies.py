@@ -37,7 +37,7 @@ def run_test():
         path.write_text(re.sub(r'rack = ".*"', 'rack = "readers"', path.read_text()))
         cluster.start_processes("gateway-0")
         reader = cluster.open_volume("quickstart@golden")
-        for _ in range(10):
+        for _ in range(40):
             read_generations(reader, MIB_COUNT)
             time.sleep(0.3)
         cached_indexes = []

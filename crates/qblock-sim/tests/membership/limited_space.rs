@@ -145,7 +145,8 @@ fn purges_tombstones_at_once_after_unclean_mark_is_cleared() {
         cluster.discard(WRITER, VOLUME, 0..IMAGE_PAGES).await.unwrap();
         // The controllers clear the mark only once every node has reported the volume as resolved.
         network.add_rule(RuleAction::Drop, Message::is_request::<Heartbeat>);
-        cluster.end_attachment(VOLUME).await;
+        // An unlock would wait for `silence_timeout`, after which the nodes count as down.
+        cluster.administer_volume(VOLUME, VolumeCommand::ForceDetach).await.unwrap();
         network.remove_rule(purge_rule);
         sleep(OBSERVATION_PERIOD).await;
         assert_eq!(sum_counters(&cluster, "drops_purged"), 0);
