@@ -238,6 +238,17 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn delivers_frame_of_link_that_is_dropped_before_runtime_polls_its_socket() {
+        run_with_links(async |[client, server]| {
+            client.send(create_frame(1));
+            drop(client);
+
+            assert!(poll_fn(|context| server.poll_receive(context)).await == Ok(create_frame(1)));
+        })
+        .await;
+    }
+
+    #[tokio::test]
     async fn delivers_last_frame_and_end_of_link_that_is_dropped_on_network_thread() {
         run_with_links(async |links| {
             for link in &links {

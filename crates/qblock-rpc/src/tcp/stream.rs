@@ -7,6 +7,8 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
+use rustix::io::Errno;
+use rustix::net::{SendFlags, send};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -102,7 +104,13 @@ impl TlsWriter {
 
     fn try_write(&self, records: &[u8]) -> io::Result<usize> {
         match self.socket.try_write(records) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            // Tokio also reports this for an empty socket that its reactor has not yet polled.
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                match send(self.socket.as_ref(), records, SendFlags::NOSIGNAL) {
+                    Err(Errno::WOULDBLOCK) => Ok(0),
+                    result => Ok(result?),
+                }
+            }
             result => result,
         }
     }
