@@ -27,7 +27,7 @@ ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
 TARGET_DIRECTORY = ROOT_DIRECTORY / os.environ.get("CARGO_TARGET_DIR", "target")
 COPY_DIRECTORY = TARGET_DIRECTORY / "mutants"
 MUTANT_VARIABLE = "QBLOCK_MUTANT"
-TEST_TIMEOUT_SECONDS = 120
+TEST_TIMEOUT_SECONDS = 600
 
 GUARD_SOURCE = f"""
 extern crate self as qblock_protocol;
@@ -175,16 +175,18 @@ def main() -> None:
     write_copy(files)
     executables = build_tests(mutants)
 
-    detected_count = 0
+    failed_names = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
         results = executor.map(lambda mutant: check_mutant(executables, mutant), selected)
         for mutant, (is_detected, detail) in zip(selected, results, strict=True):
             print(f"{'detected' if is_detected else 'FAILED  '} {mutant.name}: {mutant.test}")
             if arguments.verbose or not is_detected:
                 print(f"         {detail}")
-            detected_count += is_detected
-    print(f"{detected_count} of {len(selected)} mutants detected")
-    sys.exit(detected_count != len(selected))
+            if not is_detected:
+                failed_names.append(mutant.name)
+    print(f"{len(selected) - len(failed_names)} of {len(selected)} mutants detected")
+    if failed_names:
+        sys.exit(f"FAILED: {' '.join(failed_names)}")
 
 
 if __name__ == "__main__":

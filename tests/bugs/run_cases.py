@@ -11,6 +11,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -41,7 +42,9 @@ def classify_result(case: Case, exit_code: int, verdict: str) -> str:
     return "FAILED"
 
 
-def run_case(case: Case) -> str:
+def run_case(case: Case) -> tuple[str, str]:
+    """Returns the outcome and the end of the script's output."""
+    start_time = time.monotonic()
     path, *arguments = case.command.split()
     with tempfile.TemporaryDirectory(prefix="qb") as directory:
         result = subprocess.run(
@@ -54,8 +57,9 @@ def run_case(case: Case) -> str:
         )
     verdict = (result.stdout.strip() or result.stderr.strip() or "no output").splitlines()[-1]
     outcome = classify_result(case, result.returncode, verdict)
-    print(f"{outcome}: {case.command}: exit_code={result.returncode} {verdict[:400]}\n", end="", flush=True)
-    return outcome
+    summary = f"{outcome}: {case.command}: exit_code={result.returncode} seconds={time.monotonic() - start_time:.0f}"
+    print(f"{summary} {verdict[:400]}\n", end="", flush=True)
+    return outcome, f"---- {summary}\n{result.stderr[-1500:]}{result.stdout[-1500:]}"
 
 
 def main() -> int:
@@ -68,7 +72,9 @@ def main() -> int:
     if not cases:
         parser.error(f"no command matches pattern={options.pattern!r}")
     with ThreadPoolExecutor(options.jobs) as executor:
-        outcomes = list(executor.map(run_case, cases))
+        results = list(executor.map(run_case, cases))
+    print(*(output for outcome, output in results if outcome == "FAILED"), sep="\n")
+    outcomes = [outcome for outcome, _ in results]
     print(", ".join(f"{outcomes.count(outcome)} {outcome}" for outcome in sorted(set(outcomes))))
     return int("FAILED" in outcomes)
 
