@@ -30,12 +30,13 @@ pub(crate) struct ClientContext {
 
 impl ClientContext {
     pub fn new(cluster: Rc<Cluster>, config: ClientConfig) -> Rc<Self> {
+        let session_id = cluster.generate_random();
         Rc::new(Self {
-            holder: Holder { name: config.name.clone(), session_id: cluster.generate_random() },
+            holder: Holder { name: config.name.clone(), session_id },
             open_volumes_changed: Notify::new(),
             write_runner: WriteRunner::new(),
             listing_limit: ListingLimit::default(),
-            spaces: NodeSpaces::new(Rc::clone(&cluster), &config),
+            spaces: NodeSpaces::new(Rc::clone(&cluster), &config, session_id),
             versions: RefCell::new(VersionCache::new(config.version_cache_stripes)),
             read_cache: RefCell::new(ReadCache::new(&config)),
             counters: RefCell::default(),

@@ -2,7 +2,9 @@
 
 use std::mem;
 
-use qblock_protocol::message::block::{CreditGrant, UpdateCredits};
+use qblock_protocol::message::block::{
+    CreditGrant, ReleaseExpiredSlots, ReservationOwner, UpdateCredits,
+};
 
 /// The window as a multiple of the peak number of unanswered blocks.
 const WINDOW_FACTOR: u64 = 2;
@@ -33,6 +35,8 @@ pub(super) struct CreditUse {
 
 #[derive(Default)]
 pub(super) struct CreditAccount {
+    owner: Option<ReservationOwner>,
+    expired_total: u64,
     granted_total: u64,
     row_total: u64,
     spent_total: u64,
@@ -50,6 +54,17 @@ pub(super) struct CreditAccount {
 }
 
 impl CreditAccount {
+    pub fn new(owner: ReservationOwner) -> Self {
+        Self { owner: Some(owner), ..Self::default() }
+    }
+
+    /// Returns the release of the expired slots, if `grant` is the first to report them.
+    pub fn handle_expiry(&mut self, grant: CreditGrant) -> Option<ReleaseExpiredSlots> {
+        let owner = self.owner.filter(|_| grant.expired_total > self.expired_total)?;
+        self.expired_total = grant.expired_total;
+        Some(ReleaseExpiredSlots { owner, expired_total: grant.expired_total })
+    }
+
     pub fn count_credits(&self) -> u64 {
         self.granted_total - self.spent_total
     }
@@ -77,6 +92,7 @@ impl CreditAccount {
             returned_total: self.returned_total,
             attached_count: attached_count as u32,
             requested_count: self.window.max(self.previous_window),
+            owner: self.owner,
         };
         CreditUse {
             update,
@@ -157,7 +173,12 @@ mod tests {
     fn grant_in_full(account: &mut CreditAccount, credit_use: CreditUse) {
         let update = credit_use.update;
         let granted_total = update.spent_total + u64::from(update.requested_count);
-        let grant = CreditGrant { granted_total, row_total: granted_total, has_free_space: true };
+        let grant = CreditGrant {
+            granted_total,
+            row_total: granted_total,
+            has_free_space: true,
+            expired_total: 0,
+        };
         account.handle_grant(credit_use, grant);
     }
 
@@ -188,7 +209,8 @@ mod tests {
     #[test]
     fn has_rows_only_for_credits_up_to_row_total() {
         let mut account = create_active_account();
-        let grant = CreditGrant { granted_total: 8, row_total: 2, has_free_space: true };
+        let grant =
+            CreditGrant { granted_total: 8, row_total: 2, has_free_space: true, expired_total: 0 };
         account.handle_grant(CreditUse::default(), grant);
 
         let uses = [2, 1].map(|count| account.spend_credits(count, MIN_WINDOW));

@@ -20,6 +20,7 @@ mod reserve;
 mod retry_loop;
 mod round;
 mod shared_stripes;
+mod slot_release;
 mod space_wait;
 mod third_member;
 mod version_cache;

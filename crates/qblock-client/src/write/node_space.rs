@@ -7,7 +7,9 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qblock_protocol::message::block::{CreditGrant, PollCreditRecall, VoteHeader};
+use qblock_protocol::message::block::{
+    CreditGrant, PollCreditRecall, ReservationOwner, VoteHeader,
+};
 use qblock_protocol::{AttachEpoch, NodeId, VolumeId};
 use qblock_quorum::{Cluster, NodeConnection};
 use rustc_hash::FxHashMap;
@@ -16,6 +18,7 @@ use tokio::task::spawn_local;
 use tokio::time::sleep;
 
 use super::credits::{CreditAccount, CreditUse, Fullness};
+use super::slot_release::SlotReleaser;
 use crate::ClientConfig;
 
 /// Bounds `NodeSpace::fences`. Forgetting one only stages the volume's next write.
@@ -23,6 +26,8 @@ const MAX_FENCE_COUNT: usize = 4096;
 
 pub(crate) struct NodeSpaces {
     cluster: Rc<Cluster>,
+    session_id: u64,
+    pub(super) releaser: Rc<SlotReleaser>,
     min_credit_count: u32,
     return_interval: Duration,
     nodes: RefCell<FxHashMap<NodeId, NodeSpace>>,
@@ -41,9 +46,11 @@ struct NodeSpace {
 }
 
 impl NodeSpaces {
-    pub fn new(cluster: Rc<Cluster>, config: &ClientConfig) -> Rc<Self> {
+    pub fn new(cluster: Rc<Cluster>, config: &ClientConfig, session_id: u64) -> Rc<Self> {
         Rc::new(Self {
+            releaser: SlotReleaser::new(Rc::clone(&cluster)),
             cluster,
+            session_id,
             min_credit_count: config.min_credit_count,
             return_interval: config.credit_return_interval,
             nodes: RefCell::default(),
@@ -66,11 +73,18 @@ impl NodeSpaces {
             self.schedule_return();
         }
         let mut nodes = self.nodes.borrow_mut();
-        let create_node = || NodeSpace {
-            connection: connection.clone(),
-            account: CreditAccount::default(),
-            is_polling_recall: false,
-            fences: FxHashMap::default(),
+        let create_node = || {
+            let owner = ReservationOwner {
+                session_id: self.session_id,
+                connection_id: connection.connection_id(),
+            };
+            self.releaser.watch_connection(connection.clone(), owner);
+            NodeSpace {
+                connection: connection.clone(),
+                account: CreditAccount::new(owner),
+                is_polling_recall: false,
+                fences: FxHashMap::default(),
+            }
         };
         let node = nodes.entry(connection.node_id()).or_insert_with(create_node);
         if node.connection.connection_id() != connection.connection_id() {
@@ -89,6 +103,9 @@ impl NodeSpaces {
     ) {
         let Some(mut node) = self.get_node(connection) else { return };
         node.account.handle_grant(credit_use, grant);
+        if let Some(request) = node.account.handle_expiry(grant) {
+            self.releaser.queue_release(connection.node_id(), request);
+        }
         if is_out_of_space && let Some(credit_use) = node.account.handle_refusal() {
             self.send_update(connection, credit_use);
         }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::plan::StripeWrite;
 use super::reserve::{count_slot_demand, wait_for_space_checks};
 use super::round::{Health, Persistence, Round};
+use super::slot_release::AttemptGuard;
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
 use super::third_member::CommittedWrite;
 use super::voter_call::StageRequest;
@@ -41,7 +42,7 @@ struct Write<'a> {
     /// Longest wait for space that no work in flight holds.
     space_timeout: Duration,
     /// `None` while the write holds no reservation.
-    attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>)>,
+    attachment: Option<(Rc<Attachment>, Option<RwLockReadGuard<'a, ()>>, AttemptGuard<'a>)>,
     rounds: SmallVec<[Round; 1]>,
     /// Whether every block has had its space, after which every error is indeterminate (R2).
     is_admitted: bool,
@@ -132,7 +133,8 @@ impl<'a> Write<'a> {
         let context = &self.volume.context;
         let create_round = |blocks| Round::new(context, &plan.attachment, blocks, false);
         self.rounds = plan.stripes.into_iter().map(create_round).collect::<Result<_, _>>()?;
-        self.attachment = Some((plan.attachment, plan.drain_guard));
+        self.attachment =
+            Some((plan.attachment, plan.drain_guard, context.spaces.releaser.begin_attempt()));
         if self.rounds.iter().all(|round| {
             context.config.write_path != WritePath::Staged
                 && round.is_covered_by_credits()

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use qblock_protocol::message::block::{CommitMark, CreditGrant};
+use qblock_protocol::message::block::{CommitMark, CreditGrant, ReleaseExpiredSlots};
 use qblock_protocol::{Ballot, BlockKey, Member, Version};
 use qblock_store::SpaceClass;
 use tokio::sync::Notify;
@@ -171,7 +171,7 @@ impl WriteAdmission {
 
     /// Frees the space of clients that have stopped.
     pub async fn run_expiry(&self) {
-        let Replica { config, scheduler, .. } = &*self.replica;
+        let Replica { cluster, config, scheduler, .. } = &*self.replica;
         loop {
             scheduler.wait_for_interval(config.maintenance_interval).await;
             let (now, idle_timeout) = (Instant::now(), config.credit_timeout * IDLE_TIMEOUT_FACTOR);
@@ -179,7 +179,7 @@ impl WriteAdmission {
             self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
             self.spend_held_rows(config.pending_timeout);
             self.settle_replacing_keys();
-            self.retain_expired_slots(0, now);
+            self.update_expired_slots(|slots| slots.remove_fenced_sessions(&cluster.state()));
         }
     }
 
@@ -194,6 +194,11 @@ impl WriteAdmission {
                 space.is_revoked = true;
                 space.connection.close();
                 counters.borrow_mut().credit_revocation_count += 1;
+            }
+            // A client that sends no further write learns of the expiry from the end of the connection.
+            if space.is_release_overdue(now) {
+                space.is_revoked = true;
+                space.connection.close();
             }
         });
     }
@@ -216,16 +221,30 @@ impl WriteAdmission {
         });
         let slot_count =
             new_blocks.count() as u32 + space.credits.expire_spent(credit_timeout, now);
-        if slot_count > 0 {
-            self.retain_expired_slots(slot_count, now);
+        self.retain_expired_slots(space, slot_count, now);
+    }
+
+    /// Keeps `slot_count` slots that `space` has lost for its client's admitted writes.
+    pub(super) fn retain_expired_slots(
+        &self,
+        space: &mut SessionSpace,
+        slot_count: u32,
+        now: Instant,
+    ) {
+        if let Some(release) = space.record_expiry(slot_count, now) {
+            self.update_expired_slots(|slots| slots.add_slots(release, slot_count));
         }
     }
 
-    /// Keeps `slot_count` more slots for admitted writes, and ends the retentions that are due.
-    pub(super) fn retain_expired_slots(&self, slot_count: u32, now: Instant) {
+    pub(super) fn release_expired_slots(&self, request: ReleaseExpiredSlots) {
+        self.visit_sessions(|space| space.record_release(request));
+        self.update_expired_slots(|slots| slots.release_slots(request));
+    }
+
+    fn update_expired_slots(&self, update: impl FnOnce(&mut ExpiredSlots)) {
         let mut expired_slots = self.expired_slots.borrow_mut();
-        expired_slots.add_slots(slot_count, now);
-        self.replica.store.set_expired_slots(expired_slots.count_slots(now));
+        update(&mut expired_slots);
+        self.replica.store.set_expired_slots(expired_slots.count_slots());
     }
 
     /// Returns whether `version` can need no slot here: the node has stored it, has committed

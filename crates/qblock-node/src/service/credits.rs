@@ -113,6 +113,12 @@ impl Credits {
         if now >= self.spend_time + timeout { mem::take(&mut self.spent).slot_count() } else { 0 }
     }
 
+    /// Returns the new value of [`CreditGrant::expired_total`].
+    pub fn add_expired_slots(&mut self, slot_count: u32) -> u64 {
+        self.grant.expired_total += u64::from(slot_count);
+        self.grant.expired_total
+    }
+
     pub fn is_requested(&self) -> bool {
         self.requested_count > 0
     }

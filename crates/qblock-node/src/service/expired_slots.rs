@@ -1,30 +1,42 @@
 //! The slots that silent clients had reserved, for as long as they may repeat their writes (R2).
 //!
-//! Such a client may have sent an accept, after which its write cannot be refused as a whole.
+//! Such a client may have sent an accept, after which its write cannot be refused as a whole. A pause
+//! has no upper bound, so a retention ends only when its client releases it or is fenced.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
-use tokio::time::Instant;
-
-/// A client repeats a write for `QUORUM_TIMEOUT` after its first call has failed.
-const RETENTION_DURATION: Duration = QUORUM_TIMEOUT.saturating_add(CALL_TIMEOUT);
+use qblock_protocol::ClusterState;
+use qblock_protocol::message::block::ReleaseExpiredSlots;
 
 #[derive(Default)]
 pub(super) struct ExpiredSlots {
-    /// The end of each retention with its number of slots, earliest first.
-    retentions: VecDeque<(Instant, u32)>,
+    /// The slots of each retention, by the lowest request that releases it.
+    retentions: BTreeMap<ReleaseExpiredSlots, u32>,
 }
 
 impl ExpiredSlots {
-    pub fn add_slots(&mut self, slot_count: u32, now: Instant) {
-        self.retentions.extend((slot_count > 0).then_some((now + RETENTION_DURATION, slot_count)));
+    pub fn add_slots(&mut self, release: ReleaseExpiredSlots, slot_count: u32) {
+        self.retentions.insert(release, slot_count);
     }
 
-    /// Ends the retentions that are due, and returns the slots of the others.
-    pub fn count_slots(&mut self, now: Instant) -> u32 {
-        self.retentions.retain(|&(end_time, _)| now < end_time);
-        self.retentions.iter().map(|(_, slot_count)| slot_count).sum()
+    pub fn release_slots(&mut self, request: ReleaseExpiredSlots) {
+        self.retentions.retain(|&release, _| !request.includes_release(release));
+    }
+
+    /// Ends the retentions of the sessions that hold no attachment in `state`. No write is repeated
+    /// under another attach epoch.
+    pub fn remove_fenced_sessions(&mut self, state: &ClusterState) {
+        if self.retentions.is_empty() {
+            return;
+        }
+        let holders = state.iter_volumes().filter_map(|volume| volume.holder.as_ref());
+        let mut fenced_ids =
+            BTreeSet::from_iter(self.retentions.keys().map(|release| release.owner.session_id));
+        holders.for_each(|holder| _ = fenced_ids.remove(&holder.session_id));
+        self.retentions.retain(|release, _| !fenced_ids.contains(&release.owner.session_id));
+    }
+
+    pub fn count_slots(&self) -> u32 {
+        self.retentions.values().sum()
     }
 }

@@ -56,6 +56,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(accept::handle_commit)
         .route(stage::handle_stage)
         .route(stage::handle_release)
+        .route(stage::handle_release_expired_slots)
         .route(stage::handle_update_credits)
         .route(stage::handle_poll_credit_recall)
         .route(async |session: Rc<Session>, request| {

@@ -4,8 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::message::block::Proposal;
-use qblock_protocol::timeouts::CALL_TIMEOUT;
+use qblock_protocol::message::block::{
+    Proposal, ReleaseExpiredSlots, ReservationOwner, UpdateCredits,
+};
+use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
 use qblock_protocol::{BlockKey, Version};
 use qblock_rpc::ServerConnection;
 use qblock_store::Reservation;
@@ -15,6 +17,9 @@ use tokio::time::Instant;
 use super::Acceptor;
 use super::credits::Credits;
 use crate::rows::RowClaim;
+
+/// A running client repeats a write for `QUORUM_TIMEOUT` after its first call has failed.
+const RELEASE_TIMEOUT: Duration = QUORUM_TIMEOUT.saturating_add(CALL_TIMEOUT);
 
 /// State of one accepted connection.
 pub(crate) struct Session {
@@ -30,6 +35,9 @@ impl Session {
             credits: Credits::new(Instant::now()),
             is_revoked: false,
             staged: FxHashMap::default(),
+            owner: None,
+            released_total: 0,
+            expiry_time: None,
         }));
         acceptor.admission.register_session(&space);
         Self { acceptor: acceptor.clone(), connection, space }
@@ -43,7 +51,7 @@ impl Drop for Session {
         let admission = &self.acceptor.admission;
         let timeout = if space.is_revoked { Duration::ZERO } else { CALL_TIMEOUT };
         if space.credits.is_idle_for(timeout, now) {
-            admission.retain_expired_slots(space.credits.count_unspent(), now);
+            admission.retain_expired_slots(space, space.credits.count_unspent(), now);
         }
         admission.expire_reservations(space, timeout, timeout, now);
     }
@@ -56,6 +64,11 @@ pub(super) struct SessionSpace {
     /// Whether the node has closed the connection to take back its credits.
     pub is_revoked: bool,
     staged: FxHashMap<(BlockKey, Version), (BlockSpace, Instant)>,
+    owner: Option<ReservationOwner>,
+    /// The part of `CreditGrant::expired_total` that the client has released.
+    released_total: u64,
+    /// Time at which a reservation last expired.
+    expiry_time: Option<Instant>,
 }
 
 /// The space that is set aside for one proposal.
@@ -73,6 +86,35 @@ impl BlockSpace {
 }
 
 impl SessionSpace {
+    pub fn update_credits(&mut self, update: UpdateCredits, now: Instant) {
+        self.owner = self.owner.or(update.owner);
+        self.credits.handle_update(update, now);
+    }
+
+    /// Returns the request that releases `slot_count` expired slots, unless no write relies on them.
+    pub fn record_expiry(&mut self, slot_count: u32, now: Instant) -> Option<ReleaseExpiredSlots> {
+        let owner = self.owner.filter(|_| slot_count > 0)?;
+        let expired_total = self.credits.add_expired_slots(slot_count);
+        self.expiry_time = Some(now);
+        (expired_total > self.released_total)
+            .then_some(ReleaseExpiredSlots { owner, expired_total })
+    }
+
+    /// `request` can arrive on a later connection before this node has noticed the end of this one.
+    pub fn record_release(&mut self, request: ReleaseExpiredSlots) {
+        let Some(owner) = self.owner else { return };
+        if request.includes_release(owner.to_final_release()) {
+            self.released_total = u64::MAX;
+        } else if request.owner == owner {
+            self.released_total = self.released_total.max(request.expired_total);
+        }
+    }
+
+    pub fn is_release_overdue(&self, now: Instant) -> bool {
+        self.released_total < self.credits.get_grant().expired_total
+            && self.expiry_time.is_some_and(|time| now >= time + RELEASE_TIMEOUT)
+    }
+
     /// Keeps `space` for a later accept of `proposal`.
     pub fn stage_block(&mut self, proposal: &Proposal, space: BlockSpace, now: Instant) {
         if space.has_slot() || space.claim.is_some() {

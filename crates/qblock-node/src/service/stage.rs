@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use qblock_protocol::message::block::{
     Admission, BlockError, BlockResults, CreditGrant, PollCreditRecall, Proposal, Release,
-    Shortage, SlotDemand, Stage, UpdateCredits, VoteError, VoteHeader, VoteResult, WriteReply,
+    ReleaseExpiredSlots, Shortage, SlotDemand, Stage, UpdateCredits, VoteError, VoteHeader,
+    VoteResult, WriteReply,
 };
 use qblock_protocol::timeouts::FAILING_WRITE_AGE;
 use qblock_protocol::{Content, VolumeEntry};
@@ -194,12 +195,19 @@ pub(super) async fn handle_release(session: Rc<Session>, request: Release) {
     session.acceptor.store.record_abandoned_blocks(released.count());
 }
 
+pub(super) async fn handle_release_expired_slots(
+    session: Rc<Session>,
+    request: ReleaseExpiredSlots,
+) {
+    session.acceptor.admission.release_expired_slots(request);
+}
+
 pub(super) async fn handle_update_credits(
     session: Rc<Session>,
     request: UpdateCredits,
 ) -> CreditGrant {
     let now = Instant::now();
-    session.space.borrow_mut().credits.handle_update(request, now);
+    session.space.borrow_mut().update_credits(request, now);
     session.refill_credits(false, now)
 }
 
@@ -217,8 +225,8 @@ impl Session {
         now: Instant,
     ) -> Result<(Arc<VolumeEntry>, Reservation), VoteError> {
         let result = self.acceptor.voter.check_header(header);
+        self.space.borrow_mut().update_credits(update, now);
         let credits = &mut self.space.borrow_mut().credits;
-        credits.handle_update(update, now);
         // After `NodeBehind` the sender repeats the request with the same credits.
         let is_repeated = matches!(result, Err(VoteError::NodeBehind));
         let slots =

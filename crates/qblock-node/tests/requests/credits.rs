@@ -104,6 +104,7 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
             }
             let mut accept = cluster.create_accept(Admission::Reserved, proposals);
             accept.credits = Some(UpdateCredits {
+                owner: None,
                 spent_total,
                 returned_total: 0,
                 attached_count: 16,

@@ -34,6 +34,7 @@ define_methods! {
     22: ReadThrough => Option<Pages>, [Admin, Gateway], describe_read_through;
     23: PollCreditRecall => bool, [Admin, Gateway];
     27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
+    29: ReleaseExpiredSlots => (), [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -352,6 +353,38 @@ pub struct UpdateCredits {
     pub attached_count: u32,
     /// Number of unspent credits that the sender asks to hold.
     pub requested_count: u32,
+    /// `None` if the sender repeats no write whose reservation has expired.
+    pub owner: Option<ReservationOwner>,
+}
+
+/// The client's connection to which reservations belong, also after its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReservationOwner {
+    /// That of the client's [`Holder`](crate::Holder).
+    pub session_id: u64,
+    /// Rises with each connection of the session, which has one at a time to each node.
+    pub connection_id: u64,
+}
+
+impl ReservationOwner {
+    /// Returns the request that releases all reservations of this connection.
+    pub fn to_final_release(self) -> ReleaseExpiredSlots {
+        ReleaseExpiredSlots { owner: self, expired_total: u64::MAX }
+    }
+}
+
+/// States that no write relies on the first `expired_total` expired slots of `owner`, or on any
+/// reservation of its session's earlier connections. Until then the node keeps them from new blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReleaseExpiredSlots {
+    pub owner: ReservationOwner,
+    pub expired_total: u64,
+}
+
+impl ReleaseExpiredSlots {
+    pub fn includes_release(self, other: Self) -> bool {
+        other.owner.session_id == self.owner.session_id && other <= self
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -361,6 +394,8 @@ pub struct CreditGrant {
     pub row_total: u64,
     /// Whether the node could grant the requested credits, or at least a stripe of them.
     pub has_free_space: bool,
+    /// The connection's reserved slots that have expired; see [`ReleaseExpiredSlots`].
+    pub expired_total: u64,
 }
 
 /// Waits until the node needs the connection's unspent credits for another write. The sender must

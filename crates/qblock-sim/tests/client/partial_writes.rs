@@ -7,16 +7,17 @@ use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream};
 use qblock_client::{Client, ClientConfig, ErrorKind, MAX_REQUEST_BYTES, Volume};
 use qblock_protocol::MAX_WRITE_STRIPES;
-use qblock_protocol::message::block::{Accept, Stage};
+use qblock_protocol::message::block::{Accept, Release, Stage};
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting, VolumeCommand};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
 use crate::space::{delete_snapshot, fill_volume};
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, create_clone, create_config,
-    create_options, create_snapshot, create_volume, generate_data, get_error_kind, open_as,
-    record_requests, run_on_three_nodes, run_scenario, write_data,
+    create_options, create_snapshot, create_volume, generate_data, get_error_kind, get_share_slots,
+    open_as, record_requests, run_on_three_nodes, run_scenario, write_data,
 };
 use crate::write_back::raise_credit_window;
 
@@ -144,11 +145,65 @@ fn completes_admitted_write_after_partition_in_which_cluster_fills() {
     check_write_of_silent_client(TIMEOUT);
 }
 
-/// An open bug; see `journal/bug-silent-gateway-loses-reservations.md`.
 #[test]
-#[should_panic(expected = "neither applied nor refused: result=Err(Indeterminate(Quorum(Refused")]
 fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
     check_write_of_silent_client(2 * TIMEOUT);
+}
+
+/// Returns the slots that are kept from new blocks, other than for write-backs (R15).
+fn count_expired_slots(cluster: &Cluster) -> u32 {
+    let nodes = cluster.list_running_nodes();
+    let slot_counts = nodes.iter().map(|node| {
+        let retained_slots = node.store().get_usage().retained_slots;
+        let write_back_slots = (retained_slots + 1).saturating_sub(2 * get_share_slots());
+        node.store().count_withheld_slots(SpaceClass::NewBlock) - write_back_slots
+    });
+    slot_counts.sum()
+}
+
+/// Cuts off an idle client that holds credits, and expects `end_retention` to free their slots.
+fn check_release_of_expired_slots(
+    duration: Duration,
+    end_retention: impl AsyncFnOnce(&Rc<Cluster>),
+) {
+    run_scenario(create_options(&[200; 3]), create_config("first"), async |cluster, _, volume| {
+        raise_credit_window(&volume).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("first"));
+        sleep(duration).await;
+        assert!(count_expired_slots(cluster) > 0);
+
+        end_retention(cluster).await;
+
+        sleep(TIMEOUT / 4).await;
+        assert_eq!(count_expired_slots(cluster), 0);
+    });
+}
+
+#[test]
+fn frees_expired_slots_when_their_client_returns() {
+    check_release_of_expired_slots(TIMEOUT / 2, async |cluster| cluster.network().remove_faults());
+}
+
+#[test]
+fn keeps_expired_slots_until_their_client_is_fenced() {
+    check_release_of_expired_slots(5 * TIMEOUT, async |cluster| {
+        open_as(cluster, "second", "disk").await;
+    });
+}
+
+#[test]
+fn frees_expired_slots_of_idle_client_whose_release_was_lost() {
+    let config = ClientConfig { space_timeout: Duration::ZERO, ..create_config("first") };
+    run_scenario(create_options(&[48; 3]), config, async |cluster, _, volume| {
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Release>);
+        volume.write(0, generate_data(1, 3 * STRIPE)).await.unwrap_err();
+        sleep(TIMEOUT / 2).await;
+        assert!(count_expired_slots(cluster) > 0);
+
+        sleep(TIMEOUT).await;
+
+        assert_eq!(count_expired_slots(cluster), 0);
+    });
 }
 
 #[test]

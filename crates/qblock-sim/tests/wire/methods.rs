@@ -54,7 +54,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
-    block: ReadCommitted;
+    block: ReadCommitted, ReleaseExpiredSlots;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
