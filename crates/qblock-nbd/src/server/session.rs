@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::net::IpAddr;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
@@ -86,6 +87,11 @@ impl Session {
     pub fn get_peer_process_id(&mut self) -> Option<i32> {
         let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
         stream.peer_cred().ok()?.pid()
+    }
+
+    pub fn get_peer_address(&mut self) -> Option<IpAddr> {
+        let Socket::Left(stream) = get_socket(&mut self.stream) else { return None };
+        Some(stream.peer_addr().ok()?.ip())
     }
 
     /// Returns the inode of the client's Unix socket, unless it is in another network namespace.
