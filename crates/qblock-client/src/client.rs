@@ -217,8 +217,18 @@ impl Client {
         if !has_leader {
             let result = self.cluster().refresh_state_from_all().await;
             // If nobody replies, a cached entry lets a guest wait for a quorum.
-            if !self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete) {
+            let is_found =
+                || self.find_export(export_name).is_ok_and(|(entry, _)| !entry.is_incomplete);
+            if !is_found() {
                 result.map_err(VolumeError::ClusterUnreachable)?;
+                self.cluster().refresh_state_until(is_found).await;
+                // Only the leader's state shows that a name does not exist.
+                if !is_found()
+                    && !self.session.fetch_leader_state().await
+                    && self.find_export(export_name).is_err()
+                {
+                    return Err(VolumeError::NameUnconfirmed { name: export_name.into() });
+                }
             }
         }
         Ok(self.find_export(export_name)?)

@@ -64,6 +64,11 @@ pub enum VolumeError {
     PoolFull { pool_name: String, used_bytes: u64, quota_bytes: u64 },
     #[error("no controller or node supplied the cluster state: {0}; is the cluster running?")]
     ClusterUnreachable(CallError),
+    #[error(
+        "no reachable controller or node knows the name {name:?}, and no leader confirms that it \
+         does not exist; check the name, or start the controllers"
+    )]
+    NameUnconfirmed { name: String },
     #[error("the controllers did not attach the volume within timeout={timeout:?}")]
     AttachTimedOut { timeout: Duration },
     #[error("the attachment continues, because its writes did not end within timeout={timeout:?}")]

@@ -61,11 +61,31 @@ impl Cluster {
             }
         }
         let request = FetchState { known_revision: self.state().revision() };
-        let calls = (self.state().iter_nodes())
+        self.merge_replies(self.call_all_nodes(&request)).await
+    }
+
+    /// Merges the nodes' states until `is_complete` returns true, or every call has ended. Unlike
+    /// [`Self::refresh_state_from_nodes`], it waits for a node that is much slower than the others.
+    pub async fn refresh_state_until(self: &Rc<Self>, is_complete: impl Fn() -> bool) {
+        let request = FetchState { known_revision: self.state().revision() };
+        let mut calls = self.call_all_nodes(&request);
+        while !is_complete()
+            && let Some(result) = calls.next().await
+        {
+            if let Ok(update) = result {
+                self.merge_signed_state(update);
+            }
+        }
+    }
+
+    fn call_all_nodes(
+        self: &Rc<Self>,
+        request: &FetchState,
+    ) -> FuturesUnordered<impl Future<Output = Result<SignedUpdate, CallError>>> {
+        (self.state().iter_nodes())
             .filter(|node| node.mode != NodeMode::Removed)
-            .map(|node| self.call_node(node.node_id, &request))
-            .collect();
-        self.merge_replies(calls).await
+            .map(|node| self.call_node(node.node_id, request))
+            .collect()
     }
 
     /// Merges the volume's entry from a majority of the stripe's group, retrying for up to

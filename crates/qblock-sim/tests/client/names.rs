@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_client::ErrorKind;
 use qblock_client::admin::AdminError;
 use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
-use qblock_sim::{Cluster, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
 use crate::support::{
@@ -120,5 +120,46 @@ fn reuses_name_without_majority_once_every_member_has_stored_its_release() {
         isolate_first_client(cluster, &["node-0", "node-1"]);
 
         create_volume(cluster, "disk", false).await;
+    });
+}
+
+/// Writes a volume of which `node-0` learns nothing, kills the controllers and pauses the other nodes.
+/// Returns the written value.
+async fn hide_volume_from_first_node(cluster: &Cluster) -> u64 {
+    cluster.network().add_rule(RuleAction::Drop, |message| {
+        message.is_to("node-0") && !message.is_from("gateway-2")
+    });
+    cluster.create_volume("disk", false).await.unwrap();
+    let value = cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+    cluster.list_controller_names().iter().for_each(|name| cluster.kill_process(name));
+    ["node-1", "node-2"].iter().for_each(|name| cluster.pause_process(name));
+    value
+}
+
+fn create_three_node_options() -> ClusterOptions {
+    ClusterOptions { node_slot_counts: vec![200; 3], ..ClusterOptions::default() }
+}
+
+#[test]
+fn opens_volume_that_only_slow_nodes_know() {
+    Cluster::run(create_three_node_options(), async |cluster| {
+        let value = hide_volume_from_first_node(&cluster).await;
+
+        let read = cluster.read(&cluster.add_gateway(), "disk", 0..1);
+        sleep(Duration::from_secs(4)).await;
+        ["node-1", "node-2"].iter().for_each(|name| cluster.resume_process(name));
+
+        assert_eq!(read.await.unwrap(), [value]);
+    });
+}
+
+#[test]
+fn reports_no_volume_as_missing_without_leader() {
+    Cluster::run(create_three_node_options(), async |cluster| {
+        hide_volume_from_first_node(&cluster).await;
+
+        let error = cluster.read(&cluster.add_gateway(), "disk", 0..1).await.unwrap_err();
+
+        assert_eq!(error.get_kind(), Some(ErrorKind::Io), "{error}");
     });
 }
