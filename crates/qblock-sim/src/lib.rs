@@ -25,7 +25,9 @@ mod process;
 mod runtime;
 mod schedule;
 
-pub use cluster::{Cluster, ClusterOptions, Report, RequestError, RollbackKind, RunningNode};
+pub use cluster::{
+    Cluster, ClusterOptions, PageFormat, Report, RequestError, RollbackKind, RunningNode,
+};
 pub use network::{Message, NetworkConditions, RuleAction, RuleId, SimulatedNetwork};
 pub use runtime::{Failure, run_on_virtual_clock, wait_until};
-pub use schedule::{FIRST_STRICT_SEED, FaultKind, Schedule, format_command};
+pub use schedule::{FIRST_EXTENDED_SEED, FIRST_STRICT_SEED, FaultKind, Schedule, format_command};

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use qblock_sim::{FIRST_STRICT_SEED, Report, Schedule, format_command};
+use qblock_sim::{FIRST_EXTENDED_SEED, FIRST_STRICT_SEED, Report, Schedule, format_command};
 
 fn run_schedule(seed: u64) -> Report {
     let result = Schedule::generate(seed, &[]).run();
@@ -47,6 +47,20 @@ fn times_out_no_request_and_overwrites_on_full_cluster_in_strict_schedules() {
 
     let is_full = |report: &Report| report.counters.contains_key("checks.full_cluster_refusals");
     assert!(reports.iter().any(is_full));
+}
+
+#[test]
+fn tolerates_inconsistent_restores_and_read_errors_in_extended_schedules() {
+    let reports = Vec::from_iter((FIRST_EXTENDED_SEED..).take(150).map(run_schedule));
+
+    for name in [
+        "checks.repair_without_added_space",
+        "faults.TransientReadErrors",
+        "faults.torn_file_copies",
+    ] {
+        let is_reached = reports.iter().any(|report| report.counters.contains_key(name));
+        assert!(is_reached, "no schedule reached {name}");
+    }
 }
 
 #[test]

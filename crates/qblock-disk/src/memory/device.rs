@@ -29,6 +29,7 @@ pub(super) struct Device {
     idle_time: Option<Instant>,
     pub(super) fails_next_sync: bool,
     pub(super) fails_reads: bool,
+    pub(super) failed_read_count: u64,
     /// The number of modifying operations that are still accepted before the power fails.
     pub(super) remaining_operation_count: u64,
     pub(super) is_powered_off: bool,
@@ -70,6 +71,7 @@ impl Device {
             idle_time: None,
             fails_next_sync: false,
             fails_reads: false,
+            failed_read_count: 0,
             remaining_operation_count: u64::MAX,
             is_powered_off: false,
             generation: 0,
@@ -183,6 +185,7 @@ impl Device {
                 if self.fails_reads
                     || file.unreadable_pages.range_cardinality(indices.clone()) > 0 =>
             {
+                self.failed_read_count += 1;
                 return Err(Errno::IO.into());
             }
             Operation::Read { buffer, .. } => file.read_pages(indices.start, buffer),

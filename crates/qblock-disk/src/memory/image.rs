@@ -127,6 +127,16 @@ impl FileImage {
         self.sync_changes(u64::MAX);
     }
 
+    /// Replaces the length, and the pages from `first_index` on, with those of `source`. Both files'
+    /// volatile changes become durable, as in a copy.
+    pub(super) fn copy_end(&mut self, first_index: u32, source: &Self) {
+        self.set_page_count(first_index);
+        self.allocate_pages(first_index..source.page_count);
+        let pages = source.pages.iter().filter(|(index, _)| **index >= first_index);
+        self.pages.extend(pages.map(|(index, page)| (*index, page.clone())));
+        self.sync_changes(u64::MAX);
+    }
+
     pub(super) fn flip_bit(&mut self, offset_bytes: u64, bit_index: u8) {
         self.damage_page(offset_bytes, |page, index| page[index] ^= 1 << bit_index);
     }

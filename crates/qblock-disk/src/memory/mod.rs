@@ -36,6 +36,15 @@ pub struct DiskSnapshot {
     files: BTreeMap<Rc<str>, FileImage>,
 }
 
+impl DiskSnapshot {
+    /// Replaces the file `name`, from the page around `offset_bytes` to its end, with that in `source`.
+    pub fn copy_file_end(&mut self, name: &str, offset_bytes: u64, source: &Self) {
+        let first_index = (offset_bytes / PAGE_BYTES as u64) as u32;
+        let file = self.files.entry(name.into()).or_default();
+        file.copy_end(first_index, source.files.get(name).unwrap_or(&FileImage::default()));
+    }
+}
+
 impl MemoryDisk {
     /// Creates an empty disk of 16 TiB with a latency of 0 to 2 ms.
     pub fn new(seed: u64) -> Self {
@@ -106,6 +115,11 @@ impl MemoryDisk {
     /// Makes every read fail with `EIO`, or ends that. The contents stay intact.
     pub fn set_reads_failing(&self, is_failing: bool) {
         self.get_device().fails_reads = is_failing;
+    }
+
+    /// Returns the number of reads that have failed with `EIO`.
+    pub fn get_failed_read_count(&self) -> u64 {
+        self.get_device().failed_read_count
     }
 
     /// Inverts bit `bit_index` of the byte at `offset_bytes`, which must exist in the file `name`.

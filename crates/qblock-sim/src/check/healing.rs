@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{Cluster, RunningNode, wait_until};
 
-const HEALING_TIMEOUT: Duration = Duration::from_secs(600);
+pub(super) const HEALING_TIMEOUT: Duration = Duration::from_secs(600);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// A heartbeat that was lost during the faults delays the next one by its call timeout.
 const SETTING_TIMEOUT: Duration = Duration::from_secs(15);
@@ -25,6 +25,7 @@ macro_rules! require {
         }
     };
 }
+pub(super) use require;
 
 impl Cluster {
     /// Waits until every block has three intact, committed copies, no change or unclean mark

@@ -19,7 +19,7 @@ pub(super) struct DiskDamage {
     pub(super) is_replaced: bool,
     /// A flipped bit can stay unnoticed until any later restart.
     pub(super) has_bit_flips: bool,
-    /// Whether all reads have failed for a time.
+    /// Whether reads of intact pages have failed for a time.
     pub(super) had_read_outage: bool,
     /// The node's incarnation and durable log position when it last stopped.
     pub(super) last_position: Option<(Member, LogSequence)>,
@@ -88,6 +88,13 @@ impl Cluster {
         });
     }
 
+    /// Like [`Self::roll_back_disk`], for files of different times. The checks treat an outdated page
+    /// like a bit flip.
+    pub(crate) fn restore_inconsistent_files(&self, name: &str, backup: &DiskSnapshot) {
+        self.roll_back_disk(name, backup);
+        self.get_host(name).damage.update(|damage| DiskDamage { has_bit_flips: true, ..damage });
+    }
+
     pub fn flip_bit(&self, name: &str, file_name: &str, offset_bytes: u64, bit_index: u8) {
         tracing::info!(file_name, offset_bytes, bit_index, "flipping a bit of {name}");
         let host = self.get_host(name);
@@ -103,9 +110,27 @@ impl Cluster {
 
     /// Makes all reads of the disk fail, or ends that. The checks treat it like a bit flip.
     pub fn set_reads_failing(&self, name: &str, is_failing: bool) {
-        let host = self.get_host(name);
-        host.disk.set_reads_failing(is_failing);
-        host.damage.update(|damage| DiskDamage {
+        tracing::info!(is_failing, "changing the read errors of {name}");
+        self.get_disk(name).set_reads_failing(is_failing);
+        self.record_read_outage(name);
+    }
+
+    /// Makes reads of the pages at `offsets` fail until [`Self::end_read_errors`]. They stay intact.
+    pub(crate) fn fail_page_reads(&self, name: &str, file_name: &str, offsets: &[u64]) {
+        tracing::info!(file_name, ?offsets, "making pages of {name} unreadable");
+        let disk = self.get_disk(name);
+        offsets.iter().for_each(|&offset_bytes| disk.make_page_unreadable(file_name, offset_bytes));
+        self.record_read_outage(name);
+    }
+
+    pub(crate) fn end_read_errors(&self, name: &str) {
+        let disk = self.get_disk(name);
+        disk.list_nonzero_pages().keys().for_each(|file_name| disk.make_pages_readable(file_name));
+        self.set_reads_failing(name, false);
+    }
+
+    fn record_read_outage(&self, name: &str) {
+        self.get_host(name).damage.update(|damage| DiskDamage {
             has_bit_flips: true,
             had_read_outage: true,
             ..damage

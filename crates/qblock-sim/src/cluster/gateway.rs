@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_client::{Client, ClientConfig, ErrorKind, Volume, VolumeError};
-use qblock_history::{Action, Outcome, Request, decode_pages, fill_pages};
+use qblock_history::{Action, Outcome, Request};
 use qblock_protocol::{AttachEpoch, PAGE_BYTES, VolumeId};
 use qblock_quorum::{Cluster as ClusterView, ClusterConfig};
 use qblock_rpc::Network;
@@ -167,6 +167,11 @@ impl Cluster {
         })
     }
 
+    pub(crate) fn is_volume_known(&self, gateway: &str, volume_id: VolumeId) -> bool {
+        let gateway = self.get_host(gateway).gateway.borrow().upgrade();
+        gateway.is_some_and(|gateway| gateway.get_known_epoch(volume_id).is_some())
+    }
+
     pub(crate) fn has_acknowledged_data(&self, volume_id: VolumeId) -> bool {
         self.recorder.borrow().requests.iter().any(|recorded| {
             recorded.volume_id == volume_id
@@ -214,7 +219,8 @@ impl Gateway {
             .read_bytes(pages.start * PAGE_BYTES as u64, pages.clone().count() * PAGE_BYTES)
             .await;
         let result = result.map(|data| {
-            decode_pages(&data, pages.start).unwrap_or_else(|error| panic!("{export}: {error}"))
+            let values = self.cluster.options.page_format.decode_pages(&data, pages.start);
+            values.unwrap_or_else(|error| panic!("{export}: {error}"))
         });
         tracing::info!(start = request.start_time, ?result, "read ends");
         request.action = result.clone().ok().map(|values| Action::Read { values });
@@ -253,7 +259,7 @@ impl Gateway {
             volume.discard(offset_bytes, (page_count * PAGE_BYTES) as u64).await
         } else {
             let mut data = vec![0; page_count * PAGE_BYTES];
-            fill_pages(&mut data, pages.start, value);
+            self.cluster.options.page_format.fill_pages(&mut data, pages.start, value);
             volume.write(offset_bytes, data.into()).await
         };
         tracing::info!(start = request.start_time, value, ?result, "write ends");

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use qblock_disk::MemoryDisk;
 use qblock_protocol::Role;
+use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_quorum::ClusterConfig;
 use qblock_rpc::Network;
 use tokio::task::JoinHandle;
@@ -29,6 +30,9 @@ pub(super) struct Host {
     /// Whether an injected disk fault may end the running process.
     pub(super) may_exit: Cell<bool>,
     pub(super) has_exited: Cell<bool>,
+    was_stopped: Cell<bool>,
+    was_paused: Cell<bool>,
+    pub(super) needs_restart: Cell<bool>,
     /// The time by which every peer has noticed the earlier stops of the process.
     pub(super) close_time: Cell<Instant>,
     /// The time since which the process accepts connections.
@@ -62,6 +66,7 @@ impl Host {
             self.close_time.update(|time| time.max(Instant::now() + close_delay));
             self.disk.close_files();
             self.may_exit.set(false);
+            self.was_stopped.set(true);
             drop(process);
         }
     }
@@ -73,6 +78,7 @@ impl Host {
 
     fn set_paused(&self, is_paused: bool) {
         let pause_time = self.pause_time.take().unwrap_or_else(Instant::now);
+        self.was_paused.update(|was_paused| was_paused || is_paused);
         self.pause_time.set(is_paused.then_some(pause_time));
         if pause_time.elapsed() >= MIN_OUTAGE_DURATION {
             self.stall_end_time.set(Instant::now());
@@ -136,6 +142,9 @@ impl Cluster {
             damage: Cell::default(),
             may_exit: Cell::new(false),
             has_exited: Cell::new(false),
+            was_stopped: Cell::new(false),
+            was_paused: Cell::new(false),
+            needs_restart: Cell::new(false),
             close_time: Cell::new(Instant::now()),
             start_time: Cell::new(Instant::now()),
             stall_end_time: Cell::new(Instant::now()),
@@ -231,6 +240,21 @@ impl Cluster {
         self.reset_disk_latency(name);
         host.set_paused(false);
         self.start_process(name);
+    }
+
+    pub(crate) fn was_stopped(&self, name: &str) -> bool {
+        self.get_host(name).was_stopped.get()
+    }
+
+    /// Returns whether no fault can have failed a call from `gateway` to the process `name` since `time`.
+    /// A call or connection attempt that a fault has affected takes up to `CALL_TIMEOUT` to fail.
+    pub(crate) fn is_reachable_since(&self, name: &str, gateway: &str, time: Instant) -> bool {
+        let (host, time) = (self.get_host(name), time - CALL_TIMEOUT);
+        let had_fault = host.was_stopped.get() || host.was_paused.get();
+        host.is_running()
+            && (host.role != Role::Node || self.get_node(name).is_some())
+            && !(had_fault && (host.is_stalled_since(time) || host.close_time.get() >= time))
+            && !self.network.has_fault_since([&host.name, &gateway.into()], time)
     }
 
     pub(super) fn create_cluster_config(&self, host: &Host) -> ClusterConfig {

@@ -7,6 +7,7 @@ mod gateway;
 mod host;
 mod node;
 mod options;
+mod page_format;
 mod rollback;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -25,6 +26,7 @@ pub use self::gateway::RequestError;
 use self::host::Host;
 pub use self::node::RunningNode;
 pub use self::options::ClusterOptions;
+pub use self::page_format::PageFormat;
 pub use self::rollback::RollbackKind;
 use self::rollback::RollbackMonitor;
 use crate::check::copies::CopyMonitor;

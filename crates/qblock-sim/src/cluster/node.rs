@@ -12,7 +12,7 @@ use qblock_protocol::{BlockKey, BlockState, ClusterId, GroupEpoch, GroupId, Node
 use qblock_rpc::{Listener, Network};
 use qblock_store::{RecoveryOutcome, Scope, Store, StoreConfig};
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Cluster;
 use super::disk_faults::DiskDamage;
@@ -20,6 +20,8 @@ use super::host::Host;
 
 /// Shorter than in production, so that healing takes fewer heartbeats to simulate.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// Time after which a start that failed during read errors is repeated, as by a service manager.
+const RESTART_DELAY: Duration = Duration::from_millis(100);
 
 /// A node that has recovered from its disk. Drop it before the next `await` or fault.
 pub struct RunningNode {
@@ -121,6 +123,7 @@ impl Cluster {
         if self.options.skips_witness_wait && !self.has_rollback(&host) {
             config.membership.witness_timeout = Duration::ZERO;
         }
+        let failed_read_count = host.disk.get_failed_read_count();
         let running_node;
         let error =
             match Node::open(config, network, Rc::new(host.disk.clone()), self.generate_seed())
@@ -142,6 +145,15 @@ impl Cluster {
                     self.record_node_start(&host, &running_node);
                     running_node.run(listener).await
                 }
+                Err(error)
+                    if host.damage.get().had_read_outage
+                        && host.disk.get_failed_read_count() > failed_read_count =>
+                {
+                    tracing::info!(%error, "the start fails during read errors");
+                    sleep(RESTART_DELAY).await;
+                    host.needs_restart.set(true);
+                    pending().await
+                }
                 Err(error) => error,
             };
         assert!(
@@ -159,8 +171,13 @@ impl Cluster {
         let disk = MemoryDisk::from_snapshot(self.generate_seed(), host.disk.take_snapshot());
         disk.set_latency(Duration::ZERO..=Duration::ZERO);
 
-        let (_, recovery) =
-            Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
+        let mut result = Store::open(Rc::new(disk.clone()), config.clone()).await;
+        if result.is_err() && host.damage.get().had_read_outage {
+            // The node itself then starts only once the read errors have ended.
+            disk.list_nonzero_pages().keys().for_each(|name| disk.make_pages_readable(name));
+            result = Store::open(Rc::new(disk), config).await;
+        }
+        let (_, recovery) = result.expect("a damaged store opens");
         let damage = host.damage.get();
         if let Some((member, sequence)) = damage.last_position
             && damage.is_replaced
@@ -182,9 +199,18 @@ impl Cluster {
                 self.copies.borrow_mut().check_step(self, &node);
             }
         }
-        if host.has_exited.take() || (host.may_exit.get() && host.disk.is_powered_off()) {
+        let needs_restart = host.needs_restart.take();
+        if needs_restart
+            || host.has_exited.take()
+            || (host.may_exit.get() && host.disk.is_powered_off())
+        {
             let (cluster, name) = (self.clone(), host.name.clone());
-            spawn_local(async move { cluster.kill_process(&name) });
+            spawn_local(async move {
+                cluster.kill_process(&name);
+                if needs_restart {
+                    cluster.start_process(&name);
+                }
+            });
         }
     }
 

@@ -6,6 +6,7 @@ use qblock_client::ClientConfig;
 use qblock_node::NodeConfig;
 use rand::rngs::SmallRng;
 
+use super::PageFormat;
 use super::host::format_address;
 
 #[derive(Clone, Debug)]
@@ -27,6 +28,7 @@ pub struct ClusterOptions {
     /// Time between two checks of all copies, which dominate a run with much data.
     pub check_interval: Duration,
     pub client_config: ClientConfig,
+    pub page_format: PageFormat,
     /// Adjusts a node's configuration at each start.
     pub configure_node: fn(&mut NodeConfig, &mut SmallRng),
     /// Whether a node must detect each rollback that a running process has witnessed. Otherwise one
@@ -52,6 +54,7 @@ impl Default for ClusterOptions {
             max_window_bytes: usize::MAX,
             check_interval: Duration::from_millis(100),
             client_config: ClientConfig::default(),
+            page_format: PageFormat::Plain,
             configure_node: |_, _| {},
             are_witnesses_reachable: true,
             skips_witness_wait: false,

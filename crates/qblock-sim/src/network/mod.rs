@@ -200,6 +200,12 @@ impl SimulatedNetwork {
         self.outages.borrow().get_end_time(names) >= Some(time)
     }
 
+    /// Like [`Self::has_outage_since`], for messages of any method.
+    pub(crate) fn has_fault_since(&self, names: [&Rc<str>; 2], time: Instant) -> bool {
+        self.record_held_packets();
+        self.outages.borrow().get_fault_end_time(names) >= Some(time)
+    }
+
     fn record_held_packets(&self) {
         self.held_packets
             .borrow()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{ClusterState, VolumeEntry};
+use qblock_protocol::{ClusterState, VolumeEntry, VolumeId};
 use tokio::time::Instant;
 
 use super::{AMPLE_SLOT_COUNT, Schedule};
@@ -17,11 +17,15 @@ use crate::{Cluster, RequestError};
 /// A request of a burst, as it was at its start.
 #[derive(Debug)]
 pub(super) struct StartedRequest {
-    pub(super) start_time: Instant,
-    pub(super) gateway: String,
-    pub(super) export: String,
-    pub(super) volume: Arc<VolumeEntry>,
-    pub(super) is_write: bool,
+    start_time: Instant,
+    gateway: String,
+    export: String,
+    volume: Arc<VolumeEntry>,
+    is_write: bool,
+    /// The running nodes whose catalog had the export.
+    informed_node_names: Vec<Rc<str>>,
+    /// Whether the gateway could take the volume's name for that of a deleted volume.
+    may_use_predecessor: bool,
 }
 
 /// The events so far that can justify a refusal.
@@ -29,42 +33,44 @@ pub(super) struct StartedRequest {
 struct RefusalCauses {
     /// Whether a node has had a small quota or a full filesystem.
     is_space_limited: bool,
-    /// The gateways that have held each volume name.
-    holder_names: BTreeMap<String, BTreeSet<String>>,
-    /// Each volume name with a gateway that was locked out of it.
-    locks: BTreeSet<(String, String)>,
-    volumes: BTreeMap<String, Arc<VolumeEntry>>,
-    /// The names of the volumes that were reverted or detached by force.
-    reverted_names: BTreeSet<String>,
-    deleted_names: BTreeSet<String>,
+    /// The gateways that have held each volume.
+    holder_names: BTreeMap<VolumeId, BTreeSet<String>>,
+    /// Each volume with a gateway that was locked out of it.
+    locks: BTreeSet<(VolumeId, String)>,
+    /// The latest entry of each volume, deleted or not.
+    volumes: BTreeMap<VolumeId, Arc<VolumeEntry>>,
+    /// The volumes that were reverted or detached by force.
+    reverted_ids: BTreeSet<VolumeId>,
+    /// The nodes whose disk has hung, which takes them out of service.
+    hung_node_names: BTreeSet<String>,
 }
 
 impl RefusalCauses {
     fn observe_state(&mut self, state: &ClusterState, ample_quota_bytes: u64) {
         self.is_space_limited |=
             state.iter_nodes().any(|node| node.quota_bytes < ample_quota_bytes);
-        let deleted = self.volumes.values().filter(|old| state.is_volume_deleted(old.volume_id));
-        self.deleted_names.extend(deleted.map(|volume| volume.name.clone()));
         for volume in state.iter_volumes() {
-            let name = &volume.name;
+            let volume_id = volume.volume_id;
             let holder_name = volume.holder.as_ref().map(|holder| holder.name.clone());
-            self.holder_names.entry(name.clone()).or_default().extend(holder_name);
+            self.holder_names.entry(volume_id).or_default().extend(holder_name);
             let locked_gateways = volume.locked_gateways.iter().cloned();
-            self.locks.extend(locked_gateways.map(|gateway| (name.clone(), gateway)));
+            self.locks.extend(locked_gateways.map(|gateway| (volume_id, gateway)));
             let get_epochs = |entry: &VolumeEntry| (entry.revert_epoch, entry.forced_detach_epoch);
-            let previous = self.volumes.insert(name.clone(), volume.clone());
+            let previous = self.volumes.insert(volume_id, volume.clone());
             if previous.is_some_and(|previous| get_epochs(&previous) != get_epochs(volume)) {
-                self.reverted_names.insert(name.clone());
+                self.reverted_ids.insert(volume_id);
             }
         }
     }
 
-    fn has_write_conflict(&self, name: &str, gateway: &str) -> bool {
-        self.holder_names.get(name).into_iter().flatten().any(|holder_name| holder_name != gateway)
-            || self.locks.contains(&(name.to_owned(), gateway.to_owned()))
-            || self.reverted_names.contains(name)
-            // A restarted gateway cannot tell a guest of the deleted volume from one of the new one.
-            || self.deleted_names.contains(name)
+    fn has_write_conflict(&self, volume_id: VolumeId, gateway: &str) -> bool {
+        self.holder_names.get(&volume_id).into_iter().flatten().any(|name| name != gateway)
+            || self.locks.contains(&(volume_id, gateway.to_owned()))
+            || self.reverted_ids.contains(&volume_id)
+    }
+
+    fn has_predecessor(&self, volume: &VolumeEntry) -> bool {
+        self.volumes.range(..volume.volume_id).any(|(_, earlier)| earlier.name == volume.name)
     }
 }
 
@@ -88,6 +94,35 @@ impl ErrorChecker {
 
     pub(super) fn record_full_filesystem(&self) {
         self.refusal_causes.borrow_mut().is_space_limited = true;
+    }
+
+    pub(super) fn record_hung_disk(&self, name: &str) {
+        self.refusal_causes.borrow_mut().hung_node_names.insert(name.into());
+    }
+
+    /// Call it when the request starts.
+    pub(super) fn describe_request(
+        &self,
+        gateway: String,
+        export: String,
+        volume: Arc<VolumeEntry>,
+        is_write: bool,
+    ) -> StartedRequest {
+        let informed_node_names = (self.cluster.list_running_nodes().iter())
+            .filter(|node| has_export(&node.cluster().state(), volume.volume_id, &export))
+            .map(|node| node.name.clone())
+            .collect();
+        let may_use_predecessor = self.refusal_causes.borrow().has_predecessor(&volume)
+            && !self.cluster.is_volume_known(&gateway, volume.volume_id);
+        StartedRequest {
+            start_time: Instant::now(),
+            gateway,
+            export,
+            volume,
+            is_write,
+            informed_node_names,
+            may_use_predecessor,
+        }
     }
 
     pub(super) fn check_error(&self, request: &StartedRequest, error: &RequestError) {
@@ -119,6 +154,12 @@ impl ErrorChecker {
         let StartedRequest { gateway, export, volume, is_write, .. } = request;
         let (causes, state) = (self.refusal_causes.borrow(), self.cluster.borrow_state());
         let current = state.get_volume(volume.volume_id);
+        let may_use_other_volume = current.is_none() || request.may_use_predecessor;
+        let is_reachable = |name: &str| {
+            !causes.hung_node_names.contains(name)
+                && self.cluster.is_reachable_since(name, gateway, request.start_time)
+        };
+        let is_deleted = !has_export(&state, volume.volume_id, export);
         if error.kind() == ErrorKind::Io && self.schedule.is_always_available {
             return false;
         }
@@ -127,23 +168,30 @@ impl ErrorChecker {
                 cause.kind() != ErrorKind::OutOfSpace && self.is_error_allowed(request, cause)
             }
             (VolumeError::Fenced { attach_epoch }, _) => {
-                causes.deleted_names.contains(&volume.name)
+                may_use_other_volume
                     || current.is_some_and(|entry| entry.attach_epoch > *attach_epoch)
             }
             // An open does not wait if neither a node nor a controller replies.
-            (VolumeError::ClusterUnreachable(_), _) => true,
-            (_, ErrorKind::InvalidArgument) => false,
-            (_, ErrorKind::NotFound) => {
-                let is_snapshot_deleted = |(_, name): (&str, &str)| {
-                    !current.is_some_and(|entry| {
-                        entry.snapshots.iter().any(|snapshot| snapshot.name == name)
-                    })
-                };
-                causes.deleted_names.contains(&volume.name)
-                    || export.split_once('@').is_some_and(is_snapshot_deleted)
+            (VolumeError::ClusterUnreachable(_), _) => {
+                !self.cluster.list_node_names().iter().any(|name| is_reachable(name))
             }
+            (VolumeError::NameUnconfirmed { .. }, _) => {
+                !self.cluster.list_controller_names().iter().all(|name| is_reachable(name))
+                    && (is_deleted
+                        || !request.informed_node_names.iter().any(|name| is_reachable(name)))
+            }
+            // A restarted gateway cannot tell a guest of the deleted volume from one of the new one.
+            (VolumeError::Refused(ControlError::VolumeLocked { .. }), _)
+                if causes.has_predecessor(volume) && self.cluster.was_stopped(gateway) =>
+            {
+                *is_write
+            }
+            (_, ErrorKind::InvalidArgument) => false,
+            (_, ErrorKind::NotFound) => is_deleted || may_use_other_volume,
             (_, ErrorKind::NotPermitted) => {
-                *is_write && causes.has_write_conflict(&volume.name, gateway)
+                *is_write
+                    && (may_use_other_volume
+                        || causes.has_write_conflict(volume.volume_id, gateway))
             }
             (_, ErrorKind::OutOfSpace) => *is_write && causes.is_space_limited,
             (_, ErrorKind::Io) => {
@@ -152,4 +200,11 @@ impl ErrorChecker {
             }
         }
     }
+}
+
+/// Returns whether `state` has the volume, and the snapshot if `export` names one.
+fn has_export(state: &ClusterState, volume_id: VolumeId, export: &str) -> bool {
+    state.get_volume(volume_id).is_some_and(|volume| {
+        export.split_once('@').is_none_or(|(_, name)| volume.find_snapshot(name).is_some())
+    })
 }

@@ -98,6 +98,7 @@ impl Driver {
             FaultKind::InterruptedChange => self.interrupt_change(name).await,
             FaultKind::HiddenRollback => self.hide_rollback(name).await,
             FaultKind::PartialWrite => self.write_partially().await,
+            FaultKind::TransientReadErrors => self.fail_reads(name).await,
             FaultKind::MessageLoss | FaultKind::MessageDelay => self.degrade_network(kind).await,
             FaultKind::Partition | FaultKind::MethodOutage => self.block_messages(kind, name).await,
             FaultKind::ClusterPowerLoss => {
@@ -153,6 +154,7 @@ impl Driver {
                 | FaultKind::DamagedLastWrite
                 | FaultKind::Wipe
                 | FaultKind::Rollback
+                | FaultKind::InconsistentRestore
                 | FaultKind::NodeRemoval
         );
         if loses_data || (self.schedule.is_always_available && kind != FaultKind::Drain) {
@@ -195,6 +197,7 @@ impl Driver {
                 cluster.reset_disk_latency(name);
             }
             FaultKind::HungDisk => {
+                self.error_checker.record_hung_disk(name);
                 disk.set_latency(LONG_OUTAGE..=LONG_OUTAGE);
                 self.hold_fault().await;
                 cluster.reset_disk_latency(name);
@@ -215,6 +218,7 @@ impl Driver {
                 }
             }
             FaultKind::DamagedLastWrite => self.damage_last_writes(name).await,
+            FaultKind::InconsistentRestore => self.restore_file_copies(name).await,
             FaultKind::Wipe => {
                 cluster.wipe_disk(name);
                 self.disk_replacement_count.update(|count| count + 1);

@@ -52,9 +52,18 @@ pub enum FaultKind {
     Flatten,
     /// The volume's name is then used again.
     VolumeDeletion,
+    /// A restore from files that were copied at different times, and changed during their copy.
+    InconsistentRestore,
+    /// Reads of intact pages fail for a time, often on several nodes and with another fault.
+    TransientReadErrors,
 }
 
 impl FaultKind {
+    /// Returns whether only the seeds from `FIRST_EXTENDED_SEED` on draw this kind.
+    pub(super) fn is_extended(self) -> bool {
+        matches!(self, Self::InconsistentRestore | Self::TransientReadErrors)
+    }
+
     /// Returns whether requests must keep succeeding, provided that only one node has faults.
     pub(super) fn is_tolerated(self) -> bool {
         matches!(
@@ -77,6 +86,8 @@ impl FaultKind {
                 | Self::SnapshotDeletion
                 | Self::Clone
                 | Self::Flatten
+                | Self::InconsistentRestore
+                | Self::TransientReadErrors
         )
     }
 }

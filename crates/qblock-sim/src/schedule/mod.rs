@@ -7,6 +7,7 @@ mod damaged_write;
 mod errors;
 mod fault;
 mod fault_kind;
+mod file_faults;
 mod full_cluster;
 mod workload;
 
@@ -29,11 +30,14 @@ use self::errors::ErrorChecker;
 pub use self::fault_kind::FaultKind;
 use self::workload::Workload;
 use crate::network::draw_duration;
-use crate::{Cluster, ClusterOptions, Failure, Report};
+use crate::{Cluster, ClusterOptions, Failure, PageFormat, Report};
 
 /// From this seed on, requests have the production timeout, which outlasts every fault, so none may
 /// time out. After each round, overwrites and discards must succeed before any space is added.
 pub const FIRST_STRICT_SEED: u64 = 1_000_000_000;
+/// From this seed on, strict schedules also have inconsistent restores, transient read errors and
+/// pages that end in their own CRC-32C. Repair must use the existing space before any is added.
+pub const FIRST_EXTENDED_SEED: u64 = 2_000_000_000;
 /// Slots of a node that is never full.
 const AMPLE_SLOT_COUNT: u32 = 600;
 /// Slots of a small store that new blocks cannot take.
@@ -65,6 +69,7 @@ impl Schedule {
         let workload = Workload::generate(rng);
         let is_always_available = rng.random_bool(0.15);
         let is_strict = seed >= FIRST_STRICT_SEED;
+        let is_extended = seed >= FIRST_EXTENDED_SEED;
         let node_count = pick_item(rng, &[3, 4, 4, 4, 5, 5, 6]);
         let is_space_ample = is_always_available || rng.random_bool(0.4);
         let fair_share = workload.count_blocks() * 3 / node_count;
@@ -85,6 +90,7 @@ impl Schedule {
             client_config: generate_client_config(rng),
             max_window_bytes: pick_item(rng, &[1, 100 << 10, usize::MAX, usize::MAX]),
             configure_node,
+            page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
             are_witnesses_reachable: is_always_available,
             skips_witness_wait: rng.random_bool(0.7),
             ..ClusterOptions::default()
@@ -92,6 +98,7 @@ impl Schedule {
         // A few kinds at a time reach deeper states than a mix of all of them.
         let kinds = FaultKind::value_variants()
             .iter()
+            .filter(|kind| is_extended || !kind.is_extended())
             .filter(|kind| !is_always_available || kind.is_tolerated());
         let kind_count = pick_item(rng, &[1, 2, 3, 4, 6, 10, 30]);
         let mut kinds = Vec::from_iter(
@@ -105,6 +112,12 @@ impl Schedule {
                 FaultKind::InterruptedChange,
                 FaultKind::MessageDelay,
             ]);
+        }
+        if is_extended && rng.random_bool(0.4) {
+            kinds.push(pick_item(
+                rng,
+                &[FaultKind::InconsistentRestore, FaultKind::TransientReadErrors],
+            ));
         }
         let round_count = pick_item(rng, &[1, 1, 1, 2]);
         let generate_round = |_| {
@@ -205,6 +218,9 @@ impl Driver {
             }
             if self.schedule.is_strict {
                 self.check_full_cluster().await;
+            }
+            if self.schedule.options.seed >= FIRST_EXTENDED_SEED {
+                self.cluster.wait_until_repair_ends().await;
             }
             self.restore_cluster().await;
             self.cluster.wait_until_healed().await;

@@ -8,7 +8,7 @@ use futures::{FutureExt, TryFutureExt};
 use qblock_client::{ErrorKind, MAX_REQUEST_BYTES};
 use qblock_protocol::{BLOCKS_PER_STRIPE, PAGE_BYTES, PAGES_PER_BLOCK};
 use rand::rngs::SmallRng;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::errors::StartedRequest;
 use super::{Driver, pick_item};
@@ -16,6 +16,8 @@ use crate::RequestError;
 
 const BLOCK_PAGES: u64 = PAGES_PER_BLOCK as u64;
 const STRIPE_PAGES: u64 = BLOCK_PAGES * BLOCKS_PER_STRIPE as u64;
+
+const MAX_COMPACTION_BURST_COUNT: u32 = 30;
 
 /// A discard of this length lists the stored blocks instead of visiting each one.
 const LARGE_DISCARD_PAGES: u64 = (MAX_REQUEST_BYTES / PAGE_BYTES) as u64 + 1;
@@ -120,10 +122,23 @@ impl Driver {
         }
     }
 
+    /// Runs bursts until the node `name` has moved log entries to its table and slots.
+    pub(super) async fn write_until_compaction(&self, name: &str) {
+        let count_compactions =
+            || self.cluster.get_node(name).map(|node| node.store().get_counters().compaction_count);
+        let initial_count = count_compactions();
+        for _ in 0..MAX_COMPACTION_BURST_COUNT {
+            self.run_burst().await;
+            if count_compactions() != initial_count {
+                return;
+            }
+        }
+    }
+
     /// Returns `None` if no volume exists.
     fn start_request(&self) -> Option<(StartedRequest, RequestFuture)> {
         let (cluster, workload) = (&self.cluster, &self.schedule.workload);
-        let (volume, start_time) = (self.pick_volume()?, Instant::now());
+        let volume = self.pick_volume()?;
         if self.draw_bool(workload.read_probability) {
             let export = self.pick_export(&volume);
             let (is_block_status, gateway) = (self.draw_bool(0.05), self.pick_gateway());
@@ -133,7 +148,7 @@ impl Driver {
             } else {
                 cluster.read(&gateway, &export, self.draw_pages(0.6)).map_ok(drop).boxed_local()
             };
-            let request = StartedRequest { start_time, gateway, export, volume, is_write: false };
+            let request = self.error_checker.describe_request(gateway, export, volume, false);
             return Some((request, result));
         }
         if self.draw_bool(workload.handover_probability) {
@@ -155,7 +170,7 @@ impl Driver {
                 .boxed_local(),
         };
         let export = volume.name.clone();
-        Some((StartedRequest { start_time, gateway, export, volume, is_write: true }, result))
+        Some((self.error_checker.describe_request(gateway, export, volume, true), result))
     }
 
     pub(super) fn draw_pages(&self, whole_block_probability: f64) -> Range<u64> {
