@@ -1,16 +1,20 @@
 //! Taking, renewing and ending the attachment under which a client writes to a volume.
 
+mod reattach;
+
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use qblock_protocol::message::control::{Attach, AttachReply, Detach, RenewAttachment};
+use qblock_protocol::message::control::{Attach, AttachReply, Detach, Reattach, RenewAttachment};
 use qblock_protocol::{AttachEpoch, LayerId, Version};
 use qblock_quorum::{FailurePeriod, RetryDeadline};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
-use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::reattach::ReattachState;
 use crate::pending_set::PendingSet;
 use crate::session::fetch_latest_state;
 use crate::volume_state::VolumeState;
@@ -24,7 +28,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time after a failed drain in which the controllers' repeated request is refused without another.
 const DRAIN_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// Time after which a leader that answers lookups counts as unable to commit.
-const COMMIT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const COMMIT_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// No holder reaches this sequence.
 const FIRST_COPY_SEQUENCE: u64 = 1 << 48;
 
@@ -68,11 +72,14 @@ pub(crate) struct AttachmentState {
     attach_lock: Mutex<()>,
     /// The attempts to attach since the controllers last answered one.
     unanswered_period: Cell<Option<FailurePeriod>>,
+    pub reattach: ReattachState,
     /// Whether the volume was opened under an attachment that had outlasted its writers. The guest can
-    /// have run elsewhere in that time, and only a new `Attach` makes it stale.
+    /// have run elsewhere in that time, without the controllers' knowledge.
     pub is_reattach_required: Cell<bool>,
-    /// Replaces `is_reattach_required` until a leader can commit, so that no write waits for one.
+    /// Replaces `is_reattach_required` for an open without a leader, so that no write waits for one.
     pub is_reattach_deferred: Cell<bool>,
+    /// The argument of `Volume::defer_attach`.
+    pub is_attach_permitted: RefCell<Option<Arc<AtomicBool>>>,
 }
 
 /// What follows the end of an attachment.
@@ -82,7 +89,7 @@ pub(crate) enum DetachMode {
     Release,
     /// Like `Release`, at the controllers' request for another client.
     HandOver,
-    /// Like `Release`, before this client's own `Attach`. Fails unless the leader can commit.
+    /// The client takes the next attachment, for a new writer. Fails unless the leader can commit.
     Reattach,
     /// The attachment continues if the volume is open.
     ReleaseIfClosed,
@@ -132,19 +139,20 @@ impl VolumeState {
         stamps: &[&RequestStamp],
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
         self.refresh_lock().await;
-        if self.attachment.is_reattach_required.take()
-            && let Some(attachment) = self.get_attachment()
-            && Box::pin(self.end_attachment(attachment.epoch, DetachMode::Reattach)).await.is_err()
-        {
-            self.attachment.is_reattach_deferred.set(true);
+        loop {
+            let guard = self.attachment.drain_lock.read().await;
+            self.check_stamps(stamps)?;
+            let attachment = match self.get_attachment() {
+                Some(attachment) => attachment,
+                // Boxed to keep the future of the common case small.
+                None => Box::pin(self.attach_within_timeout(stamps)).await?,
+            };
+            if !stamps.iter().any(|stamp| self.is_new_writer(&stamp.handle)) {
+                return Ok((attachment, guard));
+            }
+            drop(guard);
+            Box::pin(self.check_new_writers(stamps)).await;
         }
-        let guard = self.attachment.drain_lock.read().await;
-        self.check_stamps(stamps)?;
-        if let Some(attachment) = self.get_attachment() {
-            return Ok((attachment, guard));
-        }
-        // Boxed to keep the future of the common case small.
-        Ok((Box::pin(self.attach_within_timeout(stamps)).await?, guard))
     }
 
     /// The timeout includes the time for which the requests have waited behind failing attempts.
@@ -180,6 +188,12 @@ impl VolumeState {
                 return Ok(attachment);
             }
             period.set(Some(FailurePeriod::add_attempt(period.get())));
+            let is_permitted = (self.attachment.is_attach_permitted.borrow().as_ref())
+                .is_none_or(|is_permitted| is_permitted.load(Ordering::Relaxed));
+            if !is_permitted {
+                sleep(backoff.next_delay()).await;
+                continue;
+            }
             match self.send_attach().await {
                 Err(VolumeError::ControllersUnavailable(_)) => {}
                 result => {
@@ -200,7 +214,7 @@ impl VolumeState {
     async fn send_attach(&self) -> Result<(), VolumeError> {
         // No write uses this epoch, and the controllers would wait for this client to release it.
         if let Some(attach_epoch) = self.get_held_epoch() {
-            self.send_detach(attach_epoch).await?;
+            self.release_attachment(attach_epoch).await?;
         }
         let request = Attach {
             volume_id: self.volume_id,
@@ -208,7 +222,6 @@ impl VolumeState {
             expected_epoch: self.observe_entry()?.attach_epoch,
         };
         let reply = self.context.cluster.call_controller(&request).await??;
-        self.attachment.is_reattach_deferred.set(false);
         self.install_attachment(reply, request.expected_epoch);
         Ok(())
     }
@@ -261,9 +274,14 @@ impl VolumeState {
         }
         // The request can take effect even if the call fails, so no later write may use the epoch.
         self.attachment.latest.take();
+        if mode == DetachMode::Reattach
+            || (mode == DetachMode::HandOver && self.attachment.reattach.is_required())
+        {
+            return self.send_reattach(attach_epoch, false).await;
+        }
         if mode != DetachMode::RenewIfOpen || !self.is_open() {
             self.writer_history.record_release();
-            return self.send_detach(attach_epoch).await;
+            return self.release_attachment(attach_epoch).await;
         }
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
         let reply = self.context.cluster.call_controller(&request).await??;
@@ -272,24 +290,10 @@ impl VolumeState {
     }
 
     /// Returns whether the leader commits a command. Nobody holds epoch 0, so its `Detach` has no effect.
-    async fn probe_commit(&self) -> bool {
+    pub async fn probe_commit(&self) -> bool {
         fetch_latest_state(&self.context.cluster).await
             && (timeout(COMMIT_PROBE_TIMEOUT, self.send_detach(AttachEpoch::ZERO)).await)
                 .is_ok_and(|result| result.is_ok())
-    }
-
-    /// Makes the next write repeat a deferred `Attach`, if the leader can commit.
-    pub fn resume_reattach(self: &Rc<Self>) {
-        if !self.attachment.is_reattach_deferred.take() {
-            return;
-        }
-        let volume = Rc::clone(self);
-        spawn_local(async move {
-            match volume.probe_commit().await {
-                true => volume.attachment.is_reattach_required.set(true),
-                false => volume.attachment.is_reattach_deferred.set(true),
-            }
-        });
     }
 
     /// Waits for the running writes, and holds up the later ones until the guard is dropped.
@@ -313,6 +317,32 @@ impl VolumeState {
             .map_err(|_| VolumeError::DrainTimedOut { timeout: DRAIN_TIMEOUT })?;
         drain_deadline.take();
         Ok(guard)
+    }
+
+    /// Returns whether an `Attach` or `Reattach` has followed `attach_epoch`, and not only a fence or seal.
+    pub fn has_later_writer(&self, attach_epoch: AttachEpoch) -> bool {
+        self.context.get_volume(self.volume_id).is_ok_and(|entry| entry.writer_epoch > attach_epoch)
+    }
+
+    async fn release_attachment(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        match self.attachment.reattach.is_required() {
+            true => self.send_reattach(attach_epoch, true).await,
+            false => self.send_detach(attach_epoch).await,
+        }
+    }
+
+    async fn send_reattach(
+        &self,
+        attach_epoch: AttachEpoch,
+        is_released: bool,
+    ) -> Result<(), VolumeError> {
+        let request = Reattach { detach: self.create_detach(attach_epoch), is_released };
+        let reply = self.context.cluster.call_controller(&request).await??;
+        self.install_attachment(reply, attach_epoch);
+        if self.has_later_writer(attach_epoch) {
+            self.attachment.reattach.clear_requirement();
+        }
+        Ok(())
     }
 
     async fn send_detach(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {

@@ -18,23 +18,30 @@ use crate::volume_state::VolumeState;
 #[derive(Debug)]
 pub(crate) struct HandleState {
     /// The volume's attach epoch when the handle was opened.
-    open_epoch: AttachEpoch,
+    pub open_epoch: AttachEpoch,
+    /// Whether the volume had no other handle at that time.
+    pub is_first: bool,
     /// Whether nobody waits for the results of the handle's requests any more.
     pub is_abandoned: Cell<bool>,
     /// The volume's name, while only a cached catalog has shown it.
     pub unconfirmed_name: RefCell<Option<String>>,
-    /// A clone of `WriterHistory::writer_token`, from the handle's first write or discard.
+    /// A clone of `WriterHistory::writer_token`, from the start of the handle's first write or discard.
     writer_token: OnceCell<Rc<()>>,
 }
 
 impl HandleState {
-    pub fn new(open_epoch: AttachEpoch) -> Rc<Self> {
+    pub fn new(open_epoch: AttachEpoch, is_first: bool) -> Rc<Self> {
         Rc::new(Self {
             open_epoch,
+            is_first,
             is_abandoned: Cell::new(false),
             unconfirmed_name: RefCell::new(None),
             writer_token: OnceCell::new(),
         })
+    }
+
+    pub fn is_writer(&self) -> bool {
+        self.writer_token.get().is_some()
     }
 
     pub fn check_name(&self, entry: &VolumeEntry) -> Result<(), VolumeError> {
@@ -51,7 +58,7 @@ impl HandleState {
 /// What the client knew of a volume when a write or discard arrived. Each attempt checks it.
 #[derive(Clone, Debug)]
 pub struct RequestStamp {
-    handle: Rc<HandleState>,
+    pub(crate) handle: Rc<HandleState>,
     /// The handle's `open_epoch`, or the later epoch in which a lock has refused a write.
     open_epoch: AttachEpoch,
     /// The cached attach epoch. It can lag, which refuses a request but never admits one.
@@ -148,6 +155,10 @@ impl VolumeState {
         Rc::strong_count(&self.writer_history.writer_token) > 1
     }
 
+    pub fn add_writer(&self, handle: &HandleState) {
+        handle.writer_token.get_or_init(|| Rc::clone(&self.writer_history.writer_token));
+    }
+
     /// Stamps a request of `handle` that arrives now.
     pub fn create_stamp(self: &Rc<Self>, handle: &Rc<HandleState>) -> RequestStamp {
         let (entry, history) = (self.observe_entry().ok(), &self.writer_history);
@@ -190,7 +201,6 @@ impl VolumeState {
     /// next write, or write its queue or its cache over reverted content or another writer's data.
     pub fn check_stamp(&self, stamp: &RequestStamp) -> Result<(), VolumeError> {
         let (entry, history) = (self.observe_entry()?, &self.writer_history);
-        stamp.handle.writer_token.get_or_init(|| Rc::clone(&history.writer_token));
         // An attachment's entry is current, and a volume with a holder is never renamed.
         stamp.handle.check_name(&entry)?;
         let own = &self.context.holder;

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use qblock_protocol::message::control::{
@@ -73,7 +75,8 @@ impl Volume {
         };
         // A takeover that precedes this handle must not be dated by a later attachment.
         state.observe_entry().ok();
-        let (handle, is_parent_expected) = (HandleState::new(entry.attach_epoch), Cell::new(true));
+        let (handle, is_parent_expected) =
+            (HandleState::new(entry.attach_epoch, state.open_count.get() == 1), Cell::new(true));
         let last_change_list = Cell::new(None);
         Self {
             client,
@@ -135,6 +138,11 @@ impl Volume {
         self.state
             .placeholder_count
             .update(|count| count - usize::from(self.is_placeholder.take()));
+    }
+
+    /// Keeps this client from attaching the volume until `is_permitted` is set.
+    pub fn defer_attach(&self, is_permitted: Arc<AtomicBool>) {
+        self.state.attachment.is_attach_permitted.replace(Some(is_permitted));
     }
 
     /// Identifies a snapshot within its volume, unlike its name, which can be reused.

@@ -25,8 +25,8 @@ pub struct VolumeDevice<'a> {
     volume: &'a Volume,
     predecessors: &'a Predecessors,
     timed_out_handles: &'a RefCell<Vec<Rc<Volume>>>,
-    /// Whether the client has reconnected to a name that another snapshot has taken.
-    pub is_snapshot_replaced: bool,
+    /// Whether the client can have reconnected to a name that another volume or snapshot has taken.
+    pub is_target_replaced: bool,
     /// The start of the NBD client's process, if it is known.
     client_start_ticks: Option<BootTicks>,
     /// No takeover up to this epoch has made the client stale.
@@ -52,7 +52,7 @@ impl<'a> VolumeDevice<'a> {
             volume,
             predecessors,
             timed_out_handles,
-            is_snapshot_replaced: false,
+            is_target_replaced: false,
             client_start_ticks: None,
             admitted_epoch: AttachEpoch::ZERO,
             counters,
@@ -69,16 +69,40 @@ impl<'a> VolumeDevice<'a> {
         }
     }
 
-    fn check_snapshot(&self) -> Result<(), RequestError> {
-        if self.is_snapshot_replaced {
-            let message = "this process had another snapshot of this name open before the gateway's \
-                restart; start the process again";
-            return Err(self.record_error(ErrorCode::Io, message.into()));
-        }
-        Ok(())
+    /// Returns whether an unlock has followed the moment at which the export got its name.
+    pub fn is_name_unlocked(&self) -> bool {
+        let state = self.client.cluster().state();
+        (state.get_volume(self.volume.volume_id()))
+            .is_some_and(|entry| entry.unlocked_layer_id > self.volume.snapshot_layer_id())
     }
 
-    fn may_be_stale(&self) -> bool {
+    /// Returns whether the client can expect the data of the name's former target.
+    async fn may_expect_other_target(&self) -> bool {
+        if !self.is_target_replaced || self.is_name_unlocked() {
+            return false;
+        }
+        // An unlock applies to the next request.
+        Box::pin(self.client.fetch_leader_state()).await;
+        !self.is_name_unlocked()
+    }
+
+    async fn check_snapshot(&self) -> Result<(), RequestError> {
+        if !self.is_target_replaced || !self.volume.is_read_only() {
+            return Ok(());
+        }
+        let message = if self.client_start_ticks.is_some() {
+            "this process had another snapshot of this name open before the gateway's restart; start \
+             the process again"
+        } else if self.may_expect_other_target().await {
+            "a client of this address had another snapshot of this name open before the gateway's \
+             restart; stop that client, then run `qblock volume unlock`"
+        } else {
+            return Ok(());
+        };
+        Err(self.record_error(ErrorCode::Io, message.into()))
+    }
+
+    pub fn may_be_stale(&self) -> bool {
         // A change of writer after `admitted_epoch` makes this client's own handle stale.
         let is_stale = |other: &Rc<Volume>| {
             other.volume_id() == self.volume.volume_id()
@@ -103,6 +127,11 @@ impl<'a> VolumeDevice<'a> {
     /// Refuses the write of a client that can be a stale guest. A displacement that the cached entry
     /// lacks is later than the write's stamp, which then refuses it.
     async fn check_client(&self) -> Result<(), RequestError> {
+        if self.may_expect_other_target().await {
+            let message = "another volume had this name before the gateway's restart, and this client \
+                can be the old guest; stop the old guest, then run `qblock volume unlock`";
+            return Err(self.record_error(ErrorCode::NotPermitted, message.into()));
+        }
         if self.may_be_stale() {
             // An unlock applies to the next write.
             Box::pin(self.client.fetch_leader_state()).await;
@@ -167,7 +196,7 @@ impl BlockDevice for VolumeDevice<'_> {
 
     async fn read(&self, offset: u64, length: u32) -> Result<Vec<Segment>, RequestError> {
         let _request = self.poller.start_request();
-        self.check_snapshot()?;
+        self.check_snapshot().await?;
         let result = self.volume.read(offset, length as usize).await;
         let segments = result.map_err(|error| self.report_error(&error))?;
         let convert_segment = |segment| match segment {
@@ -203,7 +232,7 @@ impl BlockDevice for VolumeDevice<'_> {
     }
 
     async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {
-        self.check_snapshot()?;
+        self.check_snapshot().await?;
         let result = self.volume.list_extents(offset, length.into()).await;
         let extents = result.map_err(|error| self.report_error(&error))?;
         Ok((extents.iter())
@@ -218,7 +247,7 @@ impl BlockDevice for VolumeDevice<'_> {
         length: u32,
         max_count: usize,
     ) -> Result<Vec<DirtyExtent>, RequestError> {
-        self.check_snapshot()?;
+        self.check_snapshot().await?;
         let result = self.volume.list_changes(bitmap_name, offset, length.into(), max_count).await;
         let extents = result.map_err(|error| self.report_error(&error))?;
         Ok((extents.iter())

@@ -86,9 +86,11 @@ impl Gateway {
         });
         let workers = try_join_all(workers).await.map_err(GatewayError::WorkerStart)?;
         let assignments = AssignmentTable::new(worker_count.get());
-        for client in &local_clients.disconnected {
+        local_clients.files.write_sessions(&predecessors.lock_own_sessions());
+        workers[0].report_ended_sessions().await;
+        for client in local_clients.list_idle_clients() {
             let assignment = assignments.assign_export(&client.export_name);
-            workers[assignment.worker_index].reopen_export(assignment, client.clone()).await;
+            workers[assignment.worker_index].reopen_export(assignment, client).await;
         }
         Ok(Self {
             listeners,

@@ -6,6 +6,7 @@
 
 mod assignment;
 mod catalog;
+mod client_files;
 mod counters;
 mod device;
 mod error;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry};
 use qblock_rpc::write_private_file;
@@ -44,18 +44,16 @@ impl Predecessors {
         }
     }
 
+    pub fn lock_own_sessions(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.own_session_ids.lock().expect("no holder of the lock panics")
+    }
+
     pub fn add_own_session(&self, session: &Holder) {
-        self.own_session_ids
-            .lock()
-            .expect("no holder of the lock panics")
-            .insert(session.session_id);
+        self.lock_own_sessions().insert(session.session_id);
     }
 
     fn is_own_session(&self, session: &Holder) -> bool {
-        self.own_session_ids
-            .lock()
-            .expect("no holder of the lock panics")
-            .contains(&session.session_id)
+        self.lock_own_sessions().contains(&session.session_id)
     }
 
     /// Returns whether a client whose process started at `client_start_ticks` can have been connected
@@ -107,6 +105,14 @@ pub fn read_process_start(process_id: i32) -> Option<BootTicks> {
     let status = fs::read(format!("/proc/{process_id}/stat")).ok()?;
     // The command name can contain any byte. `starttime` is the 20th field after it.
     String::from_utf8_lossy(&status).rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+}
+
+/// Another failure to read `/proc`, such as `EMFILE`, is no evidence of an exit.
+pub fn has_process_exited(process_id: i32, start_ticks: BootTicks) -> bool {
+    match read_process_start(process_id) {
+        Some(ticks) => ticks != start_ticks,
+        None => matches!(fs::exists(format!("/proc/{process_id}")), Ok(false)),
+    }
 }
 
 #[cfg(test)]

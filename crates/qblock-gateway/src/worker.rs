@@ -21,7 +21,7 @@ use crate::assignment::Assignment;
 use crate::device::VolumeDevice;
 use crate::local_clients::{LocalClient, LocalClients};
 use crate::polling::RequestPoller;
-use crate::predecessors::{Predecessors, read_process_start};
+use crate::predecessors::Predecessors;
 use crate::{GatewayError, NbdCounters, WorkerCounters};
 
 const COMMAND_QUEUE_CAPACITY: usize = 256;
@@ -44,6 +44,7 @@ pub struct OpenExport {
 pub enum Command {
     OpenExport(Assignment, oneshot::Sender<Result<OpenExport, String>>),
     ReopenExport(Assignment, LocalClient),
+    ReportEndedSessions,
     ListExports(oneshot::Sender<Vec<String>>),
     GetCounters(oneshot::Sender<WorkerCounters>),
 }
@@ -100,6 +101,10 @@ impl WorkerHandle {
 
     pub async fn reopen_export(&self, assignment: Assignment, client: LocalClient) {
         let _ = self.commands.send(Command::ReopenExport(assignment, client)).await;
+    }
+
+    pub async fn report_ended_sessions(&self) {
+        let _ = self.commands.send(Command::ReportEndedSessions).await;
     }
 
     pub async fn wait_until_stopped(&self) {
@@ -211,9 +216,11 @@ impl Worker {
             }
             Command::ReopenExport(assignment, client) => {
                 self.keep_export_open(assignment, &client).await;
-                if !client.is_running() {
-                    self.local_clients.remove_client(&client);
-                }
+            }
+            Command::ReportEndedSessions => {
+                self.shutdown
+                    .run_until_cancelled(self.local_clients.report_states(&self.client))
+                    .await;
             }
             Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
             Command::GetCounters(reply) => {
@@ -239,11 +246,10 @@ impl Worker {
         Rc::clone(export)
     }
 
-    /// Has the export open for a client of an earlier process until it reconnects or exits. For one
-    /// that has already exited, the controllers thereby see a close.
+    /// Has the export open for a client of an earlier process until it reconnects or exits.
     async fn keep_export_open(&self, assignment: Assignment, client: &LocalClient) {
         let open_volume = async {
-            while client.is_idle() || !client.is_running() {
+            while client.is_idle() {
                 match self.client.open_volume(&client.export_name).await {
                     Err(error) if error.kind() == ErrorKind::Io => sleep(REOPEN_RETRY_DELAY).await,
                     result => return result.ok().filter(|volume| client.has_target(volume)),
@@ -299,19 +305,19 @@ impl Worker {
         let Ok(mut session) = session.await else { return };
         let placeholder = (!placeholders.is_empty())
             .then(|| LocalClient::from_session(&mut session, export_name, &volume))
-            .and_then(|client| export.take_placeholder(&client?));
+            .and_then(|client| export.take_placeholder(&client));
         drop(placeholders);
         let volume = &placeholder.unwrap_or(volume);
         let mut device = self.create_device(export, volume);
-        let mut local_client = LocalClient::from_session(&mut session, export_name, volume);
-        device.admitted_epoch = (local_client.as_ref())
-            .and_then(|client| self.local_clients.find_admitted_epoch(client))
-            .unwrap_or_default();
-        device.set_client_start(session.get_peer_process_id().and_then(read_process_start));
-        if let Some(client) = &mut local_client {
-            client.admitted_epoch = device.admitted_epoch;
-            device.is_snapshot_replaced = !self.local_clients.add_client(client);
-        }
+        let mut client = LocalClient::from_session(&mut session, export_name, volume);
+        device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
+        device.set_client_start(client.get_start_ticks());
+        client.admitted_epoch = device.admitted_epoch;
+        let registration = self
+            .local_clients
+            .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
+            .await;
+        device.is_target_replaced = registration.is_target_replaced;
 
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
@@ -329,8 +335,8 @@ impl Worker {
         }
         if self.shutdown.is_cancelled() {
             self.client.retain_open_volume(volume);
-        } else if let Some(client) = local_client {
-            self.local_clients.remove_client(&client);
+        } else {
+            self.local_clients.remove_client(registration, device.may_be_stale());
         }
     }
 }

@@ -4,6 +4,8 @@ source, where a reader has had the volume open throughout. The old guest's waiti
 
 --election: no reader; the leader is paused between the new guest's open and its first write. --control: neither.
 --single-write: the new guest does not write again after the election.
+--writer: that reader has written before the migration. --unwritten: nobody has written before the migration.
+--kill-source: the source's gateway is killed after the new guest's first write.
 """
 
 import json
@@ -18,9 +20,10 @@ def test_failover():
     has_election = "--election" in sys.argv
     with LocalCluster() as cluster:
         source = cluster.start_qemu(0, "quickstart")
-        source.check_command("write -P 1 0 64k")
+        if "--unwritten" not in sys.argv:
+            source.check_command("write -P 1 0 64k")
         if not IS_CONTROL and not has_election:
-            cluster.start_qemu(0, "quickstart").check_command("read -P 1 0 64k")
+            cluster.start_qemu(0, "quickstart").check_command("write 1M 64k" if "--writer" in sys.argv else "read 0 64k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         stale_guest = cluster.start_qemu(1, "quickstart")
         source.process.communicate(b"quit\n")
@@ -30,8 +33,15 @@ def test_failover():
         guest = cluster.start_qemu(0, "quickstart")
         if has_election:
             controllers = json.loads(cluster.run_qblock("controller", "list", "--json").stdout)
-            cluster.send_signal(next(item["name"] for item in controllers if item["is_leader"]), signal.SIGSTOP)
+            names = [item["name"] for item in controllers if item["is_leader"] or "--kill-source" in sys.argv]
+            for name in names:
+                cluster.send_signal(name, signal.SIGSTOP)
         guest.check_command("write -P 0xbb 0 64k")
+        if "--kill-source" in sys.argv:
+            cluster.stop_gateway(0, signal.SIGKILL)
+            for name in names:
+                cluster.send_signal(name, signal.SIGCONT)
+            cluster.start_gateway(0)
         time.sleep(6)
         if "--single-write" not in sys.argv:
             guest.check_command("write -P 0xbb 0 64k")

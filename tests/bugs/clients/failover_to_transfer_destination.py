@@ -4,6 +4,7 @@ starts again while QEMU's reconnection backs off. The guest is replaced on the d
 
 The stale guest's write must not overwrite that data. --control: no transfer. --late-transfer: the transfer
 follows the restart. --reader: another client reads through the restarted gateway before the failover.
+--tcp: the guest uses TCP. --tcp-reader: like --reader, over TCP from the guest's address.
 """
 
 import signal
@@ -11,11 +12,12 @@ import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, run_test
+from tcp_guest import start_guest
 
 
 def test_failover():
     with LocalCluster() as cluster:
-        guest = cluster.start_qemu(0, "quickstart")
+        guest = start_guest(cluster, 0, "quickstart")
         guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL and "--late-transfer" not in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
@@ -28,6 +30,8 @@ def test_failover():
         if "--reader" in sys.argv:
             reader = cluster.open_export(0, "quickstart")
             reader.pread(1, 0)
+        if "--tcp-reader" in sys.argv:
+            start_guest(cluster, 0, "quickstart").check_command("read 0 4k")
         time.sleep(3)
         if not IS_CONTROL and "--late-transfer" in sys.argv:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")

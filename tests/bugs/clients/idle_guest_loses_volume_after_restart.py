@@ -27,10 +27,12 @@ def test_idle_guest():
         error = second_guest.run_command("write -P 0xaa 0 64k")
         own_error = guest.run_command("write -P 0xcc 64k 64k")
         if error and not own_error:
-            # The exit of an idle guest closes the volume at once.
+            # The exit of an idle guest closes the volume at once. That of a TCP guest cannot be seen.
             cluster.restart_gateway(0)
             guest.check_command("sleep 5000")
             guest.kill_process()
+            if "--tcp" in sys.argv:
+                cluster.run_qblock("volume", "unlock", "quickstart")
             start_guest(cluster, 1, "quickstart").check_command("write 0 64k")
         return error is None or bool(own_error), f"second guest error={error!r}, first guest error={own_error!r}; before: {description}"
 

@@ -3,6 +3,7 @@
 
 After a restart of its gateway the guest must get its own data or an error. --recreate: the snapshot is deleted and
 created again instead. --control: the gateway does not restart.
+--tcp: the guest uses TCP. After `volume unlock`, a new guest must read the new snapshot.
 """
 
 import subprocess
@@ -14,6 +15,9 @@ from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, QemuIo, run_tes
 class ReadOnlyQemuIo(QemuIo):
     def __init__(self, cluster, export):
         options = f"driver=nbd,server.type=unix,server.path={cluster.get_socket_path(0)},export={export}"
+        if "--tcp" in sys.argv:
+            host, port = cluster.get_listen_address("gateway-0").split(":")
+            options = f"driver=nbd,server.type=inet,server.host={host},server.port={port},export={export}"
         self.process = subprocess.Popen(
             ["qemu-io", "-r", "--image-opts", f"{options},reconnect-delay=130"],
             stdin=subprocess.PIPE,
@@ -49,6 +53,10 @@ def test_reader():
         if not IS_CONTROL:
             cluster.restart_gateway(0)
         error = guest.run_command("read -P 0x22 0 64k")
+        if "--tcp" in sys.argv:
+            guest.kill_process()
+            cluster.run_qblock("volume", "unlock", "golden")
+            ReadOnlyQemuIo(cluster, "golden@v1").check_command("read -P 0x22 0 64k")
         return error is None, error or "the guest's snapshot changed from 0x11 to another snapshot's 0x22, without an error"
 
 

@@ -3,7 +3,8 @@
 
 The idle stale guest's write must be refused. --rebuild: instead, the volume is replaced while the gateway is down, and
 the controllers are rebuilt. --control: no new guest, or no rebuild.
---tcp: the stale guest uses TCP. On the Unix socket of a running gateway, it prevents the deletion.
+--tcp: the stale guest uses TCP. On the Unix socket of a running gateway, the deletion needs --force.
+--late-create: the rebuild precedes the creation of the new volume.
 """
 
 import shutil
@@ -43,11 +44,16 @@ def test_stale_guest():
             cluster.start_gateway(0)
             if not IS_CONTROL:
                 run_guest(cluster, 0)
-        cluster.run_qblock("volume", "delete", "quickstart", "--yes", *["--force"] * has_rebuild)
+        deletion = cluster.run_qblock("volume", "delete", "quickstart", "--yes", check=False)
+        if deletion.returncode:
+            assert has_rebuild or "--tcp" not in sys.argv, deletion.stderr
+            cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
+        if "--late-create" in sys.argv:
+            rebuild_controllers(cluster)
         cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
         run_guest(cluster, 1)
         if has_rebuild:
-            if not IS_CONTROL:
+            if not IS_CONTROL and "--late-create" not in sys.argv:
                 rebuild_controllers(cluster)
             cluster.start_gateway(0)
         error = stale_guest.run_command("write -P 0xaa 0 64k")

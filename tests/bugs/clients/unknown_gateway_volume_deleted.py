@@ -4,7 +4,7 @@
 The gateway is shut down, cut off from the controllers and started again. A guest then connects and reads.
 
 Requires root. --control omits the shutdown, so the controllers expect the gateway to run.
---kill then kills the gateway, which ends its announcement on the nodes.
+--kill then kills the gateway, which ends its announcement on the nodes. --rename renames the volume instead.
 """
 
 import signal
@@ -25,6 +25,9 @@ def test_deletion():
         cluster.start_qemu(0, "desktop").check_command("read 0 4k")
         if "--kill" in sys.argv:
             cluster.stop_gateway(0, signal.SIGKILL)
+        if "--rename" in sys.argv:
+            is_renamed = cluster.run_qblock("volume", "rename", "desktop", "other", check=False).returncode == 0
+            return is_renamed, f"is_open_volume_renamed={is_renamed}"
         is_deleted = cluster.run_qblock("volume", "delete", "desktop", "--yes", check=False).returncode == 0
         return is_deleted, f"is_open_volume_deleted={is_deleted}"
 

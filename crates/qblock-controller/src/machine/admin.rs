@@ -134,6 +134,7 @@ impl StateMachine {
         );
         if role == Role::Gateway {
             self.gateway_names.remove(name);
+            self.stopped_gateway_names.remove(name);
             if self.is_version_3 {
                 self.end_sessions(|session| session.name == name);
             }

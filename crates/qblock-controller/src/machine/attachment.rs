@@ -168,7 +168,7 @@ impl StateMachine {
         self.state.publish_volumes(volumes);
     }
 
-    fn get_attached_volume(&self, request: &Detach) -> Option<&VolumeEntry> {
+    pub(super) fn get_attached_volume(&self, request: &Detach) -> Option<&VolumeEntry> {
         self.get_volume(request.volume_id).ok().filter(|volume| {
             volume.attach_epoch == request.attach_epoch
                 && volume.holder.as_ref() == Some(&request.holder)

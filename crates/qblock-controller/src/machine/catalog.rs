@@ -120,6 +120,7 @@ impl StateMachine {
             VolumeCommand::Unlock => {
                 volume.locked_gateways.clear();
                 volume.displaced_sessions.clear();
+                volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
             }
             VolumeCommand::Rename { new_name } => {
                 self.check_new_name(&new_name)?;
@@ -130,7 +131,7 @@ impl StateMachine {
                 }
                 self.record_former_name(&volume);
                 self.release_name(volume.name.clone(), &volume);
-                volume.name = new_name;
+                (volume.name, volume.unlocked_layer_id) = (new_name, None);
             }
         }
         Ok(self.publish_volume(volume))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
     Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach, Hold,
-    HolderAction, NodeDescription, ReportOpenVolumes,
+    HolderAction, NodeDescription, Reattach, ReportEndedSessions, ReportOpenVolumes,
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
@@ -134,6 +134,13 @@ pub(crate) enum Command {
     AdministerAs {
         author_name: String,
         request: AdminRequest,
+    },
+    SetClientStates(ReportEndedSessions),
+    /// Like `Detach` and `AttachWriter`.
+    ReattachWriter {
+        request: Reattach,
+        is_gateway: bool,
+        silent_sessions: BTreeSet<Holder>,
     },
 }
 

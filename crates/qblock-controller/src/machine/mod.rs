@@ -5,6 +5,7 @@ mod attachment;
 mod authors;
 mod catalog;
 mod command;
+mod ended_sessions;
 mod flatten;
 mod group;
 mod history;
@@ -80,6 +81,8 @@ pub(crate) struct StateMachine {
     /// Lacks the holds of earlier versions, until a leader has counted them down.
     hold_remaining_seconds: BTreeMap<HoldScope, u64>,
     authors: authors::Authors,
+    /// Gateways that were shut down. They can start again without reaching the controllers.
+    stopped_gateway_names: BTreeSet<String>,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -153,10 +156,12 @@ impl StateMachine {
             }
             Command::SetPoolUsage(usages) => self.set_pool_usage(usages),
             Command::SetGatewayPresence { name, is_present: true } => {
+                self.stopped_gateway_names.remove(&name);
                 self.gateway_names.insert(name);
             }
             Command::SetGatewayPresence { name, is_present: false } => {
                 self.gateway_names.remove(&name);
+                self.stopped_gateway_names.extend(self.is_version_3.then_some(name));
             }
             Command::SetOpenVolumes { report, is_gateway } => {
                 self.set_open_volumes(&report, is_gateway)
@@ -165,7 +170,7 @@ impl StateMachine {
                 self.set_open_volumes_v2(report, is_gateway)
             }
             Command::AttachWriter { request, is_gateway, silent_sessions } => {
-                self.attach_writer(request, is_gateway, silent_sessions)?
+                self.attach_writer(request, is_gateway, silent_sessions, false)?
             }
             Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
             Command::SupersedeRecords(volume_id, sessions) => {
@@ -173,6 +178,10 @@ impl StateMachine {
             }
             Command::RecordSilentHolder(volume_id, holder) => {
                 self.record_silent_holder(volume_id, holder)
+            }
+            Command::SetClientStates(report) => self.set_client_states(&report),
+            Command::ReattachWriter { request, is_gateway, silent_sessions } => {
+                self.reattach_writer(request, is_gateway, silent_sessions)?
             }
             Command::EndSessions(sessions) => {
                 self.end_sessions(|session| sessions.contains(session))
@@ -208,6 +217,11 @@ impl StateMachine {
 
     pub fn iter_gateway_names(&self) -> impl Iterator<Item = &String> {
         self.gateway_names.iter()
+    }
+
+    /// Lists the gateways that have ever reported to the controllers, and were not removed.
+    pub fn list_known_gateway_names(&self) -> BTreeSet<String> {
+        &self.gateway_names | &self.stopped_gateway_names
     }
 
     pub fn are_groups_placed(&self) -> bool {

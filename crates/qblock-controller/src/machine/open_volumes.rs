@@ -1,11 +1,13 @@
 //! The volumes that each client session has open.
 //!
 //! A record ends only on evidence: its session reports the close or exits, its gateway writes to the
-//! volume in a later session, or an operator ends it.
+//! volume in a later session or accounts for its clients, or an operator ends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::message::control::{OpenTarget, OpenTargets, OpenVolumes, ReportOpenVolumes};
+use qblock_protocol::message::control::{
+    ClientState, OpenTarget, OpenTargets, OpenVolumes, ReportOpenVolumes,
+};
 use qblock_protocol::{ClusterState, Holder, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +36,11 @@ pub(crate) struct OpenRecord {
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
     /// record then no longer shows where the guest runs.
     pub is_superseded: bool,
-    /// Whether a later session of the gateway has opened and closed the volume.
-    pub has_successor_closed: bool,
+    /// What a later process of the gateway has reported about the session's clients.
+    pub client_state: ClientState,
+    /// Whether a later session of the gateway has attached, so that only an unobservable client keeps
+    /// the record.
+    pub has_successor_attached: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +62,8 @@ impl OpenRecord {
             former_name: None,
             is_transfer_source: false,
             is_superseded: false,
-            has_successor_closed: false,
+            client_state: ClientState::Disconnected,
+            has_successor_attached: false,
         }
     }
 
@@ -68,6 +74,11 @@ impl OpenRecord {
 
     pub fn may_have_guest(&self) -> bool {
         self.is_blocking(OpenTarget::Head) && !self.is_superseded
+    }
+
+    /// Returns whether an idle guest can be running, for which no later session has the volume open.
+    pub fn has_unobservable_guest(&self) -> bool {
+        self.client_state == ClientState::Unobservable && self.may_have_guest()
     }
 
     pub fn get_target(&self) -> OpenTarget {
@@ -146,12 +157,7 @@ impl OpenVolumeTable {
                 .filter(|&former_name| is_gateway && is_head && name != Some(former_name))
                 .cloned();
             let mut record = match is_head.then(|| previous.remove(&volume_id)).flatten() {
-                Some(record) => OpenRecord {
-                    is_gateway,
-                    is_superseded: false,
-                    has_successor_closed: false,
-                    ..record
-                },
+                Some(record) => OpenRecord { is_gateway, is_superseded: false, ..record },
                 None if name.is_none() && former_name.is_none() => continue,
                 None if is_head => {
                     OpenRecord { former_name, ..OpenRecord::new(is_gateway, Usage::Reader) }
@@ -165,12 +171,6 @@ impl OpenVolumeTable {
         }
         if !volumes.is_empty() {
             self.sessions.insert(holder.clone(), SessionRecord { sequence: *sequence, volumes });
-        }
-        for &volume_id in previous.keys().filter(|_| is_gateway) {
-            self.retain_records(volume_id, |session, record| {
-                record.has_successor_closed |= session.name == holder.name;
-                true
-            });
         }
         Some(previous.into_keys().collect())
     }

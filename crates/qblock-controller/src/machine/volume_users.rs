@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    Attach, ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
+    Attach, ClientState, ControlError, Detach, HandleOrigin, OpenTarget, Reattach,
+    ReportOpenVolumes,
 };
 use qblock_protocol::{Holder, VolumeEntry, VolumeId};
 
@@ -175,7 +176,8 @@ impl StateMachine {
         let closed_ids = self.open_volumes.apply_report(report, is_gateway, self.state.cluster());
         let Some(mut closed_ids) = closed_ids else { return };
         for &volume_id in closed_ids.iter().filter(|_| is_gateway) {
-            let mut sessions = self.list_sessions(volume_id, |_| true);
+            let mut sessions =
+                self.list_sessions(volume_id, |record| !record.has_unobservable_guest());
             sessions.retain(|session| {
                 session.name == report.holder.name && !self.open_volumes.has_final_report(session)
             });
@@ -278,20 +280,41 @@ impl StateMachine {
         self.state.publish_volumes(volumes);
     }
 
+    pub(super) fn reattach_writer(
+        &mut self,
+        Reattach { detach, is_released }: Reattach,
+        is_gateway: bool,
+        silent_sessions: BTreeSet<Holder>,
+    ) -> Result<(), ControlError> {
+        if self.get_attached_volume(&detach).is_none() {
+            return Ok(());
+        }
+        self.detach_volume(&detach);
+        let (volume_id, holder) = (detach.volume_id, detach.holder.clone());
+        let expected_epoch = self.get_volume(volume_id)?.attach_epoch;
+        let request = Attach { volume_id, holder, expected_epoch };
+        self.attach_writer(request, is_gateway, silent_sessions, true)?;
+        if is_released {
+            let attach_epoch = expected_epoch.next();
+            self.detach_volume(&Detach { attach_epoch, is_clean: true, ..detach });
+        }
+        Ok(())
+    }
+
     /// Attaches like `attach_volume`, and makes the requester the volume's writer.
     pub(super) fn attach_writer(
         &mut self,
         request: Attach,
         is_gateway: bool,
         mut silent_sessions: BTreeSet<Holder>,
+        mut is_reattach: bool,
     ) -> Result<(), ControlError> {
         let (volume_id, writer) = (request.volume_id, request.holder.clone());
         let previous = self.get_volume(volume_id)?;
         let previous_holder = previous.holder.clone();
         // A session attaches directly after its own clean detach for a new guest, which is not the
         // source of a pending transfer.
-        let is_reattach =
-            previous.ended_attachment == Some((writer.clone(), previous.attach_epoch));
+        is_reattach |= previous.ended_attachment == Some((writer.clone(), previous.attach_epoch));
         let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
         volume.writer_epoch = volume.attach_epoch;
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
@@ -311,12 +334,12 @@ impl StateMachine {
                         (record.usage, record.is_transfer_source) = (Usage::Displaced, false);
                         return true;
                     }
-                    return *session == writer;
+                    record.has_successor_attached = *session != writer;
+                    return *session == writer || record.has_unobservable_guest();
                 }
                 let is_exempt = session.name == writer.name
                     || (!is_reattach && destination_name.as_ref() == Some(&session.name));
                 if is_silent && !is_exempt && record.usage != Usage::Snapshot {
-                    volume.displaced_sessions.insert(session.clone(), volume.attach_epoch);
                     // A failover ends the migration.
                     if std::mem::take(&mut record.is_transfer_source)
                         || self.transfers.get(&volume_id) == Some(&session.name)
@@ -324,6 +347,10 @@ impl StateMachine {
                     {
                         self.transfers.remove(&volume_id);
                     }
+                    if record.client_state == ClientState::Ended {
+                        return false;
+                    }
+                    volume.displaced_sessions.insert(session.clone(), volume.attach_epoch);
                 }
                 if record.usage == Usage::Writer {
                     record.usage = if is_silent { Usage::Displaced } else { Usage::Reader };

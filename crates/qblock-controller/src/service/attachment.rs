@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    Attach, AttachReply, ControlError, Detach, FenceSilentHolder, HolderAction, MAX_CONTROL_WAIT,
-    OpenTarget, RenewAttachment,
+    Attach, AttachReply, CheckSilentUsers, ClientState, ControlError, Detach, FenceSilentHolder,
+    HolderAction, MAX_CONTROL_WAIT, OpenTarget, Reattach, RenewAttachment,
 };
 use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
 use super::leader::Leader;
-use super::session::HolderWait;
+use super::session::{HolderWait, SessionOutcome};
 use super::{HandlerError, HandlerResult};
 use crate::machine::{Command, Usage, check_unlocked};
 use crate::validation::ensure_argument;
@@ -65,11 +65,9 @@ impl Leader {
             if !is_permitted {
                 self.check_writer_closed(request, is_gateway, deadline).await?;
             }
-            let mut silent_sessions = self.borrow_machine().list_sessions(volume_id, |_| true);
+            let mut silent_sessions = self.list_silent_users(volume_id, holder).await?;
             let migrated_sessions = self.list_migrated_sessions(request);
-            silent_sessions.retain(|session| {
-                self.is_session_absent(session) && !migrated_sessions.contains(session)
-            });
+            silent_sessions.retain(|session| !migrated_sessions.contains(session));
             // A new holder raises the epoch, so the compare-and-swap replaces only a silent one.
             self.commit(Command::AttachWriter {
                 request: request.clone(),
@@ -86,9 +84,54 @@ impl Leader {
         self.create_attach_reply(volume_id, holder, expected_epoch)
     }
 
+    /// Lists the absent sessions of other names than `writer`'s that have the head open, except those
+    /// of a multi-attach volume.
+    async fn list_silent_users(
+        &self,
+        volume_id: VolumeId,
+        writer: &Holder,
+    ) -> HandlerResult<BTreeSet<Holder>> {
+        let volume =
+            self.borrow_machine().cluster().get_volume(volume_id).cloned().unwrap_or_default();
+        let mut sessions = (self.borrow_machine())
+            .list_sessions(volume_id, |record| record.get_target() == OpenTarget::Head);
+        sessions.retain(|session| session.name != writer.name && !volume.is_multi_attach);
+        let is_undecided = |session: &&Holder| !volume.displaced_sessions.contains_key(session);
+        self.wait_for_sessions(sessions.iter().filter(is_undecided)).await?;
+        sessions.retain(|session| self.is_session_absent(session));
+        Ok(sessions)
+    }
+
+    pub async fn handle_check_silent_users(
+        &self,
+        connection: &ServerConnection,
+        CheckSilentUsers { volume_id, holder }: CheckSilentUsers,
+    ) -> HandlerResult<bool> {
+        self.authenticate_holder(connection, &holder)?;
+        self.confirm_state().await?;
+        let sessions = self.list_silent_users(volume_id, &holder).await?;
+        let machine = self.borrow_machine();
+        let displaced_sessions = &machine.get_volume(volume_id)?.displaced_sessions;
+        Ok(sessions.iter().any(|session| !displaced_sessions.contains_key(session)))
+    }
+
+    pub async fn handle_reattach(
+        &self,
+        connection: &ServerConnection,
+        request: Reattach,
+    ) -> HandlerResult<AttachReply> {
+        let Detach { volume_id, holder, attach_epoch, .. } = request.detach.clone();
+        self.authenticate_holder(connection, &holder)?;
+        self.wait_for_revision_check().await?;
+        let silent_sessions = self.list_silent_users(volume_id, &holder).await?;
+        let is_gateway = connection.peer().role == Role::Gateway;
+        self.commit(Command::ReattachWriter { request, is_gateway, silent_sessions }).await?;
+        self.create_attach_reply(volume_id, &holder, attach_epoch)
+    }
+
     /// If `request` completes a transfer from a running gateway, lists that writer's earlier sessions.
-    /// Their guest has migrated only if a later session has opened the volume. Otherwise it can still
-    /// reconnect with a pending write.
+    /// Their guest has migrated only if it has reconnected. Otherwise it can still do so with a
+    /// pending write.
     fn list_migrated_sessions(&self, request: &Attach) -> Vec<Holder> {
         let (machine, volume_id) = (self.borrow_machine(), request.volume_id);
         if !machine.is_transfer_permitted(volume_id, &request.holder.name)
@@ -98,17 +141,10 @@ impl Leader {
         }
         let writer_names = machine.list_names(volume_id, |record| record.usage == Usage::Writer);
         let mut sessions = self.list_replaced_sessions(volume_id);
-        let mut successors = machine.list_sessions(volume_id, |record| {
-            record.is_gateway && record.is_blocking(OpenTarget::Head)
-        });
-        successors.retain(|session| !self.is_session_absent(session));
-        let closed_sessions =
-            machine.list_sessions(volume_id, |record| record.has_successor_closed);
+        let reconnected_sessions = machine
+            .list_sessions(volume_id, |record| record.client_state == ClientState::Reconnected);
         sessions.retain(|session| {
-            writer_names.contains(&session.name)
-                && (closed_sessions.contains(session)
-                    || successors.iter().any(|successor| successor.name == session.name))
-                && !machine.open_volumes().has_final_report(session)
+            writer_names.contains(&session.name) && reconnected_sessions.contains(session)
         });
         sessions
     }
@@ -198,7 +234,15 @@ impl Leader {
         deadline: Instant,
     ) -> HandlerResult<()> {
         let Attach { volume_id, ref holder, expected_epoch } = *request;
+        let unobservable_sessions = (self.borrow_machine())
+            .list_sessions(volume_id, |record| record.has_unobservable_guest());
         for session in self.list_writer_sessions(request)? {
+            if unobservable_sessions.contains(&session)
+                && session.name != holder.name
+                && self.list_gateway_names().contains(&session.name)
+            {
+                return self.check_outcome(SessionOutcome::Declined, volume_id, session).map(drop);
+            }
             let wait = HolderWait {
                 volume_id,
                 attach_epoch: expected_epoch,

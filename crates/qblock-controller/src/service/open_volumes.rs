@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{
     AdminCommand, Administer, Detach, HolderAction, ListOpenVolumes, OpenTarget, OpenVolumes,
-    ReportOpenVolumes, VolumeCommand,
+    ReportEndedSessions, ReportOpenVolumes, VolumeCommand,
 };
 use qblock_protocol::{Holder, Role, VolumeEntry, VolumeId};
 use qblock_rpc::ServerConnection;
@@ -33,6 +33,22 @@ impl Leader {
         }
         let is_gateway = connection.peer().role == Role::Gateway;
         self.commit(Command::SetOpenVolumes { report, is_gateway }).await.map(drop)
+    }
+
+    pub async fn handle_report_ended_sessions(
+        &self,
+        connection: &ServerConnection,
+        report: ReportEndedSessions,
+    ) -> HandlerResult<()> {
+        for session in &report.sessions {
+            self.check_holder_name(connection, session)?;
+        }
+        self.wait_for_revision_check().await?;
+        self.confirm_state().await?;
+        if !self.borrow_machine().has_client_states(&report) {
+            self.commit(Command::SetClientStates(report)).await?;
+        }
+        Ok(())
     }
 
     pub async fn handle_list_open_volumes(
@@ -191,19 +207,26 @@ impl Leader {
             restricted_names.is_empty() || restricted_names.contains(&session.name)
         });
         records.extend(sessions.map(|session| (session, volume.volume_id)));
-        // A new leader cannot yet tell an ended session from one that has not found it.
-        let is_decided = || {
-            self.get_silence_start(None).elapsed() >= self.replica.config.holder_timeout
-                || records.iter().all(|(session, _)| self.is_session_absent(session))
-        };
-        if !is_decided() && !self.wait_until(is_decided).await {
-            return Err(self.create_retry_error());
-        }
+        self.wait_for_sessions(records.iter().map(|(session, _)| session)).await?;
         records.retain(|(session, _)| self.is_session_absent(session));
         for (session, volume_id) in records {
             self.commit(Command::CloseVolume(volume_id, vec![session])).await?;
         }
         Ok(())
+    }
+
+    /// Waits until `is_session_absent` is final for `sessions`. A new leader cannot yet tell an ended
+    /// session from one that has not found it.
+    pub async fn wait_for_sessions(
+        &self,
+        sessions: impl Iterator<Item = &Holder> + Clone,
+    ) -> HandlerResult<()> {
+        let is_decided = || {
+            (sessions.clone()).all(|session| {
+                self.is_session_connected(session) || self.is_session_absent(session)
+            })
+        };
+        if self.wait_until(is_decided).await { Ok(()) } else { Err(self.create_retry_error()) }
     }
 
     pub fn plan_snapshot_expiry(&self) -> Option<Command> {

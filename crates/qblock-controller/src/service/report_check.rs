@@ -43,7 +43,7 @@ impl ReportChecks {
 }
 
 impl Leader {
-    /// Fails if the volume is open, or if a gateway that is expected to run has not confirmed its
+    /// Fails if the volume is open, or if a gateway, also one that was shut down, has not confirmed its
     /// records within `holder_timeout` of the request's first arrival.
     pub async fn confirm_volume_closed(
         &self,
@@ -58,7 +58,7 @@ impl Leader {
         }
         let (check_id, start_time) =
             self.sessions.borrow_mut().checks.get_or_start_check(request_id);
-        let mut names = self.borrow_machine().iter_gateway_names().cloned().collect();
+        let mut names = self.borrow_machine().list_known_gateway_names();
         self.changed.notify_waiters();
         if self.wait_for_confirmations(&mut names, check_id).await {
             return Ok(());

@@ -355,8 +355,11 @@ impl Leader {
 
     /// A session that is silent and still connected may only be paused.
     pub fn has_session_ended(&self, holder: &Holder) -> bool {
-        self.is_session_silent(holder)
-            && !self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_connected)
+        self.is_session_silent(holder) && !self.is_session_connected(holder)
+    }
+
+    pub fn is_session_connected(&self, holder: &Holder) -> bool {
+        self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_connected)
     }
 
     /// Returns whether the session is silent, or this leader has seen its connection close.

@@ -87,6 +87,9 @@ pub struct VolumeEntry {
     /// Whether the gateway of `ended_attachment` still has the volume open, as after its shutdown under
     /// a guest. A rebuild of the controllers restores that open record.
     pub is_open_after_detach: bool,
+    /// The head layer at the latest unlock under the present name. The clients that had another volume
+    /// open under that name, or another snapshot under the name of a lower layer, were then stopped.
+    pub unlocked_layer_id: Option<LayerId>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -60,7 +60,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListPools,
         RegisterNode, Heartbeat, FetchWitnesses, FenceHolder,
         ListCandidates, BeginChanges, RecordOutcomes,
-        RaiseEpochs, ReportResolved, PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
+        RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,
+        PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
         RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;

@@ -67,6 +67,36 @@ impl ReportOpenVolumes {
     pub const FINAL_SEQUENCE: u64 = u64::MAX;
 }
 
+/// What a gateway knows of the clients that an earlier process of it had at its end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportEndedSessions {
+    pub sessions: BTreeSet<Holder>,
+    /// The highest state among each volume's clients.
+    pub states: BTreeMap<VolumeId, ClientState>,
+    /// Whether that process has recorded every client.
+    pub is_complete: bool,
+}
+
+impl ReportEndedSessions {
+    pub fn get_state(&self, volume_id: VolumeId) -> ClientState {
+        let lowest = if self.is_complete { ClientState::Ended } else { ClientState::Disconnected };
+        self.states.get(&volume_id).map_or(lowest, |&state| state.max(lowest))
+    }
+}
+
+/// What has become of a client whose gateway process has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ClientState {
+    /// The client cannot send another request.
+    Ended,
+    /// A later session has taken the client over.
+    Reconnected,
+    /// The client can reconnect with a pending write.
+    Disconnected,
+    /// Like `Disconnected`, and the gateway cannot see whether the client is only idle.
+    Unobservable,
+}
+
 /// The attach epoch and the name that a volume had when a handle was opened.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HandleOrigin {
@@ -141,6 +171,22 @@ pub struct Detach {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewAttachment {
     pub detach: Detach,
+}
+
+/// Like `Detach` and `Attach` in one step, for a handle that writes under an attachment which another
+/// handle has taken. It also displaces a transfer's silent destination.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reattach {
+    pub detach: Detach,
+    /// Whether the new attachment ends at once.
+    pub is_released: bool,
+}
+
+/// Returns whether a `Reattach` of `holder` would displace a session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckSilentUsers {
+    pub volume_id: VolumeId,
+    pub holder: Holder,
 }
 
 /// Ends `attach_epoch` without starting another attachment: uncleanly if its holder is silent, and

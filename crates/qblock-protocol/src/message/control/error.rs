@@ -43,6 +43,7 @@ pub enum ControlError {
     VolumeIncomplete { name: String },
     #[error(
         "volume {name:?} is open for writing on {holder_name:?}; disconnect its clients there, \
+         run `qblock volume unlock` if they have ended since its restart, \
          or run `qblock volume detach --force`"
     )]
     VolumeInUse { name: String, holder_name: String },

@@ -21,9 +21,10 @@ pub use self::admin::{
     VolumeCommand,
 };
 pub use self::attachment::{
-    Attach, AttachReply, DeclineRelease, Detach, FenceHolder, FenceSilentHolder, HandleOrigin,
-    HolderAction, HolderRequest, ListOpenVolumes, OpenTarget, OpenTargets, OpenVolumes, PollReply,
-    PollSession, RenewAttachment, RenewSession, ReportOpenVolumes,
+    Attach, AttachReply, CheckSilentUsers, ClientState, DeclineRelease, Detach, FenceHolder,
+    FenceSilentHolder, HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget,
+    OpenTargets, OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
+    ReportEndedSessions, ReportOpenVolumes,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -66,6 +67,9 @@ define_methods! {
     123: RaiseEpochs => ControlReply<RaiseEpochsReply>, [Admin, Node];
     124: ReportResolved => ControlReply<()>, [Node];
 
+    127: ReportEndedSessions => ControlReply<()>, [Admin, Gateway];
+    128: CheckSilentUsers => ControlReply<bool>, [Admin, Gateway];
+    129: Reattach => ControlReply<AttachReply>, [Admin, Gateway];
     130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
     131: Attach => ControlReply<AttachReply>, [Admin, Gateway];
     132: Detach => ControlReply<SignedUpdate>, [Admin, Gateway];

@@ -1,0 +1,122 @@
+//! The rule that the controllers learn of each new writer before its attachment passes to another client.
+//!
+//! A handle that writes under another handle's attachment can be the replacement of a guest that has
+//! run elsewhere since. Only a new attachment makes that guest stale.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use qblock_protocol::message::control::CheckSilentUsers;
+use tokio::sync::Mutex;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::RequestStamp;
+use crate::attachment::{COMMIT_PROBE_TIMEOUT, DetachMode};
+use crate::request_stamp::HandleState;
+use crate::session::fetch_latest_state;
+use crate::volume_state::VolumeState;
+
+#[derive(Default)]
+pub(crate) struct ReattachState {
+    /// Whether a new writer has continued without the controllers.
+    is_required: Cell<bool>,
+    /// Held during each attempt.
+    lock: Mutex<()>,
+}
+
+impl ReattachState {
+    pub fn is_required(&self) -> bool {
+        self.is_required.get()
+    }
+
+    pub fn clear_requirement(&self) {
+        self.is_required.set(false);
+    }
+}
+
+impl VolumeState {
+    /// Returns whether `check_new_writers` must precede the handle's write. The volume must be attached.
+    pub fn is_new_writer(&self, handle: &HandleState) -> bool {
+        if handle.is_writer() {
+            return false;
+        }
+        // After another handle's open, the controllers can take an `Attach` for that of a transfer's source.
+        let is_new = self.context.get_volume(self.volume_id).is_ok_and(|entry| {
+            !entry.is_multi_attach && (!handle.is_first || self.is_attachment_older(handle))
+        });
+        if !is_new {
+            self.add_writer(handle);
+        }
+        is_new
+    }
+
+    fn is_attachment_older(&self, handle: &HandleState) -> bool {
+        (self.context.get_volume(self.volume_id))
+            .is_ok_and(|entry| entry.writer_epoch <= handle.open_epoch)
+    }
+
+    /// Attaches again if necessary. Without a leader that is deferred, so that no write waits for one.
+    pub async fn check_new_writers(&self, stamps: &[&RequestStamp]) {
+        let state = &self.attachment.reattach;
+        for RequestStamp { handle, .. } in stamps {
+            if !state.is_required() {
+                let _guard = state.lock.lock().await;
+                if !state.is_required()
+                    && self.is_new_writer(handle)
+                    && !self.record_new_writer(handle).await
+                {
+                    state.is_required.set(true);
+                }
+            }
+            self.add_writer(handle);
+        }
+    }
+
+    /// Returns whether it has succeeded.
+    async fn record_new_writer(&self, handle: &HandleState) -> bool {
+        let is_required = self.attachment.is_reattach_required.take();
+        let is_deferred = self.attachment.is_reattach_deferred.take();
+        let is_retained = (is_required || is_deferred) && self.is_attachment_older(handle);
+        if is_retained && !is_required {
+            return false;
+        }
+        let Some(has_silent_user) = self.check_silent_users().await else { return false };
+        !(has_silent_user || is_retained) || self.reattach_volume().await
+    }
+
+    async fn check_silent_users(&self) -> Option<bool> {
+        let cluster = &self.context.cluster;
+        if !fetch_latest_state(cluster).await {
+            return None;
+        }
+        let request =
+            CheckSilentUsers { volume_id: self.volume_id, holder: self.context.holder.clone() };
+        timeout(COMMIT_PROBE_TIMEOUT, cluster.call_controller(&request)).await.ok()?.ok()?.ok()
+    }
+
+    /// Returns whether it has succeeded.
+    async fn reattach_volume(&self) -> bool {
+        let Some(attach_epoch) = self.get_held_epoch() else { return false };
+        self.end_attachment(attach_epoch, DetachMode::Reattach).await.is_ok()
+            && self.has_later_writer(attach_epoch)
+    }
+
+    /// Starts a deferred `Reattach`, if the leader can commit.
+    pub fn resume_reattach(self: &Rc<Self>) {
+        if !self.attachment.reattach.is_required() || self.get_held_epoch().is_none() {
+            return;
+        }
+        let volume = Rc::clone(self);
+        spawn_local(async move {
+            let Ok(_guard) = volume.attachment.reattach.lock.try_lock() else { return };
+            // Neither call delays the running writes.
+            if volume.check_silent_users().await.is_some()
+                && volume.probe_commit().await
+                && volume.attachment.reattach.is_required()
+            {
+                volume.reattach_volume().await;
+            }
+        });
+    }
+}

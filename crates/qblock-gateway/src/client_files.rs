@@ -1,0 +1,186 @@
+//! The files from which the next gateway process learns of the clients that this one had at its end.
+//!
+//! Each process locks a directory of its own, which has one file for each connection.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+
+use tokio::sync::oneshot;
+
+use crate::local_clients::LocalClient;
+use crate::predecessors::read_current_time;
+
+const SESSIONS_FILE: &str = "sessions";
+/// Exists while every connection has a file. It has the directory's inode, so a copy is incomplete.
+const COMPLETE_FILE: &str = "complete";
+const CLOSED_EXTENSION: &str = "closed";
+
+pub struct ClientFile {
+    pub path: PathBuf,
+    pub client: LocalClient,
+    /// Whether `mark_closed` was called for it.
+    pub is_closed: bool,
+}
+
+/// The directory of an ended process.
+pub struct ProcessDirectory {
+    pub path: PathBuf,
+    pub session_ids: BTreeSet<u64>,
+    pub is_same_boot: bool,
+    pub is_complete: bool,
+}
+
+pub struct ClientFiles {
+    directory: PathBuf,
+    _directory_lock: Option<File>,
+    file_count: AtomicU64,
+    /// A thread runs these in order, so that a hung system disk stops no established connection.
+    tasks: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+}
+
+impl ClientFiles {
+    /// Also returns the directories and files of the ended processes.
+    pub fn open(root: &Path) -> io::Result<(Self, Vec<EndedProcess>)> {
+        let (boot_id, ticks) = read_current_time().unwrap_or_default();
+        let mut ended: Vec<_> = (fs::read_dir(root).into_iter().flatten().flatten())
+            .filter_map(|entry| read_directory(entry.path(), &boot_id))
+            .collect();
+        let directory = root.join(format!("{ticks}_{}_{boot_id}", std::process::id()));
+        let lock = create_directory(&directory).inspect_err(|error| {
+            tracing::warn!(?directory, %error, "cannot record the NBD clients");
+            // An ended process may have been unable to remove its `COMPLETE_FILE`.
+            ended.iter_mut().for_each(|(process, _)| process.is_complete = false);
+        });
+        let (tasks, receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        (std::thread::Builder::new().name("local-clients".into()))
+            .spawn(move || receiver.into_iter().for_each(|task| task()))?;
+        Ok((Self { directory, _directory_lock: lock.ok(), file_count: 0.into(), tasks }, ended))
+    }
+
+    pub fn write_sessions(&self, session_ids: &BTreeSet<u64>) {
+        let text: String = session_ids.iter().map(|session_id| format!("{session_id}\n")).collect();
+        let path = self.directory.join(SESSIONS_FILE);
+        self.start_task(move || fs::write(path, text));
+    }
+
+    /// Returns once the next process would find the file, or know that one is missing.
+    pub async fn add_file(&self, client: LocalClient) -> PathBuf {
+        let directory = self.directory.clone();
+        let path = directory.join(self.file_count.fetch_add(1, Ordering::Relaxed).to_string());
+        let (file_path, (sender, completion)) = (path.clone(), oneshot::channel::<()>());
+        self.start_task(move || {
+            let _sender = sender;
+            fs::write(&file_path, client.format_record())
+                .inspect_err(|_| _ = fs::remove_file(directory.join(COMPLETE_FILE)))?;
+            // Any other client ends with this machine.
+            if client.is_remote() {
+                for path in
+                    [file_path, directory.join(SESSIONS_FILE), directory.join(".."), directory]
+                {
+                    File::open(path)?.sync_all()?;
+                }
+            }
+            Ok(())
+        });
+        _ = completion.await;
+        path
+    }
+
+    pub fn remove_file(&self, path: PathBuf) {
+        self.start_task(move || fs::remove_file(path));
+    }
+
+    pub fn mark_closed(&self, path: PathBuf) {
+        self.start_task(move || fs::rename(&path, path.with_extension(CLOSED_EXTENSION)));
+    }
+
+    pub fn remove_directory(&self, path: PathBuf) {
+        self.start_task(move || {
+            // A partly removed directory must not be reported.
+            _ = fs::remove_file(path.join(SESSIONS_FILE));
+            fs::remove_dir_all(path)
+        });
+    }
+
+    fn start_task(&self, task: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        let directory = self.directory.clone();
+        _ = self.tasks.send(Box::new(move || {
+            if let Err(error) = task() {
+                tracing::warn!(?directory, %error, "cannot update the records of the NBD clients");
+            }
+        }));
+    }
+}
+
+type EndedProcess = (ProcessDirectory, Vec<ClientFile>);
+
+fn create_directory(path: &Path) -> io::Result<File> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let directory = File::open(path)?;
+    directory.try_lock()?;
+    fs::write(path.join(COMPLETE_FILE), directory.metadata()?.ino().to_string())?;
+    Ok(directory)
+}
+
+/// Returns `None` if the directory's process is running.
+fn read_directory(path: PathBuf, boot_id: &str) -> Option<EndedProcess> {
+    let directory = File::open(&path).ok()?;
+    if matches!(directory.try_lock(), Err(TryLockError::WouldBlock)) {
+        return None;
+    }
+    let is_same_boot = !boot_id.is_empty() && path.to_string_lossy().ends_with(boot_id);
+    let mut is_complete = is_same_boot
+        && read_text(&path.join(COMPLETE_FILE)) == directory.metadata().ok()?.ino().to_string();
+    let mut files = Vec::new();
+    for entry in fs::read_dir(&path).ok()? {
+        let path = entry.ok()?.path();
+        if path.ends_with(SESSIONS_FILE) || path.ends_with(COMPLETE_FILE) {
+            continue;
+        }
+        let is_closed = path.extension().is_some_and(|extension| extension == CLOSED_EXTENSION);
+        match LocalClient::parse_record(&read_text(&path)) {
+            Some(client) => files.push(ClientFile { path, client, is_closed }),
+            None => is_complete = false,
+        }
+    }
+    let session_ids = read_text(&path.join(SESSIONS_FILE)).lines().flat_map(str::parse).collect();
+    Some((ProcessDirectory { path, session_ids, is_same_boot, is_complete }, files))
+}
+
+fn read_text(path: &Path) -> String {
+    fs::read_to_string(path).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::{COMPLETE_FILE, ClientFiles};
+
+    #[test]
+    fn regards_directory_as_complete_only_if_its_process_has_ended_and_left_it_intact() {
+        let root = tempfile::tempdir().unwrap();
+        let (running, _) = ClientFiles::open(root.path()).unwrap();
+        let (boot_id, _) = super::read_current_time().unwrap();
+        let path = running.directory.clone();
+        let is_complete = |boot_id: &str| {
+            super::read_directory(path.clone(), boot_id).map(|(process, _)| process.is_complete)
+        };
+        assert_eq!(is_complete(&boot_id), None);
+
+        // A child process of another test can have inherited the descriptor.
+        running._directory_lock.unwrap().unlock().unwrap();
+
+        assert_eq!((is_complete(&boot_id), is_complete("other")), (Some(true), Some(false)));
+        fs::write(path.join("0"), "").unwrap();
+        assert_eq!(is_complete(&boot_id), Some(false));
+        fs::remove_file(path.join("0")).unwrap();
+        fs::write(path.join(COMPLETE_FILE), "0").unwrap();
+        assert_eq!(is_complete(&boot_id), Some(false));
+    }
+}
