@@ -21,6 +21,7 @@ pub(crate) struct Events {
     pub purge_needed: Notify,
     pub release_needed: Notify,
     pub partners_changed: Notify,
+    pub groups_changed: Notify,
     pub repair_space_needed: Notify,
     /// The map shows that this process was silent, as in a pause or partition.
     pub absence_detected: Notify,

@@ -85,6 +85,10 @@ pub(crate) enum Change {
     /// Extends an incarnation's summary in [`Contents::purge_history`].
     Purge(Member, PurgeSummary),
     AcknowledgedQuota(u64),
+    /// See [`Contents::checked_revision`].
+    CheckedRevision(Revision),
+    /// Sets or removes an entry of [`Contents::purge_revisions`].
+    PurgeRevision(GroupId, Option<Revision>),
 }
 
 /// Everything in the journal except the cluster state.
@@ -110,6 +114,14 @@ struct Contents {
     /// The configured quota in the latest accepted heartbeat. A snapshot has it as a change too.
     #[serde(skip)]
     acknowledged_quota_bytes: Option<u64>,
+    /// The node has dropped its surplus and cached copies of the blocks that were purged up to this
+    /// revision. A snapshot has it as a change too.
+    #[serde(skip)]
+    checked_revision: Option<Revision>,
+    /// Each group's revision at the node's latest purge in it, or at its join. A snapshot has them as
+    /// changes too.
+    #[serde(skip)]
+    purge_revisions: BTreeMap<GroupId, Revision>,
 }
 
 #[derive(Deserialize)]
@@ -136,6 +148,11 @@ impl Contents {
             .chain(self.row_ledger.iter_changes().map(Change::Rows))
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
             .chain(self.acknowledged_quota_bytes.map(Change::AcknowledgedQuota))
+            .chain(self.checked_revision.map(Change::CheckedRevision))
+            .chain(
+                (self.purge_revisions.iter())
+                    .map(|(&group_id, &revision)| Change::PurgeRevision(group_id, Some(revision))),
+            )
             .chain(
                 (self.purge_history.iter_summaries())
                     .map(|(member, summary)| Change::Purge(member, summary.clone())),
@@ -173,6 +190,11 @@ impl Contents {
             Change::UnfinishedJoin(group_id, None) => _ = self.unfinished_joins.remove(&group_id),
             Change::Purge(member, summary) => self.purge_history.merge_summary(member, summary),
             Change::AcknowledgedQuota(bytes) => self.acknowledged_quota_bytes = Some(bytes),
+            Change::CheckedRevision(revision) => self.checked_revision = Some(revision),
+            Change::PurgeRevision(group_id, Some(revision)) => {
+                _ = self.purge_revisions.insert(group_id, revision)
+            }
+            Change::PurgeRevision(group_id, None) => _ = self.purge_revisions.remove(&group_id),
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -252,6 +274,7 @@ impl Journal {
         if recovery.outcome != RecoveryOutcome::Intact {
             // A missing entry can then be lost instead of purged.
             contents.purge_history = PurgeHistory::default();
+            contents.checked_revision = None;
         }
         Ok(Self {
             contents: RefCell::new(contents),
@@ -299,6 +322,20 @@ impl Journal {
 
     pub fn has_unfinished_join(&self, group_id: GroupId) -> bool {
         self.contents.borrow().unfinished_joins.contains_key(&group_id)
+    }
+
+    pub fn get_checked_revision(&self) -> Revision {
+        self.contents.borrow().checked_revision.unwrap_or_default()
+    }
+
+    pub fn get_purge_revision(&self, group_id: GroupId) -> Option<Revision> {
+        self.contents.borrow().purge_revisions.get(&group_id).copied()
+    }
+
+    pub fn set_purge_revision(&self, group_id: GroupId, revision: Option<Revision>) {
+        if self.get_purge_revision(group_id) != revision {
+            self.append(Change::PurgeRevision(group_id, revision));
+        }
     }
 
     /// Applies `change` and queues it.

@@ -86,9 +86,18 @@ impl Replica {
         }
     }
 
+    /// Records that this node can lack the keys of `group_id` that were purged up to now.
+    pub fn record_purge_revision(&self, group_id: GroupId) {
+        let revision = self.cluster.state().get_group(group_id).map(|group| group.revision);
+        self.journal.set_purge_revision(group_id, revision);
+    }
+
     /// Journals newly merged entries, and wakes the background work that they concern.
     pub fn handle_state_update(&self, update: &StateUpdate) {
         self.journal.append_state(update);
+        if !update.groups.is_empty() {
+            self.events.groups_changed.notify_one();
+        }
         if let Some(settings) = &update.settings {
             self.store.set_limits(&settings.value);
             self.events.demotion_needed.notify_one();

@@ -142,6 +142,7 @@ impl Subsystems {
             }))
             .route(bind_handler(&self.skip_permits, SkipPermits::handle_request))
             .route(bind_handler(replica, floor_votes::handle_raise_floor))
+            .route(bind_handler(replica, reclamation::handle_find_discarded_blocks))
             .route(bind_handler(
                 &self.heartbeats.reporter,
                 async |reporter: &Reporter, _: GetNodeReport| reporter.create_report(),
@@ -166,6 +167,7 @@ impl Subsystems {
         self.rows.spawn_tasks(tasks);
         tasks.spawn_local(reclamation::run_demotion(replica.clone()));
         tasks.spawn_local(reclamation::run_garbage_collection(replica.clone()));
+        tasks.spawn_local(reclamation::run_discard_checks(replica.clone()));
         tasks.spawn_local(resolution::run_resolution(replica.clone()));
         tasks.spawn_local(self.hints.clone().run());
         tasks.spawn_local(repair::run_digest_comparison(replica.clone()));

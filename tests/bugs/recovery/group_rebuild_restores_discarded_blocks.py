@@ -4,6 +4,7 @@ that has every write, detect the rollback, and are rebuilt, as docs/recover.md d
 
 Expected (O17): the blocks keep their latest content, zeros. With --control, the drained node's disk is erased first.
 With --erased, the members get empty disks instead of the image.
+With --survivor, the drained node is down until two members have lost their disks, and the third is intact.
 """
 
 import signal
@@ -25,6 +26,29 @@ from local_cluster import (
 MEMBERS = ["node-1", "node-2", "node-3"]
 
 
+def restore_members(cluster):
+    cluster.kill_processes(*MEMBERS, signal_number=signal.SIGTERM)
+    for name in MEMBERS:
+        cluster.save_image(name, "image")
+    cluster.start_processes(*MEMBERS)
+    time.sleep(2)
+    cluster.kill_processes(*MEMBERS)
+    for name in MEMBERS:
+        cluster.restore_image(name, "image")
+    if "--erased" in sys.argv:
+        cluster.erase_disks(*MEMBERS)
+    if IS_CONTROL:
+        cluster.erase_disks("node-0")
+        cluster.start_processes("node-0")
+    cluster.start_processes(*MEMBERS)
+    time.sleep(5)
+
+
+def is_ready_for_rebuild(cluster):
+    is_running = all(node["state"] != "down" for node in cluster.get_status()["nodes"])
+    return is_running and len(cluster.query_json("group", "rebuild")["groups"]) == 16
+
+
 def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
         handle = cluster.open_volume("quickstart")
@@ -33,6 +57,8 @@ def run_test():
         cluster.run_command("node", "drain", "node-0")
         if not wait_until(lambda: cluster.get_node("node-0")["state"] == "drained", 60):
             raise HarnessError("node-0 is not drained")
+        if "--survivor" in sys.argv:
+            cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
         handle.trim(8 * MIB, 0)
         # This many tombstones start the purge at once, instead of within an hour.
         for first_index in range(128, 2048, 64):
@@ -41,21 +67,15 @@ def run_test():
             handle.trim(64 * BLOCK_BYTES, first_index * BLOCK_BYTES)
         handle.shutdown()
         time.sleep(12)
-        cluster.kill_processes(*MEMBERS, signal_number=signal.SIGTERM)
-        for name in MEMBERS:
-            cluster.save_image(name, "image")
-        cluster.start_processes(*MEMBERS)
-        time.sleep(2)
-        cluster.kill_processes(*MEMBERS)
-        for name in MEMBERS:
-            cluster.restore_image(name, "image")
         if "--erased" in sys.argv:
-            cluster.erase_disks(*MEMBERS)
-        if IS_CONTROL:
-            cluster.erase_disks("node-0")
-            cluster.start_processes("node-0")
-        cluster.start_processes(*MEMBERS)
-        time.sleep(5)
+            wait_until(lambda: cluster.get_node("node-0")["surplus_bytes"] == 0, 45)
+        if "--survivor" in sys.argv:
+            cluster.erase_disks(*MEMBERS[1:])
+            cluster.start_processes("node-0", *MEMBERS[1:])
+        else:
+            restore_members(cluster)
+        if not wait_until(lambda: is_ready_for_rebuild(cluster), 60):
+            raise HarnessError("a node is down, or the groups did not lose their majority")
         cluster.run_command("group", "rebuild", "--yes")
         if block_count := sum(read_generations(cluster.open_volume("quickstart"), 8)):
             return f"{block_count} of 128 discarded blocks have their old content again"

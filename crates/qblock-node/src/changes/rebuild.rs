@@ -14,7 +14,7 @@ use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCachedCopies
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
     Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, Pages, Record, RecordKind,
-    Version,
+    Revision, Version,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -48,6 +48,8 @@ struct Source {
     is_member: bool,
     /// Whether the block can have been discarded and purged without this node's knowledge.
     may_precede_purge: bool,
+    /// The copy is not of a block that was purged up to this revision.
+    checked_revision: Revision,
     copy: CopyReport,
 }
 
@@ -69,14 +71,19 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     nodes.sort_by_key(|node| !survivors.contains(&node.to_member()));
     let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
     let mut purges = PurgeSummary::default();
+    // A node that has not checked its copies reports zero.
+    let mut purge_revision = Revision::ZERO.next();
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
         if is_member || !has_survivor || node.liveness == Liveness::Up {
-            let copies =
+            let (copies, node_purge_revision) =
                 list_copies(replica, node_id, is_member, group_id, &mut purges).await.map_err(
                     |source| JoinError::SourceUnavailable { name: node.name.clone(), source },
                 )?;
+            if survivors.contains(&node.to_member()) {
+                purge_revision = purge_revision.max(node_purge_revision);
+            }
             for source in copies {
                 sources.entry(source.copy.key).or_default().push(source);
             }
@@ -86,12 +93,15 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
-            // If a survivor has no entry, surplus copies are of a block that was purged since. A
-            // restored disk shows that only for the versions that are known to precede its image.
+            // A survivor without an entry has purged the block, or missed it if a copy has passed a
+            // later check. A restored disk shows a purge only for the versions that precede its image.
             let purged_version = purges.versions.get(&key.volume_id);
             let is_purged = |source: &Source| {
                 source.may_precede_purge
-                    && (has_survivor || Some(&source.copy.state.record.version) <= purged_version)
+                    && match has_survivor {
+                        true => source.checked_revision < purge_revision,
+                        false => Some(&source.copy.state.record.version) <= purged_version,
+                    }
             };
             if sources.iter().all(is_purged) {
                 drop_entry(replica, header, key).await
@@ -102,19 +112,21 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .await?;
     check_epoch(replica, header)?;
     replace_floors(replica, group_id, BTreeMap::new());
+    replica.record_purge_revision(group_id);
     Ok(())
 }
 
-/// Also adds the node's purged versions to `purges`.
+/// Also returns the node's `purge_revision`, and adds its purged versions to `purges`.
 async fn list_copies(
     replica: &Replica,
     node_id: NodeId,
     is_member: bool,
     group_id: GroupId,
     purges: &mut PurgeSummary,
-) -> Result<Vec<Source>, CallError> {
+) -> Result<(Vec<Source>, Revision), CallError> {
     let is_local = replica.identity.is_own_node(node_id);
     let mut sources = Vec::new();
+    let (mut checked_revision, mut purge_revision) = (Revision::ZERO, None);
     for is_cached in [false, true] {
         let mut cursor = Some(CopyCursor { group_id, after: None });
         while let Some(start) = cursor {
@@ -130,18 +142,21 @@ async fn list_copies(
             for (volume_id, version) in page.purged_versions {
                 purges.raise_version(volume_id, version);
             }
+            checked_revision = checked_revision.max(page.checked_revision);
+            purge_revision = purge_revision.max(page.purge_revision);
             let is_member = is_member && !is_cached;
             let may_precede_purge = !is_member && !page.is_from_unfinished_join;
             sources.extend(page.copies.into_iter().map(|copy| Source {
                 node_id,
                 is_member,
                 may_precede_purge,
+                checked_revision,
                 copy,
             }));
             cursor = page.next;
         }
     }
-    Ok(sources)
+    Ok((sources, purge_revision.unwrap_or_default()))
 }
 
 /// Lists the records of `sources` from the highest down. The absent record is the last.

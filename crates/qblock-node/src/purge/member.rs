@@ -58,6 +58,7 @@ fn record_purge(replica: &Replica, group_id: GroupId, candidates: &[PurgeCandida
     }
     if let Some(member) = replica.identity.get_member().filter(|_| !summary.versions.is_empty()) {
         replica.journal.append(Change::Purge(member, summary));
+        replica.record_purge_revision(group_id);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod collector;
 mod demotion;
+mod discarded_copies;
 mod garbage;
 
 use std::time::Duration;
@@ -10,6 +11,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 pub(crate) use self::demotion::run_demotion;
+pub(crate) use self::discarded_copies::{handle_find_discarded_blocks, run_discard_checks};
 pub(crate) use self::garbage::{drop_unreachable_entries, run_garbage_collection};
 
 /// Number of copies that one batch examines, which bounds the delay of foreground requests.

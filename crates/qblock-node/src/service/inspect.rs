@@ -29,7 +29,13 @@ pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -
     let is_from_unfinished_join = replica.journal.has_unfinished_join(start.group_id);
     let purged_versions = (replica.journal.purge_history())
         .get_retired_versions(start.group_id, replica.identity.get_member());
-    let mut page = CopyPage { is_from_unfinished_join, purged_versions, ..CopyPage::default() };
+    let mut page = CopyPage {
+        is_from_unfinished_join,
+        purged_versions,
+        checked_revision: replica.journal.get_checked_revision(),
+        purge_revision: replica.journal.get_purge_revision(start.group_id),
+        ..CopyPage::default()
+    };
     let end_index = end_group_id.get().min(replica.config.store.group_count);
     for group_id in (start.group_id.get()..end_index).map(GroupId::new) {
         let after = start.after.filter(|_| group_id == start.group_id);

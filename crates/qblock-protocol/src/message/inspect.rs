@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::control::NodeReport;
 use crate::{
-    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Version, VolumeEntry, VolumeId,
-    define_methods,
+    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Revision, Version, VolumeEntry,
+    VolumeId, define_methods,
 };
 
 define_methods! {
@@ -19,6 +19,7 @@ define_methods! {
     224: MeasureSnapshots => SnapshotUsagePage, [Admin, Monitor];
     225: ProbeNode => (ProbeNode, NodeReport), [Admin];
     226: ListCachedCopies => CopyPage, [Node];
+    227: FindDiscardedBlocks => Option<Vec<bool>>, [Node];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +70,20 @@ pub struct CopyPage {
     /// If an earlier incarnation of the node is a member of the first group: the version of each volume
     /// up to which a missing entry counts as purged.
     pub purged_versions: BTreeMap<VolumeId, Version>,
+    /// The node has dropped its surplus and cached copies of the blocks that were purged up to this
+    /// revision. Zero if it has not checked them.
+    pub checked_revision: Revision,
+    /// The first group's revision at the node's latest purge in it, or at its join. `None` if both
+    /// precede every check of any node.
+    pub purge_revision: Option<Revision>,
+}
+
+/// Asks for each key whether the node has no entry, or a committed one without payload. The reply is
+/// `None` unless the node votes in the group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDiscardedBlocks {
+    pub group_id: GroupId,
+    pub keys: Vec<BlockKey>,
 }
 
 /// Lists the cached copies of the cursor's group. A page can be empty before the end.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCommitted, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::message::inspect::FindDiscardedBlocks;
 use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
@@ -139,8 +140,31 @@ fn keeps_tombstones_that_hide_snapshot_or_parent() {
 }
 
 #[test]
+fn former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        write_block(&cluster, 1).await;
+        drain_node(&cluster, &roles.leaving).await;
+        wait_until_true(|| get_usage(&cluster, &roles.leaving).surplus_slots == 2).await;
+        sleep(OBSERVATION_PERIOD).await;
+        cluster.cut_power(&roles.leaving);
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+
+        cluster.start_process(&roles.leaving);
+        sleep(OBSERVATION_PERIOD).await;
+
+        assert_eq!(get_usage(&cluster, &roles.leaving).surplus_slots, 1);
+    });
+}
+
+#[test]
 fn returning_node_discards_surplus_copy_of_purged_block() {
     Cluster::run(create_options(), async |cluster| {
+        cluster
+            .network()
+            .add_rule(RuleAction::Drop, |message| message.is_request::<FindDiscardedBlocks>());
         let roles = create_volume_and_assign_roles(&cluster).await;
         write_block(&cluster, 0).await;
         drain_node(&cluster, &roles.leaving).await;

@@ -1,0 +1,178 @@
+//! Drops the surplus and cached copies of discarded blocks, so that no group rebuild restores them.
+//!
+//! A purge removes the last record of a discard, and changes the group's entry first (R10). After
+//! each change of an entry, the node therefore compares its copies with that group's voters.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use qblock_protocol::message::inspect::FindDiscardedBlocks;
+use qblock_protocol::{GroupId, QUORUM_SIZE, RecordKind, Revision};
+use qblock_store::{DropCandidate, DropError, DropEvidence, Scope};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+
+use super::{BatchPacer, DROP_BATCH_SIZE};
+use crate::entries::LISTING_PAGE_SIZE;
+use crate::journal::Change;
+use crate::member_health::{MemberHealth, get_member_health};
+use crate::replica::Replica;
+
+/// Number of cached copies that are sorted into groups at once, which bounds the memory of a pass.
+const MAX_BATCH_COPY_COUNT: usize = 1 << 16;
+const CONCURRENT_GROUP_COUNT: usize = 8;
+/// The delay after a pass, as a multiple of its duration.
+const PASS_DELAY_FACTOR: u32 = 10;
+const MAX_PASS_DELAY: Duration = Duration::from_secs(30);
+
+pub(crate) async fn handle_find_discarded_blocks(
+    replica: &Replica,
+    FindDiscardedBlocks { group_id, keys }: FindDiscardedBlocks,
+) -> Option<Vec<bool>> {
+    replica.voter.get_voting_group(group_id)?;
+    let is_discarded = |key| {
+        (replica.store.get_state(key))
+            .is_none_or(|state| state.is_committed && state.record.kind != RecordKind::Payload)
+    };
+    Some(keys.into_iter().map(is_discarded).collect())
+}
+
+pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
+    let Replica { cluster, journal, events, config, .. } = &*replica;
+    let mut checked =
+        CheckedRevisions { default: journal.get_checked_revision(), exceptions: BTreeMap::new() };
+    loop {
+        let (start_time, revision) = (Instant::now(), cluster.state().revision());
+        // An entry that arrived alone counts as checked only once the complete state includes it.
+        let is_state_complete = revision == cluster.state().highest_revision();
+        let mut failed_ids = check_surplus_copies(&replica, &checked).await;
+        failed_ids.extend(check_cached_copies(&replica, &checked).await);
+        let exceptions = failed_ids.into_iter().map(|id| (id, checked.get_revision(id))).collect();
+        checked = CheckedRevisions { default: revision, exceptions };
+        let lowest_revision = checked.exceptions.values().copied().fold(revision, Revision::min);
+        if lowest_revision > journal.get_checked_revision() {
+            journal.append(Change::CheckedRevision(lowest_revision));
+        }
+        sleep(MAX_PASS_DELAY.min(start_time.elapsed() * PASS_DELAY_FACTOR)).await;
+        if is_state_complete && checked.exceptions.is_empty() {
+            events.groups_changed.notified().await;
+        } else {
+            sleep(config.membership.heartbeat_interval).await;
+        }
+    }
+}
+
+/// For each group, the revision up to which no purge concerns a remaining copy.
+struct CheckedRevisions {
+    default: Revision,
+    exceptions: BTreeMap<GroupId, Revision>,
+}
+
+impl CheckedRevisions {
+    fn get_revision(&self, group_id: GroupId) -> Revision {
+        self.exceptions.get(&group_id).copied().unwrap_or(self.default)
+    }
+
+    fn needs_check(&self, replica: &Replica, group_id: GroupId) -> bool {
+        (replica.cluster.state().get_group(group_id))
+            .is_some_and(|group| group.revision > self.get_revision(group_id))
+    }
+}
+
+/// Returns the groups that need another check.
+async fn check_surplus_copies(replica: &Replica, checked: &CheckedRevisions) -> Vec<GroupId> {
+    let (store, mut failed_ids) = (&replica.store, Vec::new());
+    for group_id in store.list_group_ids() {
+        let group = replica.cluster.state().get_group(group_id).copied();
+        let is_member = (group.iter().flat_map(|group| group.members))
+            .any(|member| replica.identity.is_own_node(member.node_id));
+        if is_member || !checked.needs_check(replica, group_id) {
+            continue;
+        }
+        let mut after = None;
+        while let entries = store.list_entries(&Scope::Group(group_id), after, LISTING_PAGE_SIZE)
+            && let Some(&(last_key, _)) = entries.last()
+        {
+            after = Some(last_key);
+            let copies = (entries.iter())
+                .filter(|(_, state)| state.record.kind == RecordKind::Payload)
+                .filter_map(|&(key, _)| store.select_entry(key));
+            // The copies of a join become surplus if it fails.
+            if !store.is_group_surplus(group_id)
+                || drop_discarded_copies(replica, group_id, &Vec::from_iter(copies)).await.is_none()
+            {
+                failed_ids.push(group_id);
+                break;
+            }
+            yield_now().await;
+        }
+    }
+    failed_ids
+}
+
+/// Returns the groups that need another check.
+async fn check_cached_copies(replica: &Replica, checked: &CheckedRevisions) -> Vec<GroupId> {
+    let mut batch = BTreeMap::<GroupId, Vec<DropCandidate>>::new();
+    let (mut after, mut copy_count, mut failed_ids) = (None, 0, Vec::new());
+    loop {
+        let copies = replica.store.select_cached_copies(after, LISTING_PAGE_SIZE);
+        after = copies.last().map(|copy| copy.key);
+        for copy in copies {
+            let group_id = replica.voter.compute_group_id(copy.key);
+            if checked.needs_check(replica, group_id) {
+                batch.entry(group_id).or_default().push(copy);
+                copy_count += 1;
+            }
+        }
+        if after.is_none() || copy_count >= MAX_BATCH_COPY_COUNT {
+            copy_count = 0;
+            let checks = stream::iter(mem::take(&mut batch)).map(async |(group_id, copies)| {
+                let result = drop_discarded_copies(replica, group_id, &copies).await;
+                result.is_none().then_some(group_id)
+            });
+            let results: Vec<_> = checks.buffered(CONCURRENT_GROUP_COUNT).collect().await;
+            failed_ids.extend(results.into_iter().flatten());
+        }
+        if after.is_none() {
+            return failed_ids;
+        }
+        yield_now().await;
+    }
+}
+
+/// Returns `None` if no majority of the group has replied, or if a drop was refused.
+async fn drop_discarded_copies(
+    replica: &Replica,
+    group_id: GroupId,
+    copies: &[DropCandidate],
+) -> Option<()> {
+    let (cluster, mut pacer) = (&replica.cluster, BatchPacer::default());
+    for copies in copies.chunks(LISTING_PAGE_SIZE) {
+        let mut voters = Vec::from_iter(cluster.state().get_group(group_id)?.iter_voters());
+        voters.retain(|&voter| get_member_health(&cluster.state(), voter) == MemberHealth::Up);
+        (voters.len() >= QUORUM_SIZE).then_some(())?;
+        let keys = copies.iter().map(|copy| copy.key).collect();
+        let request = FindDiscardedBlocks { group_id, keys };
+        let calls = voters.iter().map(|voter| cluster.call_node(voter.node_id, &request));
+        let replies = Vec::from_iter(join_all(calls).await.into_iter().flatten().flatten());
+        (replies.len() >= QUORUM_SIZE).then_some(())?;
+        let discarded_copies = copies.iter().enumerate().filter(|&(index, _)| {
+            replies.iter().filter(|reply| reply.get(index) == Some(&true)).count() >= QUORUM_SIZE
+        });
+        for batch in Vec::from_iter(discarded_copies).chunks(DROP_BATCH_SIZE) {
+            replica.log.wait_for_space(DROP_BATCH_SIZE, 0).await;
+            for &(_, &copy) in batch {
+                match replica.store.drop_copy(copy, DropEvidence::Demotion) {
+                    Ok(_) | Err(DropError::NotFound { .. }) => {}
+                    Err(_) => return None,
+                }
+            }
+            pacer.pause().await;
+        }
+    }
+    Some(())
+}
