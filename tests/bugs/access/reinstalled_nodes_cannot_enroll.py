@@ -14,6 +14,12 @@ from installed_cluster import IS_CONTROL, InstalledCluster, run_test, wait_until
 NODES = ["node-0", "node-1"]
 
 
+def enroll_node(cluster, name):
+    """Follows docs/install.md, which starts with a new token."""
+    cluster.run_qblock("credentials", "create-token", "node", "--output", cluster.get_path("node.token"))
+    return cluster.enroll_process("node", name, check=False)
+
+
 def check_enrollment():
     with InstalledCluster(node_count=4, group_count=32) as cluster:
         cluster.install(gateway_names=())
@@ -26,9 +32,9 @@ def check_enrollment():
         for name in controllers:
             cluster.start_process(name)
         for name in NODES:
-            if not wait_until(lambda: cluster.enroll_process("node", name, check=False).returncode == 0, 40, 2):
+            if not wait_until(lambda: enroll_node(cluster, name).returncode == 0, 40, 2):
                 print(cluster.get_status()["reasons"])
-                error = cluster.enroll_process("node", name, check=False).stderr.strip()
+                error = enroll_node(cluster, name).stderr.strip()
                 return False, f"{name} cannot enroll after 40 s: {error}"
             os.rename(cluster.get_path(f"{name}.data"), cluster.get_path(name, "data"))
             cluster.start_process(name)

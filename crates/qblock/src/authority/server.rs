@@ -33,6 +33,13 @@ struct Authority {
     start_seconds: u64,
 }
 
+/// A leader that awaits the nodes' confirmation. It updates no liveness, and can lack revocations.
+struct UnconfirmedLeader {
+    reported_ids: BTreeSet<NodeId>,
+    /// Unix time since which it has been the leader. No token was revoked after that.
+    start_seconds: u64,
+}
+
 /// Serves until the authority's own certificate is revoked. New certificates last for `lifetime`.
 pub async fn serve_authority(
     provisioner: Provisioner,
@@ -109,8 +116,8 @@ impl Authority {
     }
 
     /// Also accepts a leader that awaits the nodes' confirmation, because those nodes can need a
-    /// certificate. It updates no liveness, so this then returns the nodes that have reported to it.
-    async fn merge_state_of_any_leader(&self) -> Result<Option<BTreeSet<NodeId>>> {
+    /// certificate.
+    async fn merge_state_of_any_leader(&self) -> Result<Option<UnconfirmedLeader>> {
         match self.admin.merge_leader_state().await {
             Err(AdminError::Refused(ControlError::NotReady { .. })) => {}
             result => return Ok(result.map(|()| None)?),
@@ -120,7 +127,13 @@ impl Authority {
         let status = cluster.call_controller(&request).await??;
         cluster.merge_state(status.update);
         let reported = status.nodes.iter().filter(|node| node.report.is_some());
-        Ok(Some(reported.map(|node| node.node_id).collect()))
+        let silent_milliseconds = status.nodes.iter().map(|node| node.silent_milliseconds).max();
+        let start_time =
+            SystemTime::now() - Duration::from_millis(silent_milliseconds.unwrap_or(0));
+        Ok(Some(UnconfirmedLeader {
+            reported_ids: reported.map(|node| node.node_id).collect(),
+            start_seconds: convert_to_unix_seconds(start_time),
+        }))
     }
 
     /// Returns the leader's state if it has another history, which the cached state never merges.
@@ -140,8 +153,8 @@ impl Authority {
     /// Fails without a leader, because only the leader knows the latest revocations.
     async fn check_permission(&self, peer: &PeerIdentity, role: Role, name: &str) -> Result<()> {
         let processes = self.admin.fetch_expected_processes().await?;
-        let reported_ids = self.merge_state_of_any_leader().await?;
-        if reported_ids.is_none() && (role != Role::Node || !self.is_cluster_new()) {
+        let unconfirmed_leader = self.merge_state_of_any_leader().await?;
+        if unconfirmed_leader.is_none() && (role != Role::Node || !self.is_cluster_new()) {
             self.admin.fetch_state().await?;
         }
         let other_state = self.fetch_other_history().await?;
@@ -160,24 +173,31 @@ impl Authority {
         }
         ensure!(parse_enrolled_role(&peer.name) == Some(role), "the token is for another role");
         ensure!(
-            reported_ids.is_none() || (role == Role::Node && state.find_node(name).is_some()),
+            unconfirmed_leader.is_none() || (role == Role::Node && state.find_node(name).is_some()),
             "until the nodes have confirmed the controllers' state, only those nodes can enroll; see \
              `qblock status`"
         );
         // An older token can be from before a restore that has lost its revocation.
         ensure!(
-            (state.group_count() > 0 && !reported_ids.as_ref().is_some_and(BTreeSet::is_empty))
+            state.group_count() > 0
                 || parse_creation_seconds(&peer.name) >= Some(self.start_seconds),
             "no node has confirmed a cluster map, and the token is older than the authority's latest \
              start; create a new one with `qblock credentials create-token`"
+        );
+        ensure!(
+            (unconfirmed_leader.as_ref()).is_none_or(
+                |leader| parse_creation_seconds(&peer.name) >= Some(leader.start_seconds)
+            ),
+            "the nodes have not confirmed the controllers' state, and the token is older than their \
+             leader's election; create a new one with `qblock credentials create-token`"
         );
         ensure!(parse_label(name).as_deref() == Ok(name), "invalid name {name:?}");
         let is_running = (processes.iter())
             .any(|process| (process.role, &*process.name) == (role, name) && process.is_running);
         let is_node_up = role == Role::Node
             && iter_states().filter_map(|state| state.find_node(name)).any(|node| {
-                match &reported_ids {
-                    Some(node_ids) => node_ids.contains(&node.node_id),
+                match &unconfirmed_leader {
+                    Some(leader) => leader.reported_ids.contains(&node.node_id),
                     None => node.liveness == Liveness::Up,
                 }
             });
