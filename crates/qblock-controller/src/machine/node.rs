@@ -67,11 +67,14 @@ impl StateMachine {
         })
     }
 
-    /// Returns the quota of `member` if its configured quota is unknown, as after a rebuild.
+    /// Returns the quota of `member` if its configured quota is unknown, as after a rebuild from
+    /// entries of an earlier format.
     pub fn find_quota_without_configuration(&self, member: Member) -> Option<u64> {
         let registration = self.registrations.get(&member.node_id);
         let is_unknown = registration.is_none_or(|known| known.configured_quota_bytes.is_none());
-        self.get_current_node(member).filter(|_| is_unknown).map(|node| node.quota_bytes)
+        self.get_current_node(member)
+            .filter(|node| is_unknown && node.configured_quota_bytes.is_none())
+            .map(|node| node.quota_bytes)
     }
 
     pub(super) fn register_node(
@@ -86,6 +89,8 @@ impl StateMachine {
         let registration = previous.and_then(|node| self.registrations.get(&node.node_id));
         let is_repeated =
             registration.is_some_and(|old| old.request == Some((request_id, replaces)));
+        let is_configuration_lost = previous
+            .is_some_and(|node| self.find_quota_without_configuration(node.to_member()).is_some());
         let mut node = match previous {
             Some(node) if node.mode != NodeMode::Removed => {
                 if is_repeated {
@@ -106,6 +111,10 @@ impl StateMachine {
         };
         node.incarnation = node.incarnation.max(self.incarnation_floor).next();
         node.liveness = Liveness::Up;
+        if self.is_version_3 && is_configuration_lost {
+            // Either value can be the operator's latest, and the lower one exceeds neither.
+            node.quota_bytes = node.quota_bytes.min(description.quota_bytes);
+        }
         let member = node.to_member();
         self.registrations.entry(node.node_id).or_default().request = Some((request_id, replaces));
         self.publish_description(node, 0, description);
@@ -219,6 +228,7 @@ impl StateMachine {
             quota_bytes: description.quota_bytes,
             mode: NodeMode::Active,
             liveness: Liveness::Up,
+            configured_quota_bytes: None,
         }
     }
 
@@ -232,7 +242,11 @@ impl StateMachine {
         let registration = self.registrations.entry(node.node_id).or_default();
         registration.boot_count = boot_count;
         // An unchanged configuration must not undo the operator's `SetQuota`.
-        let previous_bytes = registration.configured_quota_bytes.replace(quota_bytes);
+        let previous_bytes = registration
+            .configured_quota_bytes
+            .replace(quota_bytes)
+            .or(node.configured_quota_bytes);
+        node.configured_quota_bytes = self.is_version_3.then_some(quota_bytes);
         if previous_bytes.is_some_and(|previous_bytes| previous_bytes != quota_bytes) {
             node.quota_bytes = quota_bytes;
         }

@@ -63,6 +63,7 @@ impl Fixture {
     fn new(capacity_slots: u32, receivers: &[(u32, u32)], third_liveness: Liveness) -> Self {
         let revision = Revision::new(1);
         let nodes = (0..5).map(|index| NodeEntry {
+            configured_quota_bytes: None,
             revision,
             node_id: create_member(index).node_id,
             incarnation: create_member(index).incarnation,

@@ -42,6 +42,9 @@ pub struct NodeEntry {
     pub quota_bytes: u64,
     pub mode: NodeMode,
     pub liveness: Liveness,
+    /// The quota in the node's configuration, which `quota_bytes` follows only when it changes.
+    /// `None` in an entry of an earlier format.
+    pub configured_quota_bytes: Option<u64>,
 }
 
 impl NodeEntry {

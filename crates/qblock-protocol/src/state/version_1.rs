@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::version_2::NodeEntryV2;
 use super::{
-    DeletedVolumes, GroupEntry, Holder, NodeEntry, Parent, Revised, Revocations, Settings,
-    Snapshot, StateUpdate, VolumeEntry,
+    DeletedVolumes, GroupEntry, Holder, Parent, Revised, Revocations, Settings, Snapshot,
+    StateUpdate, VolumeEntry,
 };
 use crate::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
 
@@ -19,7 +20,7 @@ pub struct StateUpdateV1 {
     base_revision: Revision,
     revision: Revision,
     settings: Option<Revised<Settings>>,
-    nodes: Vec<NodeEntry>,
+    nodes: Vec<NodeEntryV2>,
     group_count: u32,
     groups: Vec<(GroupId, GroupEntry)>,
     volumes: Vec<VolumeEntryV1>,
@@ -54,7 +55,7 @@ impl From<StateUpdateV1> for StateUpdate {
             base_revision: update.base_revision,
             revision: update.revision,
             settings: update.settings,
-            nodes: update.nodes,
+            nodes: update.nodes.into_iter().map(Into::into).collect(),
             group_count: update.group_count,
             groups: update.groups,
             volumes: update.volumes.into_iter().map(|volume| Arc::new(volume.into())).collect(),

@@ -9,23 +9,37 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DeletedVolumes, GroupEntry, Holder, NodeEntry, Parent, Pools, Revised, Revocations, Settings,
-    Snapshot, StateUpdate, VolumeEntry, VolumeLimits,
+    DeletedVolumes, GroupEntry, Holder, Liveness, NodeEntry, NodeMode, Parent, Pools, Revised,
+    Revocations, Settings, Snapshot, StateUpdate, VolumeEntry, VolumeLimits,
 };
-use crate::{AttachEpoch, GroupId, LayerId, Revision, VolumeId};
+use crate::{AttachEpoch, GroupId, Incarnation, LayerId, NodeId, Revision, VolumeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StateUpdateV2 {
     base_revision: Revision,
     revision: Revision,
     settings: Option<Revised<Settings>>,
-    nodes: Vec<NodeEntry>,
+    nodes: Vec<NodeEntryV2>,
     group_count: u32,
     groups: Vec<(GroupId, GroupEntry)>,
     volumes: Vec<VolumeEntryV2>,
     deleted_volumes: Option<Revised<DeletedVolumes>>,
     revocations: Option<Revised<Revocations>>,
     pools: Option<Revised<Pools>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct NodeEntryV2 {
+    revision: Revision,
+    node_id: NodeId,
+    incarnation: Incarnation,
+    name: String,
+    address: String,
+    host: String,
+    rack: String,
+    quota_bytes: u64,
+    mode: NodeMode,
+    liveness: Liveness,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,7 +72,7 @@ impl From<StateUpdateV2> for StateUpdate {
             base_revision: update.base_revision,
             revision: update.revision,
             settings: update.settings,
-            nodes: update.nodes,
+            nodes: update.nodes.into_iter().map(Into::into).collect(),
             group_count: update.group_count,
             groups: update.groups,
             volumes: update.volumes.into_iter().map(|volume| Arc::new(volume.into())).collect(),
@@ -66,6 +80,24 @@ impl From<StateUpdateV2> for StateUpdate {
             revocations: update.revocations,
             pools: update.pools,
             history_id: None,
+        }
+    }
+}
+
+impl From<NodeEntryV2> for NodeEntry {
+    fn from(node: NodeEntryV2) -> Self {
+        Self {
+            revision: node.revision,
+            node_id: node.node_id,
+            incarnation: node.incarnation,
+            name: node.name,
+            address: node.address,
+            host: node.host,
+            rack: node.rack,
+            quota_bytes: node.quota_bytes,
+            mode: node.mode,
+            liveness: node.liveness,
+            configured_quota_bytes: None,
         }
     }
 }
