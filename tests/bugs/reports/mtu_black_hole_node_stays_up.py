@@ -2,7 +2,8 @@
 
 All links have an MTU of 9000. Packets above 1500 bytes from and to node-1 are dropped without ICMP. After 75 s
 (5 grace periods, and more than the 60 s for a slow node), `maintenance check` must refuse to stop node-2, or that
-stop must cause no I/O error. `status` must name node-1. --control drops all packets of node-1 instead.
+stop must cause no I/O error. `status` must name node-1, and its groups must have moved.
+--control drops all packets of node-1 instead.
 """
 
 from scenario_support import BLOCK_BYTES, IsolatedCluster, MIB, Workload, run_scenario, signal, time, wait_until
@@ -27,7 +28,7 @@ def check_product(is_control):
         cluster.set_packet_rules([])
         failures = workload.list_failures()
         return (
-            is_named and node["state"] != "up" and not failures,
+            is_named and node["state"] != "up" and not node["group_count"] and not failures,
             f"node-1 has state={node['state']}, group_count={node['group_count']}, is_named={is_named}; is_approved={is_approved}; failures={failures}",
         )
 

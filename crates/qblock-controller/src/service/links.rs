@@ -7,7 +7,7 @@ use qblock_protocol::message::control::OpenTarget;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
 };
-use qblock_protocol::{Liveness, Role};
+use qblock_protocol::{Liveness, NodeEntry, Role};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -21,11 +21,36 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// Time without a report after which a source's results are outdated.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Time without a heartbeat after which an unreachable node is no longer probed.
+const MAX_PROBED_SILENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct LinkMonitor {
     sources: BTreeMap<ProcessName, Source>,
     assignment_count: u64,
+    /// The time since which most sources have failed to reach each node, by name.
+    unreachable_times: BTreeMap<String, Instant>,
+}
+
+impl LinkMonitor {
+    pub fn handle_tick(&mut self) {
+        let status = self.get_status();
+        let names = status.find_unreachable_nodes();
+        self.unreachable_times.retain(|name, _| names.contains(name));
+        for name in names {
+            self.unreachable_times.entry(name.clone()).or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn is_node_unreachable(&self, name: &str, min_duration: Duration) -> bool {
+        self.unreachable_times.get(name).is_some_and(|time| time.elapsed() >= min_duration)
+    }
+
+    fn get_status(&self) -> LinkStatus {
+        let sources = self.sources.iter().filter(|(_, source)| source.is_reporting());
+        let failures = sources.map(|(name, it)| (name.clone(), it.lasting_failures.clone()));
+        LinkStatus { failed_targets: failures.collect(), ..LinkStatus::default() }
+    }
 }
 
 #[derive(Default)]
@@ -83,14 +108,19 @@ impl Leader {
         let controllers = (controllers.iter())
             .filter(|it| it.is_reachable == Some(true))
             .map(|it| (Role::Controller, &it.name, &it.address));
+        // Only a successful probe makes such a node up again.
+        let needs_probe = |node: &NodeEntry| {
+            self.links.borrow().is_node_unreachable(&node.name, Duration::ZERO)
+                && self.measure_node_silence(node.node_id) < MAX_PROBED_SILENCE
+        };
         let nodes = (machine.cluster().iter_nodes())
-            .filter(|node| node.liveness == Liveness::Up)
+            .filter(|node| node.liveness == Liveness::Up || needs_probe(node))
             .map(|node| (Role::Node, &node.name, &node.address));
         let mut candidates: Vec<_> = (controllers.chain(nodes))
             .filter(|&(role, name, _)| (role, name) != (peer.role, &peer.name))
             .collect();
 
-        let LinkMonitor { sources, assignment_count } = &mut *self.links.borrow_mut();
+        let LinkMonitor { sources, assignment_count, .. } = &mut *self.links.borrow_mut();
         *assignment_count += 1;
         // Sources that started at the same index would all probe the same target at once.
         let rotation_index = sources.len();
@@ -142,9 +172,8 @@ impl Leader {
         _: &ServerConnection,
         _: GetLinkStatus,
     ) -> HandlerResult<LinkStatus> {
-        let sources = &mut self.links.borrow_mut().sources;
-        sources.retain(|_, source| source.is_reporting());
-        let failures = sources.iter().map(|(name, it)| (name.clone(), it.lasting_failures.clone()));
-        Ok(LinkStatus { failed_targets: failures.collect(), ..LinkStatus::default() })
+        let mut links = self.links.borrow_mut();
+        links.sources.retain(|_, source| source.is_reporting());
+        Ok(links.get_status())
     }
 }

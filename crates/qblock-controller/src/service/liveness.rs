@@ -78,6 +78,7 @@ impl Leader {
 
     /// Returns the nodes whose liveness differs from their entry's.
     pub fn compute_liveness_changes(&self) -> Vec<(Member, Liveness)> {
+        self.links.borrow_mut().handle_tick();
         let machine = self.borrow_machine();
         let holds = self.list_holds();
         let is_paused = self.list_failed_racks().len() > 1;
@@ -90,7 +91,7 @@ impl Leader {
                 self.nodes.borrow_mut().hold_times.insert(node.node_id, Instant::now());
                 Liveness::Held
             } else if node.liveness == Liveness::Dead
-                || self.is_grace_period_expired(node.node_id, grace_period)
+                || self.is_grace_period_expired(node, grace_period)
             {
                 Liveness::Dead
             } else {
@@ -186,7 +187,7 @@ impl Leader {
             return true;
         }
         let grace_period = self.borrow_machine().cluster().settings().replacement_grace_period;
-        if monitor.processes.is_in_crash_loop(node.node_id, grace_period) {
+        if self.has_lasting_failure(node, grace_period) {
             return true;
         }
         if node.liveness == Liveness::Up {
@@ -198,10 +199,17 @@ impl Leader {
             .is_none_or(|contact_time| contact_time.elapsed() >= node_timeout)
     }
 
-    fn is_grace_period_expired(&self, node_id: NodeId, grace_period: Duration) -> bool {
+    /// Returns whether `node` has been unable to serve for `duration`, although it sends heartbeats.
+    fn has_lasting_failure(&self, node: &NodeEntry, duration: Duration) -> bool {
+        self.nodes.borrow().processes.is_in_crash_loop(node.node_id, duration)
+            || self.links.borrow().is_node_unreachable(&node.name, duration)
+    }
+
+    fn is_grace_period_expired(&self, node: &NodeEntry, grace_period: Duration) -> bool {
+        let node_id = node.node_id;
         let hold_time = self.nodes.borrow().hold_times.get(&node_id).copied();
         (self.measure_node_silence(node_id) >= grace_period
-            || self.nodes.borrow().processes.is_in_crash_loop(node_id, grace_period))
+            || self.has_lasting_failure(node, grace_period))
             && hold_time.is_none_or(|hold_time| hold_time.elapsed() >= grace_period)
     }
 }

@@ -63,3 +63,23 @@ pub struct LinkStatus {
     /// The gateways that have a volume open, also across a restart. Only [`CheckLinks`] lists them.
     pub serving_gateway_names: BTreeSet<String>,
 }
+
+impl LinkStatus {
+    /// Returns the names of the nodes with which most controllers, and also most gateways, cannot
+    /// exchange full packets.
+    pub fn find_unreachable_nodes(&self) -> BTreeSet<&String> {
+        let [controller_names, gateway_names] = [true, false].map(|is_controller| {
+            let sources = (self.failed_targets.iter())
+                .filter(|((role, _), _)| (*role == Role::Controller) == is_controller);
+            let (source_count, mut failure_counts) =
+                (sources.clone().count(), BTreeMap::<_, usize>::new());
+            for (_, name) in sources.flat_map(|(_, it)| it).filter(|(role, _)| *role == Role::Node)
+            {
+                *failure_counts.entry(name).or_default() += 1;
+            }
+            failure_counts.retain(|_, count| 2 * *count > source_count);
+            BTreeSet::from_iter(failure_counts.into_keys())
+        });
+        &controller_names & &gateway_names
+    }
+}

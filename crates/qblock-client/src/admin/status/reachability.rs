@@ -4,27 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::link::LinkStatus;
-use qblock_protocol::{ClusterState, Liveness, NodeId, Role};
+use qblock_protocol::{ClusterState, Liveness, NodeId};
 
 /// Returns the nodes with which most controllers, and also most gateways, cannot exchange full packets.
 pub(super) fn find_nodes_with_failed_probes(
     state: &ClusterState,
     links: &LinkStatus,
 ) -> Vec<NodeId> {
-    let failed_names = [true, false].map(|is_controller| {
-        let sources = (links.failed_targets.iter())
-            .filter(|((role, _), _)| (*role == Role::Controller) == is_controller);
-        let (source_count, mut failure_counts) =
-            (sources.clone().count(), BTreeMap::<_, usize>::new());
-        for (_, name) in sources.flat_map(|(_, it)| it).filter(|(role, _)| *role == Role::Node) {
-            *failure_counts.entry(name).or_default() += 1;
-        }
-        failure_counts.retain(|_, count| 2 * *count > source_count);
-        failure_counts
-    });
+    let failed_names = links.find_unreachable_nodes();
     (state.iter_nodes())
         .filter(|node| node.liveness == Liveness::Up)
-        .filter(|node| failed_names.iter().all(|names| names.contains_key(&node.name)))
+        .filter(|node| failed_names.contains(&node.name))
         .map(|node| node.node_id)
         .collect()
 }
