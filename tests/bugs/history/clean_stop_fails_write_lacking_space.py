@@ -1,7 +1,7 @@
 """With one member full, a clean stop of another under load gives 8 KiB writes EIO for lack of space. Depends on timing.
 
-node-2 is full and lacks the odd blocks. Each write spans an even and an odd block. node-0 gets SIGTERM after
-`maintenance check` approved it. Expected (B5): each write succeeds, or gets ENOSPC and changes nothing.
+node-2 is full and lacks the odd blocks. Each write spans an even and an odd block. node-0 gets SIGTERM, which
+`maintenance check` must refuse. Expected (B5): each write succeeds, or gets ENOSPC and changes nothing.
 --control stops node-0 before the writes. Requires root.
 """
 
@@ -35,7 +35,10 @@ async def overwrite_boundaries(cluster, is_control):
     cluster.start_process("node-2")
     await asyncio.sleep(10)
     print("blocks that node-2 lacks:", cluster.get_json("fsck")["under_replicated_count"])
-    print(cluster.run_qblock("maintenance", "check", "--host", "node-0").stdout.strip())
+    check = cluster.run_qblock("maintenance", "check", "--host", "node-0", check=False)
+    print((check.stdout + check.stderr).strip())
+    if not check.returncode:
+        return False, "`maintenance check` approves the stop of node-0 while the full node-2 lacks copies"
     if is_control:
         cluster.stop_process("node-0", signal.SIGTERM)
     failures = []

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use humantime::format_duration;
-use qblock_client::admin::{Admin, Status};
+use qblock_client::admin::{Admin, NodeSummary, Status};
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
 use qblock_protocol::{ClusterState, Role};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::GlobalOptions;
 use super::maintenance_links::{Voters, check_links, probe_all_links};
@@ -18,6 +18,8 @@ use crate::units::{parse_duration, parse_label};
 /// Time within which a new leader receives the reports of the running controllers.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Time within which a restarted node compares its copies with those of its running partners.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -83,6 +85,7 @@ impl Command {
 
 async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
     let (status, voters) = check_processes(admin, scope).await?;
+    check_repair_space(admin, scope, status.clone()).await?;
     let failed_targets = probe_all_links(admin, &voters).await?;
     check_links(admin, &failed_targets, &status, scope, &voters)?;
     // A process can have stopped during the probes.
@@ -109,6 +112,53 @@ async fn check_processes(admin: &Admin, scope: &HoldScope) -> Result<(Status, Vo
         availability.unavailable_volumes.len(),
     );
     Ok((status, voters))
+}
+
+/// Fails if a write would need a member that has no space for the copies which it lacks.
+async fn check_repair_space(admin: &Admin, scope: &HoldScope, mut status: Status) -> Result<()> {
+    let deadline = Instant::now() + COMPARISON_TIMEOUT;
+    loop {
+        let partners = list_remaining_partners(&admin.cluster().state(), &status, scope);
+        for node in &partners {
+            ensure!(
+                node.repair_debt_bytes <= node.space.available_bytes,
+                "node {:?} has no space for the {} block(s) that it lacks, so their overwrites would \
+                 fail while {scope} is stopped; add or free space first",
+                node.name,
+                node.repair_backlog_count
+            );
+        }
+        let Some(node) = partners.iter().find(|node| node.may_have_missed_writes) else {
+            return Ok(());
+        };
+        ensure!(
+            Instant::now() < deadline,
+            "node {:?} has yet to compare its copies with those of its partners; repeat the command",
+            node.name
+        );
+        sleep(REPORT_POLL_INTERVAL).await;
+        status = admin.fetch_node_status().await?;
+    }
+}
+
+/// Lists the running nodes outside `scope` that share a group with a running node in it.
+fn list_remaining_partners<'a>(
+    state: &ClusterState,
+    status: &'a Status,
+    scope: &HoldScope,
+) -> Vec<&'a NodeSummary> {
+    let is_stopped =
+        |node: &NodeSummary| state.get_node(node.node_id).is_some_and(|it| scope.contains(it));
+    let mut partners = BTreeMap::new();
+    for (_, group) in state.iter_groups() {
+        let nodes = (group.members.iter().filter_map(|member| status.find_node(member.node_id)))
+            .filter(|node| node.state.is_running());
+        if nodes.clone().any(is_stopped) {
+            partners
+                .extend(nodes.filter(|node| !is_stopped(node)).map(|node| (node.node_id, node)));
+        }
+    }
+    partners.into_values().collect()
 }
 
 /// Checks that the controllers keep a majority.
