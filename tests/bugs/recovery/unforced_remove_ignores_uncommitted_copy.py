@@ -4,6 +4,7 @@ commit mark. node-1's copies are damaged, and node-0, which has the only intact 
 
 Expected (`node remove --help`): without --force, node-0 is not removed.
 With --control, node-1 stores the commit mark before the crash. --no-remove leaves out the command.
+With --force, node-0 is removed, and the read must fail instead of returning other content.
 """
 
 import os
@@ -15,6 +16,7 @@ import nbd
 from local_cluster import BLOCK_BYTES, IS_CONTROL, HarnessError, LocalCluster, print_progress, run_scenario, wait_until
 
 BLOCK_COUNT = 16
+IS_FORCED = "--force" in sys.argv
 
 
 def run_test():
@@ -44,13 +46,16 @@ def run_test():
         print_progress("fsck:", cluster.run_command("fsck", check=False).summary)
         print_progress(cluster.run_command("block", "locate", "quickstart", 8, check=False).summary)
         if "--no-remove" not in sys.argv:
-            print_progress("node remove:", cluster.run_command("node", "remove", "node-0", check=False).summary)
+            result = cluster.run_command("node", "remove", "node-0", *["--force"] * IS_FORCED, check=IS_FORCED)
+            print_progress("node remove:", result.summary)
         cluster.run_command("cluster", "start-process", "node-0", check=False)
         time.sleep(2)
+        if IS_FORCED:
+            wait_until(lambda: "damaged" not in cluster.run_command("block", "locate", "quickstart", 8).summary, 30)
         try:
             block = cluster.open_volume("quickstart").pread(BLOCK_BYTES, 8 * BLOCK_BYTES)
         except nbd.Error as error:
-            return f"the last intact copy was removed without --force: {error}"
+            return None if IS_FORCED else f"the last intact copy was removed without --force: {error}"
         return None if block == blocks[8] else f"the acknowledged block reads as {bytes(block[:8])}"
 
 
