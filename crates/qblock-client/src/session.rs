@@ -144,6 +144,7 @@ impl Session {
             () = self.ended.notified() => {}
             _ = join4(self.poll_controllers(), report_changes, repeat_announcements,
                 self.leader_contact.run_ticks()) => {}
+            never = self.run_pool_measurements() => match never {},
             never = self.context.cluster.inform_removed_nodes() => match never {},
         }
         self.update_announcements().await;

@@ -31,6 +31,8 @@ pub(crate) struct VolumeState {
     pub last_close_time: Cell<Instant>,
     /// Shared by the reads that check another client's attachment.
     pub holder_check: SharedCall<()>,
+    /// The usage of the volume's pool according to the nodes, while the leader is silent.
+    pub measured_pool_bytes: Cell<Option<u64>>,
     pub attachment: AttachmentState,
     pub writer_history: WriterHistory,
     pub admission: VolumeAdmission,
@@ -56,6 +58,7 @@ impl VolumeState {
             head_origins: RefCell::default(),
             last_close_time: Cell::new(Instant::now()),
             holder_check: SharedCall::default(),
+            measured_pool_bytes: Cell::new(None),
             attachment: AttachmentState::default(),
             writer_history: WriterHistory::default(),
             admission: VolumeAdmission::default(),

@@ -1,16 +1,23 @@
 //! The report that heartbeats and operators receive.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_protocol::ClusterState;
 use qblock_protocol::message::control::NodeReport;
+use qblock_protocol::message::inspect::PoolUsage;
 use qblock_store::Store;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use crate::partners::count_abstaining_groups;
 use crate::replica::Replica;
 use crate::space_report::convert_slots_to_bytes;
+
+/// Every gateway can ask for the pools' usage, whose computation scans the catalog.
+const MAX_POOL_USAGE_AGE: Duration = Duration::from_millis(250);
 
 /// Adds one subsystem's figures, backlog and reasons for waiting.
 type Section = Box<dyn Fn(&mut NodeReport)>;
@@ -18,11 +25,12 @@ type Section = Box<dyn Fn(&mut NodeReport)>;
 pub(crate) struct Reporter {
     replica: Rc<Replica>,
     sections: Vec<Section>,
+    cached_pool_usage: RefCell<Option<(Instant, PoolUsage)>>,
 }
 
 impl Reporter {
     pub fn new(replica: Rc<Replica>) -> Self {
-        Self { replica, sections: Vec::new() }
+        Self { replica, sections: Vec::new(), cached_pool_usage: RefCell::default() }
     }
 
     pub fn add_section<T: 'static>(
@@ -33,6 +41,19 @@ impl Reporter {
         let owner = Rc::clone(owner);
         self.sections.push(Box::new(move |report| extend_report(&owner, report)));
         self
+    }
+
+    pub fn get_pool_usage(&self) -> PoolUsage {
+        let (replica, mut cached) = (&*self.replica, self.cached_pool_usage.borrow_mut());
+        cached.take_if(|(time, _)| time.elapsed() > MAX_POOL_USAGE_AGE);
+        let (_, usage) = cached.get_or_insert_with(|| {
+            let pool_bytes = sum_pool_bytes(&replica.store, &replica.cluster.state());
+            (
+                Instant::now(),
+                PoolUsage { group_count: replica.groups.borrow().len() as u32, pool_bytes },
+            )
+        });
+        usage.clone()
     }
 
     pub fn create_report(&self) -> NodeReport {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use qblock_disk::WatchedDisk;
 use qblock_protocol::message::control::NodeReport;
-use qblock_protocol::message::inspect::GetNodeReport;
+use qblock_protocol::message::inspect::{GetNodeReport, GetPoolUsage};
 use qblock_protocol::message::link::ProbeLink;
 use qblock_rpc::{RelayNetwork, Router, WindowGrantor};
 use tokio::task::JoinSet;
@@ -146,6 +146,10 @@ impl Subsystems {
             .route(bind_handler(
                 &self.heartbeats.reporter,
                 async |reporter: &Reporter, _: GetNodeReport| reporter.create_report(),
+            ))
+            .route(bind_handler(
+                &self.heartbeats.reporter,
+                async |reporter: &Reporter, _: GetPoolUsage| reporter.get_pool_usage(),
             ))
             .route(async move |_, request| handle_probe(&probed, &reporter, request).await)
             .route(async |_, request: ProbeLink| request)

@@ -1,13 +1,26 @@
 //! Refusal of new blocks in a pool that has reached its quota.
 
-use futures::future::try_join_all;
+use std::convert::Infallible;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::{PageMask, Pool, RecordKind};
-use qblock_quorum::ReadTarget;
+use qblock_protocol::message::inspect::{GetPoolUsage, PoolUsage};
+use qblock_protocol::{NodeMode, PageMask, Pool, RecordKind};
+use qblock_quorum::{Cluster, ReadTarget};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::StripeWrite;
 use crate::VolumeError;
+use crate::session::Session;
 use crate::volume_state::VolumeState;
+
+const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+const NODES_PER_INTERVAL: usize = 32;
+const USAGE_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time within which a new leader publishes the pools that are full.
+const LEADER_MEASUREMENT_DELAY: Duration = Duration::from_secs(3);
 
 impl VolumeState {
     /// Fails if the pool is full and a block of `stripes` would add to its usage, as zeros in a part
@@ -40,16 +53,79 @@ impl VolumeState {
         if is_overwrite { Ok(()) } else { Err(error) }
     }
 
-    /// Fails if the cached state shows that the volume's pool is full.
+    /// Fails if the volume's pool is full according to the latest measurement, or else the cached state.
     pub fn check_pool_space(&self) -> Result<(), VolumeError> {
-        let state = self.context.cluster.state();
-        let name = state.get_volume(self.volume_id).and_then(|volume| volume.pool.as_ref());
-        match name.and_then(|name| state.pools().get_key_value(name)) {
-            Some((
-                name,
-                &Pool { quota_bytes: Some(quota_bytes), exceeded_bytes: Some(used_bytes) },
-            )) => Err(VolumeError::PoolFull { pool_name: name.clone(), used_bytes, quota_bytes }),
+        let Some((pool_name, pool)) = self.find_limited_pool() else { return Ok(()) };
+        match self.measured_pool_bytes.get().map_or(pool, |bytes| pool.with_usage(bytes)) {
+            Pool { quota_bytes: Some(quota_bytes), exceeded_bytes: Some(used_bytes) } => {
+                Err(VolumeError::PoolFull { pool_name, used_bytes, quota_bytes })
+            }
             _ => Ok(()),
         }
     }
+
+    fn find_limited_pool(&self) -> Option<(String, Pool)> {
+        let state = self.context.cluster.state();
+        let name = state.get_volume(self.volume_id)?.pool.as_ref()?;
+        let pool = state.pools().get(name).filter(|pool| pool.quota_bytes.is_some())?;
+        Some((name.clone(), *pool))
+    }
+}
+
+impl Session {
+    /// Measures the pools of the attached volumes while no leader does.
+    pub async fn run_pool_measurements(&self) -> Infallible {
+        loop {
+            self.wait_until_leader_silent().await;
+            let mut silent_time = Instant::now();
+            while silent_time.elapsed() < LEADER_MEASUREMENT_DELAY {
+                self.measure_pools().await;
+                sleep(MEASUREMENT_INTERVAL).await;
+                if self.is_leader_silent() {
+                    silent_time = Instant::now();
+                }
+            }
+            self.volumes.borrow().values().for_each(|volume| volume.measured_pool_bytes.set(None));
+        }
+    }
+
+    async fn measure_pools(&self) {
+        let volumes: Vec<_> = (self.volumes.borrow().values())
+            .filter(|volume| volume.get_held_epoch().is_some())
+            .filter_map(|volume| Some((Rc::downgrade(volume), volume.find_limited_pool()?.0)))
+            .collect();
+        if volumes.is_empty() {
+            return;
+        }
+        let reports = fetch_pool_usages(&self.context.cluster).await;
+        let reported_group_count: u128 = reports.iter().map(|it| u128::from(it.group_count)).sum();
+        let group_count = u128::from(self.context.cluster.state().group_count());
+        for (volume, name) in volumes {
+            let sizes = reports.iter().filter_map(|report| report.pool_bytes.get(&name));
+            let total_bytes: u128 = sizes.map(|&bytes| u128::from(bytes)).sum();
+            if let Some(volume) = volume.upgrade()
+                && let Some(bytes) = (total_bytes * group_count).checked_div(reported_group_count)
+            {
+                volume.measured_pool_bytes.set(u64::try_from(bytes).ok());
+            }
+        }
+    }
+}
+
+async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> Vec<PoolUsage> {
+    let node_ids: Vec<_> = (cluster.state().iter_nodes())
+        .filter(|node| node.mode != NodeMode::Removed)
+        .map(|node| node.node_id)
+        .collect();
+    let mut reports = Vec::new();
+    for (index, node_ids) in node_ids.chunks(NODES_PER_INTERVAL).enumerate() {
+        if index > 0 {
+            sleep(MEASUREMENT_INTERVAL).await;
+        }
+        let calls = node_ids.iter().map(|&node_id| {
+            timeout(USAGE_REPLY_TIMEOUT, cluster.call_node(node_id, &GetPoolUsage))
+        });
+        reports.extend(join_all(calls).await.into_iter().flatten().flatten());
+    }
+    reports
 }

@@ -20,6 +20,7 @@ define_methods! {
     225: ProbeNode => (ProbeNode, NodeReport), [Admin];
     226: ListCachedCopies => CopyPage, [Node];
     227: FindDiscardedBlocks => Option<Vec<bool>>, [Node];
+    228: GetPoolUsage => PoolUsage, [Admin, Gateway];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +101,18 @@ pub struct LocateBlock {
 /// Asks for the current `space`, `repair_backlog_count` and `counters`, without a heartbeat's delay.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetNodeReport;
+
+/// Lets a client enforce pool quotas while the controllers have no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPoolUsage;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PoolUsage {
+    /// Groups that the node belongs to or joins.
+    pub group_count: u32,
+    /// Size of the required copies of each pool that has any.
+    pub pool_bytes: BTreeMap<String, u64>,
+}
 
 /// Like [`GetNodeReport`], but the node first writes to its disk, and returns the request too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
