@@ -8,7 +8,6 @@ use qblock_protocol::message::change::{
     ChangeId, ChangeVotes, DecisionBallot, DecisionRegister, VoteOnChanges,
 };
 use qblock_protocol::{ChangeOutcome, GroupEntry, NodeId, QUORUM_SIZE, StateUpdate};
-use tokio::time::timeout;
 
 use super::outcome::publish_outcomes;
 use crate::membership::{Decision, MetadataChange, record_witness};
@@ -79,15 +78,22 @@ pub(super) async fn propose_activation(replica: &Replica, change_ids: &[ChangeId
 }
 
 /// Makes one attempt to end changes. Each is aborted unless its activation may have been decided.
-pub(super) async fn propose_abort(replica: &Replica, change_ids: &[ChangeId], round: &mut u32) {
+///
+/// Returns whether a change stays undecided although a majority has replied.
+pub(super) async fn propose_abort(
+    replica: &Replica,
+    change_ids: &[ChangeId],
+    round: &mut u32,
+) -> bool {
     let local_rounds = (change_ids.iter())
         .filter_map(|&change_id| Some(get_decision(replica, change_id)?.register.promise.round));
     *round = local_rounds.fold(*round, u32::max).saturating_add(1);
     let ballot = DecisionBallot { round: *round, proposer: replica.cluster.generate_random() };
     let proposals = change_ids.iter().map(|&change_id| (change_id, None)).collect();
-    let mut outcomes = BTreeMap::new();
+    let (mut outcomes, mut answered_ids) = (BTreeMap::new(), Vec::new());
     for (change_id, registers) in collect_votes(replica, ballot, proposals).await {
         *round = registers.iter().map(|register| register.promise.round).fold(*round, u32::max);
+        answered_ids.extend((registers.len() >= QUORUM_SIZE).then_some(change_id));
         if is_granted(&registers, ballot) {
             let granted = registers.iter().filter(|register| register.promise == ballot);
             let accepted = granted.filter_map(|register| register.accepted);
@@ -97,6 +103,7 @@ pub(super) async fn propose_abort(replica: &Replica, change_ids: &[ChangeId], ro
         }
     }
     commit_outcomes(replica, ballot, outcomes).await;
+    answered_ids.into_iter().any(|change_id| get_undecided_group(replica, change_id).is_some())
 }
 
 fn is_granted(registers: &[DecisionRegister], ballot: DecisionBallot) -> bool {
@@ -182,6 +189,6 @@ async fn request_votes(
     if replica.identity.is_own_node(node_id) {
         return handle_vote_on_changes(replica, request).await;
     }
-    let call = replica.cluster.call_node(node_id, &request);
-    timeout(replica.config.membership.reply_timeout, call).await.ok()?.ok()?
+    // The reply waits for the voter's disk, so it has `call_timeout`, not `reply_timeout`.
+    replica.cluster.call_node(node_id, &request).await.ok()?
 }

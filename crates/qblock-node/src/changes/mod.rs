@@ -48,6 +48,9 @@ use crate::rows::Rows;
 /// Time after which a node that was too slow receives groups for balance again.
 const SLOW_HOLD_DURATION: Duration = Duration::from_hours(1);
 
+/// The longest delay after a contended abort, as a multiple of its duration, which depends on the disks.
+const ABORT_DELAY_FACTOR: u32 = 4;
+
 pub(crate) struct Changes {
     replica: Rc<Replica>,
     rows: Rc<Rows>,
@@ -140,10 +143,17 @@ impl Changes {
             let action = self.abort_timers.borrow_mut().poll_action(Instant::now(), is_undecided);
             match action {
                 TimerAction::Abort(expired_ids) => {
-                    propose_abort(replica, &expired_ids, &mut round).await;
+                    let start_time = Instant::now();
+                    let is_contended = propose_abort(replica, &expired_ids, &mut round).await;
                     // A random delay lets one of several competing proposers finish.
                     let fraction = replica.cluster.generate_random() as f64 / u64::MAX as f64;
-                    let delay = replica.config.membership.change_timeout.mul_f64(fraction);
+                    let mut max_delay = replica.config.membership.change_timeout;
+                    if is_contended {
+                        let duration =
+                            start_time.elapsed().min(replica.cluster.config().call_timeout);
+                        max_delay = max_delay.max(duration * ABORT_DELAY_FACTOR);
+                    }
+                    let delay = max_delay.mul_f64(fraction);
                     sleep_until(Instant::now() + delay).await;
                 }
                 TimerAction::Wait(Some(deadline)) => sleep_until(deadline).await,

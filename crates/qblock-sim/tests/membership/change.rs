@@ -319,3 +319,27 @@ fn confirms_restarted_controllers_while_members_report_outcome_of_change() {
         creation.await.expect("the nodes confirm the leader").unwrap();
     });
 }
+
+#[test]
+fn replaces_member_although_each_vote_exceeds_reply_timeout() {
+    let options = ClusterOptions {
+        configure_node: |config, _| {
+            config.membership.reply_timeout = Duration::from_millis(100);
+            config.membership.change_timeout = Duration::from_millis(100);
+        },
+        ..ClusterOptions::default()
+    };
+    Cluster::run(options, async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        let value = write_block(&cluster, 0).await;
+        let latency = Duration::from_millis(110);
+        for name in [&roles.first, &roles.second, &roles.leaving] {
+            cluster.get_disk(name).set_latency(latency..=latency);
+        }
+
+        drain_node(&cluster, &roles.leaving).await;
+
+        wait_until_member(&cluster, &roles.joining).await;
+        assert_eq!(read_block(&cluster, READER, 0).await, value);
+    });
+}
