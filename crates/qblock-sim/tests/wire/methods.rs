@@ -67,7 +67,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
-        ListCachedCopies;
+        ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
     relay: PollRelay, DeliverPacket;
