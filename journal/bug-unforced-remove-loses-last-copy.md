@@ -13,7 +13,8 @@ Without `--force`, the command first runs the check of `fsck` on the node's grou
 copies. The partners' reported repair backlog would not be enough: it omits damage that nobody has read yet.
 
 An independent test of this fix found that it skipped a record without a commit mark on one partner, although the removed node's vote
-can have committed it. The check now counts every pending payload record, so a write in flight can also make it refuse. `fsck` still skips such a record.
+can have committed it. The check now counts every pending payload record, so a write in flight can also make it refuse.
+`fsck` skipped such a record too, and now counts it in each group with an absent member. It checks again after 2 s, so that a write in flight is no finding.
 
 ## Cost
 

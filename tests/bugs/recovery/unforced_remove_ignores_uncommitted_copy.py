@@ -2,11 +2,12 @@
 """node-2 misses a write. The gateway and the other nodes crash directly after its acknowledgement, so node-1 has no
 commit mark. node-1's copies are damaged, and node-0, which has the only intact ones, is still stopped.
 
-Expected (`node remove --help`): without --force, node-0 is not removed.
+Expected (`node remove --help`): without --force, node-0 is not removed. fsck reports the block.
 With --control, node-1 stores the commit mark before the crash. --no-remove leaves out the command.
 With --force, node-0 is removed, and the read must fail instead of returning other content.
 """
 
+import json
 import os
 import signal
 import sys
@@ -43,7 +44,9 @@ def run_test():
         ):
             raise HarnessError("the node states are not down, up, up")
         time.sleep(10)
-        print_progress("fsck:", cluster.run_command("fsck", check=False).summary)
+        report = json.loads(cluster.run_command("fsck", "--json", check=False).stdout)
+        if not report["below_quorum_count"] or not report["corrupt_count"]:
+            return f"fsck omits the damaged block: {report}"
         print_progress(cluster.run_command("block", "locate", "quickstart", 8, check=False).summary)
         if "--no-remove" not in sys.argv:
             result = cluster.run_command("node", "remove", "node-0", *["--force"] * IS_FORCED, check=IS_FORCED)

@@ -29,6 +29,8 @@ use super::{Admin, AdminError};
 
 /// Time in which the third member normally receives a write that a majority has acknowledged.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
+/// The same for the second member and a pending record.
+const PENDING_CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 /// More findings than this in one group cannot stem from writes in flight, and count unconfirmed.
 const MAX_SUSPECTS_PER_GROUP: usize = 256;
 const MIN_CONCURRENT_GROUPS: usize = 32;
@@ -93,7 +95,7 @@ impl Admin {
         let group_count = group_ids.len() as u32;
         let checker = CopyChecker {
             is_payload_verified: true,
-            counts_pending_records: ignored_node_id.is_some(),
+            counts_pending_records: true,
             ..CopyChecker::new(self)
         };
         checker.unreachable_node_ids.borrow_mut().extend(ignored_node_id);
@@ -129,7 +131,7 @@ pub struct GroupCheck {
 pub struct CopyChecker<'a> {
     admin: &'a Admin,
     is_payload_verified: bool,
-    /// Set if a member is ignored, whose vote can have committed a record that one other has.
+    /// Applies while a member is absent, whose vote can have committed a record that one other has.
     counts_pending_records: bool,
     /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
     unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
@@ -194,8 +196,9 @@ impl<'a> CopyChecker<'a> {
         let mut scan =
             GroupScan::new(&self.admin.cluster, group_id, node_ids, self.is_payload_verified);
         let (mut totals, mut suspects) = (BTreeMap::<_, BlockCounts>::new(), Vec::new());
+        let mut confirmation_delay = CONFIRMATION_DELAY;
         while let Some((block, copies)) = scan.read_block().await? {
-            let records = self.find_live_records(block.volume_id, &copies);
+            let records = self.find_live_records(block.volume_id, &copies, node_ids);
             let counts = BlockCounts::from_block(&copies, records.clone());
             if counts.mismatch_count > 0 {
                 let hashes = copies.0.iter().map(|(node_id, copy)| {
@@ -209,13 +212,18 @@ impl<'a> CopyChecker<'a> {
             let may_be_transient =
                 counts.has_findings() && has_lagging_member && counts.corrupt_count == 0;
             if may_be_transient && suspects.len() < MAX_SUSPECTS_PER_GROUP {
+                if self.should_count_pending_records(node_ids)
+                    && copies.0.iter().any(|(_, copy)| !copy.state.is_committed)
+                {
+                    confirmation_delay = PENDING_CONFIRMATION_DELAY;
+                }
                 suspects.push(Suspect { block, records, counts });
             } else {
                 *totals.entry(block.volume_id).or_default() += counts;
             }
         }
         if !suspects.is_empty() {
-            sleep(CONFIRMATION_DELAY).await;
+            sleep(confirmation_delay).await;
         }
         if !suspects.is_empty() || node_ids.len() < REPLICA_COUNT {
             self.refresh_state(group_id, node_ids).await;
@@ -227,16 +235,22 @@ impl<'a> CopyChecker<'a> {
         Ok(totals)
     }
 
+    /// Returns whether a pending record on one of `node_ids` counts as committed.
+    fn should_count_pending_records(&self, node_ids: &[NodeId]) -> bool {
+        self.counts_pending_records && node_ids.len() < REPLICA_COUNT
+    }
+
     /// Returns no record of a deleted volume, and all records of one that is newer than the state.
     fn find_live_records(
         &self,
         volume_id: VolumeId,
         copies: &BlockCopies,
+        node_ids: &[NodeId],
     ) -> BTreeMap<LayerId, Record> {
         let mut copies = BlockCopies(copies.0.clone());
         for (_, CopyReport { state, .. }) in &mut copies.0 {
-            state.is_committed |=
-                self.counts_pending_records && state.record.kind == RecordKind::Payload;
+            state.is_committed |= self.should_count_pending_records(node_ids)
+                && state.record.kind == RecordKind::Payload;
         }
         let state = self.admin.cluster.state();
         match state.get_volume(volume_id) {
@@ -270,7 +284,7 @@ impl<'a> CopyChecker<'a> {
         if !unreachable_node_ids.is_empty() {
             return suspect.counts;
         }
-        let live_records = self.find_live_records(suspect.block.volume_id, &copies);
+        let live_records = self.find_live_records(suspect.block.volume_id, &copies, node_ids);
         let records = suspect.records.clone().into_iter();
         BlockCounts::from_block(
             &copies,
