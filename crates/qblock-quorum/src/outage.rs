@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::{GroupId, PageMask, QUORUM_SIZE, StripeIndex, VolumeId};
+use qblock_protocol::{GroupEntry, GroupId, PageMask, QUORUM_SIZE, StripeIndex, VolumeId};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::{Instant, sleep};
@@ -84,11 +84,15 @@ impl Cluster {
     pub fn is_stripe_unavailable(&self, volume_id: VolumeId, stripe_index: StripeIndex) -> bool {
         self.has_outage()
             && self.create_vote_context(volume_id, stripe_index).is_ok_and(|context| {
-                let voters = context.group.iter_voters();
                 self.get_outage(context.group_id).is_some()
-                    || voters.filter(|voter| !self.is_node_suspected(voter.node_id)).count()
-                        < QUORUM_SIZE
+                    || self.is_majority_suspected(&context.group)
             })
+    }
+
+    /// Returns whether the voters of `group` that are not suspected are no majority.
+    pub fn is_majority_suspected(&self, group: &GroupEntry) -> bool {
+        group.iter_voters().filter(|voter| !self.is_node_suspected(voter.node_id)).count()
+            < QUORUM_SIZE
     }
 
     /// Waits while the stripe's group has an outage. Fails once it has lasted for `quorum_timeout`

@@ -57,7 +57,7 @@ impl Reader<'_> {
             }
             _ => {
                 let listing = self.fetch_changes(base_layer_id, &range);
-                self.context.listing_limit.run_listing(listing).await?
+                self.run_listing(&range, listing).await?
             }
         };
         let extents = list.iter_extents(range).take(max_count).collect();

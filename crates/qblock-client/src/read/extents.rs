@@ -24,7 +24,7 @@ pub struct Extent {
 impl Reader<'_> {
     /// Returns the extents of a nonempty prefix of a nonempty `range`.
     pub async fn list_extents(self, range: Range<u64>) -> Result<Vec<Extent>, QuorumError> {
-        self.context.listing_limit.run_listing(self.fetch_extents(range)).await
+        self.run_listing(&range, self.fetch_extents(range.clone())).await
     }
 
     async fn fetch_extents(self, range: Range<u64>) -> Result<Vec<Extent>, QuorumError> {
