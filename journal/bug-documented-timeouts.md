@@ -10,12 +10,13 @@ Found by an independent model-run test of 965defd.
 
 Reporting the shutdown while the volumes drain was not chosen, because a gateway that is killed during the drain would count as stopped on purpose.
 
-The gateway cannot keep the limit for `reconnect-delay=120`. No gateway process exists at QEMU's last attempt, and QEMU fails the request on its own
-timer. Only a listener that outlives the gateway could hold that attempt.
+The promise is for the documented settings, and holds with them. A guest that keeps `reconnect-delay=120` still fails: no gateway process exists at QEMU's last
+attempt. An independent model-run review showed that a listener which outlives the gateway, as with systemd's socket activation, could hold that attempt.
+That is not built: it is a new way to deploy a gateway, and would not help one that systemd does not start.
 
 ## Test
 
-`tests/bugs/clients/documented_timeouts.py`. It uses the new `reconnect-delay`, and a restart of 119 s instead of 113 s.
+`tests/bugs/clients/documented_timeouts.py`. It takes `reconnect-delay` from the manual, and restarts for 119 s instead of 113 s. `--former-delay` uses 120, and is an expected failure.
 
 ## Cost
 

@@ -7,9 +7,19 @@ Found by a model-run review of the journal of 965defd.
 A gateway that reaches no leader reads a block from two members. The holder has died with an unacknowledged write on the third. That write later appears.
 No acknowledged data is lost, and no read returns an older version.
 
-## What a fix needs
+## Partial fix
 
-The bug is open. A fix seems possible. Let A hold the write, and let the reader reach B and C.
+Such a reader asked only two members even if it reached all three, so 12 to 18 of 32 blocks changed without any fault of a node. A reader that could not
+check the holder now awaits every member that is not suspected, for up to 1 s, in reads and block status. It then commits the write at its first read.
+
+Cost: a third request per read, and 1 s for the reads that find a member silent, until its connection fails.
+
+The write can still appear if the reader does not reach its member, or if the dead gateway's kernel delivers it after the read. The second path showed by accident:
+a killed process's sockets escaped the test's firewall rule and retransmitted the write.
+
+## What a complete fix needs
+
+The rest is open. A fix seems possible. Let A hold the write, and let the reader reach B and C.
 
 1. Waiting for A or for a leader breaks promise 3.
 2. A later reader of A and B must choose the write, unless B shows that C cannot have it. So the first reader must leave a durable vote on B and C that outranks the write.
@@ -40,6 +50,12 @@ version of this file objected that each unwritten block would need a row; absenc
 - Its prepare needs rows after the write was admitted, so a full cluster could leave it half applied, against promise 4.
 - The controllers must learn of the epoch before they can clear its mark, and every request to them that names an epoch must accept both.
 
+## Not built: generations within an attachment
+
+The high bits of a ballot's sequence could be a generation, which a reader raises for one group and the holder claims on a majority before it uses it.
+That needs neither the controllers nor rows for the holder. But absence floors hold only an attach epoch, so the node journal, the store's rows, replica set
+changes and purges would all change. Each such read would also sync on two members. It was left out as riskier than the bug.
+
 ## Test
 
-`tests/bugs/clients/leaderless_reader_sees_dead_write.py`, an expected failure.
+`tests/bugs/clients/leaderless_reader_sees_dead_write.py --all-members`, which failed before. Without the option it is an expected failure.

@@ -21,24 +21,36 @@ outvoted B even if B was running, and B could discard its own copy when it retur
 
 Cost: one request per partner and 1,024 records at each start, and a fetch of each pending block that the node lacks.
 
+## The writer's witness table
+
+An independent model-run review showed that the writing gateway can detect the rollback, if it stores the positions before it acknowledges.
+A write now has three durable records first: the third member's vote, or the other two votes' positions in the gateway's file `witness-table`.
+A restarted gateway presents these in each `Hello`, and connects to those nodes without waiting for a client.
+
+- A sync for every write was rejected: it would load each hypervisor's system disk in a healthy cluster.
+- A sync only for a member that has failed would miss a third copy that is in flight when everything stops.
+- If the file fails, or its sync takes over 2 s, the gateway logs that and continues without it. One node and one system disk must not stop writes.
+
+Cost: a write waits for its third vote, for up to 1 ms and one timer tick unless that member is silent, and then for that vote or a local sync. That latency was not measured.
+A restore of the whole cluster must also restore or delete the gateways' tables.
+
 ## What remains
 
-If B is down, A and C hold exactly the bytes of an execution in which A crashed before the write was sent, and there promise 3 requires an
-answer. So the nodes alone cannot prevent the old read.
+Let B, the writing gateway and every other process that saw A's later position be unreachable. A and C then hold exactly the bytes of an execution in which
+A crashed before the write was sent, and there promise 3 requires an answer. A Rust client has no table, so its restart equals its absence.
 
 Recognizing the restored file by its inode number or change time does not help. A block-level image preserves both. A restore from files
 equals a move of the current files to a new machine, after which promise 3 requires the same answer.
 
-The writing gateway could prevent it, if it returns first and had synced the position before its acknowledgement. That is not built.
-An independent model-run review therefore rejected the claim that no fix exists: a write with two copies can wait for a third durable
-record on the gateway or the controllers, at the cost of write availability.
+A fourth record, on the controllers, would cover the case in which they return before the gateway. It is not built: it puts them on the write path, and
+heartbeats already give them A's position within about a second.
 
-If the block is read or resolved before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
-write, a read of any unwritten block of its group does that. Without a commit mark, B's record looks like a dead gateway's unacknowledged
-write, which R5 must suppress. B could propose a marked record again, and a durable mark before each acknowledgement would cover all writes, for
-another round trip and sync. Neither is built: the old read would remain, and overruling a committed ballot conflicts with R17 and rebuilds.
+If the block is read before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
+write, a read of any unwritten block of its group does that. Without a commit mark, B holds exactly the bytes of an execution in which the write reached only B,
+and there R5 forbids its appearance. With a mark, B could propose the record again, and a durable mark before each acknowledgement would cover all writes, for
+another round trip and sync. Neither is built: the old read would remain, a client may have built on it, and overruling a committed ballot conflicts with R17 and rebuilds.
 
 ## Test
 
-`tests/bugs/disks/restored_node_votes_despite_gateway.py`, also with `--case pause` and with `--with-witness-file --holder-first`;
-`rollback::keeps_*unwitnessed_write*` in the simulator. `--with-witness-file` alone is the expected failure.
+`tests/bugs/disks/restored_node_votes_despite_gateway.py`, also with `--case pause`. `--with-witness-file` failed before the table, and also runs with `--holder-first` and
+`--other-reader`. With `--without-writer` it is the expected failure. `rollback::keeps_*unwitnessed_write*` are in the simulator, whose gateways have no table.

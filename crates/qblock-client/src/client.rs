@@ -107,15 +107,17 @@ impl Client {
         let send_request = async {
             let Some(attach_epoch) = volume.find_foreign_epoch() else { return };
             let request = FenceSilentHolder { volume_id: volume.volume_id, attach_epoch };
+            let mut unchecked_epoch = Some(attach_epoch);
             tokio::select! {
                 biased;
                 () = self.session.wait_until_leader_unreachable() => {}
                 result = self.cluster().call_controller(&request) => match result {
                     Ok(Ok(update)) => _ = self.cluster().merge_signed_state(update),
-                    Ok(Err(ControlError::VolumeInUse { .. })) => {}
+                    Ok(Err(ControlError::VolumeInUse { .. })) => unchecked_epoch = None,
                     result => tracing::warn!(volume = volume.name, ?result, "cannot check the holder"),
                 },
             }
+            self.cluster().set_unchecked_holder(volume.volume_id, unchecked_epoch);
         };
         // Boxed to keep the future of a holder's read small.
         Box::pin(volume.holder_check.run_call(send_request)).await;

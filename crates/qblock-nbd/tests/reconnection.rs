@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qblock_nbd::NbdClient;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_util::either::Either;
@@ -293,6 +293,7 @@ async fn discards_write_of_closed_tcp_connection_that_arrives_with_disconnect_co
             .await;
         old_client.socket.shutdown().await.unwrap();
 
+        assert_eq!(old_client.receive_simple_reply().await, EIO);
         old_client.assert_closed().await;
         assert_eq!(new_client.read(0, 3).await.unwrap(), "new");
     })
@@ -327,6 +328,42 @@ async fn serves_read_while_overlapping_write_of_open_connection_waits_at_its_lim
         wait_until(|| server.device.started_write_count.get() == IN_FLIGHT_LIMIT).await;
 
         assert_eq!(server.connect_client().await.read(0, 3).await.unwrap(), [0; 3][..]);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn applies_writes_before_disconnect_command_that_overlap_no_newer_write() {
+    run_with_server(async |server| {
+        let mut old_client = RawClient::open_export(&server.tcp_address, "disk").await;
+        let new_client = NbdClient::connect(&server.tcp_address, "disk").await.unwrap();
+        new_client.write(3, Bytes::from("new")).await.unwrap();
+
+        let writes = [0, 3, 6].map(|offset| encode_write(offset, b"old")).concat();
+        old_client.send_bytes(&[writes, encode_request(CMD_DISC, 0, 0, 0)].concat()).await;
+        old_client.socket.shutdown().await.unwrap();
+        tokio::io::copy(&mut old_client.socket, &mut tokio::io::sink()).await.unwrap();
+
+        assert_eq!(new_client.read(0, 9).await.unwrap(), "oldnewold");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn keeps_newer_write_when_proxy_acknowledges_first_probe_and_then_closes() {
+    run_with_server(async |server| {
+        let mut proxy = RawClient::open_export(&server.tcp_address, "disk").await;
+        let new_client = server.connect_client().await;
+        new_client.write(0, Bytes::from("new")).await.unwrap();
+        assert_eq!(proxy.send_request(&encode_write(3, b"one")).await, 0);
+
+        let writes = [0, 6].map(|offset| encode_write(offset, b"old")).concat();
+        proxy.send_bytes(&[writes, encode_request(CMD_DISC, 0, 0, 0)].concat()).await;
+        proxy.socket.read_u8().await.unwrap();
+        drop(proxy);
+        wait_until(|| server.device.started_write_count.get() >= 3).await;
+
+        assert_eq!(server.connect_client().await.read(0, 9).await.unwrap(), "newoneold");
     })
     .await;
 }

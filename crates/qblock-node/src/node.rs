@@ -65,6 +65,8 @@ impl Node {
     /// reason. Dropping the future stops them too. Call it once.
     pub async fn run(&self, listener: Box<dyn Listener>) -> NodeError {
         let Self { replica, subsystems, network, disk } = self.clone();
+        let advertised_address = replica.config.description.address.clone();
+        replica.cluster.set_own_addresses(advertised_address, listener.local_address().to_owned());
         let mut tasks = JoinSet::new();
         tasks.spawn_local(async move {
             let serve = |listener| subsystems.create_router().serve(listener);

@@ -1,19 +1,21 @@
 //! One thread's view of the cluster: its configuration and cached state.
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
-use qblock_protocol::{ClusterState, GroupId, HistoryId, NodeId, StateUpdate};
+use qblock_protocol::{
+    AttachEpoch, ClusterState, GroupId, HistoryId, NodeId, StateUpdate, VolumeId,
+};
 use qblock_rpc::{Connection, Network};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 
-use crate::Backoff;
 use crate::commit::CommitQueue;
 use crate::controller_pool::ControllerPool;
 use crate::node_pool::NodePool;
@@ -21,6 +23,7 @@ use crate::outage::Outages;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
 use crate::slow_history::SlowHistory;
+use crate::{Backoff, WitnessTable};
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -81,6 +84,9 @@ pub struct Cluster {
     pub(crate) slow_histories: RefCell<BTreeMap<NodeId, SlowHistory>>,
     pub(crate) proofs: RefCell<Proofs>,
     pub(crate) relay: RefCell<Relay>,
+    /// The attach epoch of each volume whose holder may have died without being fenced.
+    pub(crate) unchecked_holders: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
+    pub(crate) witness_table: OnceCell<Arc<WitnessTable>>,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
     state_changed: Notify,
@@ -102,6 +108,8 @@ impl Cluster {
             slow_histories: RefCell::default(),
             proofs: RefCell::default(),
             relay: RefCell::default(),
+            unchecked_holders: RefCell::default(),
+            witness_table: OnceCell::new(),
             config,
             state: RefCell::default(),
             state_observers: RefCell::default(),

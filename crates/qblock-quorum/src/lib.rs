@@ -25,6 +25,7 @@ mod slow_history;
 mod successor;
 mod transfer;
 mod vote;
+mod witness_table;
 
 pub use backoff::{Backoff, FailurePeriod, RetryDeadline, RetryDelay};
 pub use cluster::{Cluster, ClusterConfig};
@@ -34,3 +35,4 @@ pub use node_connection::NodeConnection;
 pub use read::{BlockValue, ReadTarget, StripeValue};
 pub use resolve::Resolution;
 pub use vote::VoteContext;
+pub use witness_table::WitnessTable;

@@ -25,6 +25,8 @@ pub(crate) struct NodePool {
     last_connection_id: u64,
     /// From the connections that have ended.
     flow_totals: FlowTotals,
+    /// The advertised address and the listening address of the node in this process.
+    own_addresses: Option<(String, String)>,
 }
 
 #[derive(Default)]
@@ -68,12 +70,25 @@ impl Cluster {
         }
         let state = self.state();
         let node = state.get_node(node_id).ok_or(CallError::UnknownNode(node_id))?;
+        if let Some(witness) = self.get_loaded_witness(node_id) {
+            peer.record_witness(witness);
+        }
         pool.last_connection_id += 1;
-        let connection = Connection::connect(&self.network, &node.address, Role::Node);
+        let address = match &pool.own_addresses {
+            Some((advertised, listening)) if *advertised == node.address => listening,
+            _ => &node.address,
+        };
+        let connection = Connection::connect(&self.network, address, Role::Node);
         connection.limit_window(self.config.max_window_bytes);
         let connection = NodeConnection::new(node_id, pool.last_connection_id, connection);
         spawn_local(monitor_connection(Rc::downgrade(self), connection.clone(), node.name.clone()));
         Ok(peer.connection.insert(connection).clone())
+    }
+
+    /// Makes a node call itself at `listening_address`. Behind NAT, only other machines may be able to
+    /// reach `advertised_address`.
+    pub fn set_own_addresses(&self, advertised_address: String, listening_address: String) {
+        self.nodes.borrow_mut().own_addresses = Some((advertised_address, listening_address));
     }
 
     /// Calls a node once, with the configured `call_timeout`.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use qblock_protocol::message::block::{BlockError, BlockQuery, RaiseFloor, Read, ReadReply};
 use qblock_protocol::proposer::{ReadStep, decide_read_step, get_layer_state};
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages, QUORUM_SIZE,
-    REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId,
+    AttachEpoch, Ballot, BlockKey, BlockState, LayerId, Member, NodeId, PageMask, Pages,
+    QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind, VolumeEntry, VolumeId,
 };
 use qblock_rpc::{FlowStatus, RpcError};
 use smallvec::SmallVec;
@@ -114,6 +115,21 @@ impl Cluster {
         }
     }
 
+    /// Records the attach epoch of a holder that the leader could not be asked to fence, or `None`.
+    pub fn set_unchecked_holder(&self, volume_id: VolumeId, attach_epoch: Option<AttachEpoch>) {
+        let mut holders = self.unchecked_holders.borrow_mut();
+        match attach_epoch {
+            Some(attach_epoch) => holders.insert(volume_id, attach_epoch),
+            None => holders.remove(&volume_id),
+        };
+    }
+
+    /// Returns whether a single member may hold a dead writer's record that no fence outranks. A read
+    /// then awaits every responsive member, so that the record appears now and not later.
+    pub fn has_unchecked_holder(&self, volume: &VolumeEntry) -> bool {
+        self.unchecked_holders.borrow().get(&volume.volume_id) == Some(&volume.attach_epoch)
+    }
+
     /// Returns the time after which a reply counts as late.
     pub fn get_hedge_delay(&self) -> Duration {
         (self.read_latency.get() * HEDGE_LATENCY_FACTOR)
@@ -204,7 +220,10 @@ impl ReadRound<'_> {
         self.add_request(&mut votes, voters[1], false);
         let mut third_voter = voters.get(QUORUM_SIZE).copied();
         let is_responsive = |voter: &mut Member| !cluster.is_node_suspected(voter.node_id);
-        if self.context.volume.is_chain_unclean(self.top_layer_id)
+        let awaits_third_voter = self.top_layer_id == self.context.volume.head_layer_id
+            && cluster.has_unchecked_holder(&self.context.volume)
+            && voters.iter().all(|voter| !cluster.is_node_suspected(voter.node_id));
+        if (awaits_third_voter || self.context.volume.is_chain_unclean(self.top_layer_id))
             && let Some(voter) = third_voter.take_if(is_responsive)
         {
             self.add_request(&mut votes, voter, false);
@@ -239,17 +258,18 @@ impl ReadRound<'_> {
             .update(|mean| if mean.is_zero() { latency } else { (mean * 15 + latency) / 16 });
 
         let mut awaited_count = QUORUM_SIZE;
-        if !(0..self.queries.len()).all(|index| self.decide_step(index).is_final()) {
+        if awaits_third_voter
+            || !(0..self.queries.len()).all(|index| self.decide_step(index).is_final())
+        {
             if let Some(voter) = third_voter.take_if(is_responsive) {
                 self.add_request(&mut votes, voter, false);
             }
             if third_voter.is_none() {
                 awaited_count = voters.len();
             }
+            let delay = if awaits_third_voter { SILENT_MEMBER_TIMEOUT } else { hedge_delay };
             self.add_reply(
-                timeout_at(Instant::now() + hedge_delay, votes.receive_vote())
-                    .await
-                    .unwrap_or(None),
+                timeout_at(Instant::now() + delay, votes.receive_vote()).await.unwrap_or(None),
             )?;
         }
         for voter in voters[..awaited_count].iter().filter(|&&voter| !self.has_replied(voter)) {

@@ -5,6 +5,7 @@
 25: writes before NBD_CMD_DISC are dropped if the client closes its socket.
 
 --no-resend models a client that has died, and whose successor writes other data.
+--silent-host also drops the packets of that client's host, so that the proxy receives no reset.
 --control does not pause the proxy, and reads the replies.
 """
 
@@ -47,6 +48,10 @@ def test_proxy(cluster):
     connection.setblocking(False)
     # The second write is incomplete, and keeps the FIN behind unsent data.
     connection.send((encode_request(1, 0, b"\1" * 512) + encode_request(1, BLOCK_BYTES, b"\1" * (16 << 20)))[:-1])
+    if "--silent-host" in sys.argv:
+        rule = f"tcp dport {PROXY_PORT} drop"
+        rules = f"table inet loss {{\n chain input {{\n type filter hook input priority 0;\n {rule}\n }}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     connection.close()
     time.sleep(0.5)
     handle = cluster.open_export(0, "proxy")
@@ -55,8 +60,10 @@ def test_proxy(cluster):
     handle.pwrite(b"\2" * 512, 0)
     proxy.send_signal(signal.SIGCONT)
     time.sleep(1)
-    if handle.pread(1, 0) != b"\2":
-        return "5: the original overwrote a later acknowledged write"
+    for _ in range(8):
+        if handle.pread(1, 0) != b"\2":
+            return "5: the original overwrote a later acknowledged write"
+        time.sleep(1)
 
 
 def test_disconnect(cluster):

@@ -1,14 +1,17 @@
 #!/usr/bin/env python3
 """A reader without controllers sees a dead gateway's write appear. Requires root.
 
+--all-members lets the reader reach all three nodes.
 --control lets the reader reach the controllers.
 """
 
 import signal
+import sys
 import time
 
 import nbd
-from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from dead_write import leave_dead_writes
+from local_cluster import BLOCK_BYTES, IS_CONTROL, MIB, LocalCluster, enter_network_namespace, run_test
 
 
 def test_reader():
@@ -32,5 +35,20 @@ def test_reader():
         return False, "both reads agree"
 
 
+def test_reader_of_all_members():
+    with LocalCluster() as cluster:
+        reader, offsets = cluster.open_export(1, "quickstart"), range(0, 32 * MIB, MIB)
+
+        def isolate_reader():
+            cluster.partition_gateway(1, [f"controller-{index}" for index in range(3)])
+            reader.pread(1, 0)
+
+        leave_dead_writes(cluster, offsets, isolate_reader)
+        first_values = [reader.pread(1, offset) for offset in offsets]
+        time.sleep(8)
+        changed_count = sum(reader.pread(1, offset) != value for offset, value in zip(offsets, first_values))
+        return changed_count > 0, f"{changed_count} blocks changed after their writer had died"
+
+
 enter_network_namespace()
-run_test(test_reader)
+run_test(test_reader_of_all_members if "--all-members" in sys.argv else test_reader)

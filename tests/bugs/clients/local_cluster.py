@@ -211,9 +211,10 @@ class LocalCluster:
 class QemuIo:
     """qemu-io with the -blockdev options of docs/nbd.md."""
 
-    def __init__(self, socket_path, export):
+    def __init__(self, socket_path, export, reconnect_seconds=130):
         options = (
-            f"driver=nbd,server.type=unix,server.path={socket_path},export={export},discard=unmap,reconnect-delay=130"
+            f"driver=nbd,server.type=unix,server.path={socket_path},export={export},discard=unmap,"
+            f"reconnect-delay={reconnect_seconds}"
         )
         self.process = subprocess.Popen(
             ["qemu-io", "--image-opts", options],

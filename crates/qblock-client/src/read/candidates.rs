@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::block::{ListStripes, RaiseFloor, StripeList, VoteHeader};
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
 use qblock_protocol::{
     BLOCKS_PER_STRIPE, BlockIndex, GroupId, LayerId, Member, QUORUM_SIZE, REPLICA_COUNT,
     StripeIndex, compute_group_id,
@@ -127,25 +128,37 @@ impl Listing<'_> {
             ReadTarget::Snapshot(layer_id).find_top_layer(&volume)?;
         }
         let is_unclean = volume.is_chain_unclean(top_layer_id);
-        let required_count = if is_unclean && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
+        let is_unchecked =
+            reader.target == ReadTarget::Head && cluster.has_unchecked_holder(&volume);
+        let required_count =
+            if (is_unclean || is_unchecked) && !is_retry { REPLICA_COUNT } else { QUORUM_SIZE };
         let requests = self.create_requests(top_layer_id)?;
         let mut calls: FuturesUnordered<_> = (requests.iter())
             .map(async |(&member, request)| {
-                (request, list_member(reader, member, request, is_unclean && is_retry).await)
+                (
+                    member,
+                    request,
+                    list_member(reader, member, request, is_unclean && is_retry).await,
+                )
             })
             .collect();
 
+        let is_responsive = |member: &Member| !cluster.is_node_suspected(member.node_id);
+        let mut awaited_members =
+            BTreeSet::from_iter(requests.keys().copied().filter(is_responsive));
         let mut reply_counts = BTreeMap::<GroupId, usize>::new();
         let mut minority_count = self.remaining_group_ids.len();
         let mut last_error = CallError::TimedOut(cluster.get_hedge_delay());
         let mut deadline = reader.context.compute_deadline();
         while let Some(&group_id) = self.remaining_group_ids.first() {
-            let Ok(Some((request, result))) = timeout_at(deadline, calls.next()).await else {
+            let Ok(Some((member, request, result))) = timeout_at(deadline, calls.next()).await
+            else {
                 if is_retry {
                     cluster.start_group_refresh(group_id);
                 }
                 return Err(QuorumError::NoQuorum { group_id, source: last_error });
             };
+            awaited_members.remove(&member);
             let is_refused = matches!(result, Err(CallError::Refused(_)));
             match result {
                 Ok(StripeList { block_masks, end_index }) => {
@@ -163,7 +176,12 @@ impl Listing<'_> {
             }
             // A retry may succeed without the members that are still silent.
             if !is_retry && (minority_count == 0 || is_refused) {
-                deadline = deadline.min(Instant::now() + cluster.get_hedge_delay());
+                let delay = if is_unchecked && !awaited_members.is_empty() {
+                    SILENT_MEMBER_TIMEOUT
+                } else {
+                    cluster.get_hedge_delay()
+                };
+                deadline = deadline.min(Instant::now() + delay);
             }
         }
         Ok(())

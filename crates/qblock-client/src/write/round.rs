@@ -233,6 +233,12 @@ impl Round {
         }
     }
 
+    /// Returns whether all three members have accepted every block.
+    pub fn is_unanimous(&self) -> bool {
+        let voters = self.voters.iter().filter(|voter| voter.accepted_mask == self.get_full_mask());
+        voters.count() == REPLICA_COUNT
+    }
+
     pub fn is_complete(&self) -> bool {
         self.get_quorum_mask() == self.get_full_mask()
     }

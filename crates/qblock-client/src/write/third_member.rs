@@ -1,12 +1,20 @@
 //! The work that remains after a majority has accepted a write.
 
+use std::future::poll_fn;
 use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
 
 use futures::future::join_all;
+use qblock_protocol::REPLICA_COUNT;
 use smallvec::SmallVec;
+use tokio::time::{Instant, sleep};
 
 use super::round::{Round, Voter, VoterStatus};
 use crate::volume_state::VolumeState;
+
+/// Time for which a write waits for a prompt third member before it syncs the witness table instead.
+const THIRD_VOTE_DELAY: Duration = Duration::from_millis(1);
 
 /// A write whose blocks all have their quorum. Their next versions can start.
 #[must_use]
@@ -17,11 +25,14 @@ pub(super) struct CommittedWrite {
 impl VolumeState {
     /// Returns when `write` may be acknowledged. Call it before this task next yields, so that the
     /// third copies are marked as such before a later version is queued behind them.
-    pub(super) async fn finish_write(self: &Rc<Self>, write: CommittedWrite) {
+    pub(super) async fn finish_write(self: &Rc<Self>, mut write: CommittedWrite) {
         match &write.rounds[..] {
             [round] => round.limit_replica_lag().await,
             // Boxed to keep the future of the common case small.
             rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
+        }
+        if self.context.cluster.has_witness_table() {
+            Box::pin(join_all(write.rounds.iter_mut().map(Round::wait_for_third_record))).await;
         }
         write.rounds.into_iter().for_each(|round| self.add_late_round(round));
     }
@@ -44,6 +55,37 @@ impl VolumeState {
 }
 
 impl Round {
+    /// Waits until the third member has voted or the witness table covers the other two votes, so that
+    /// evidence of the write outlives the failure of one voter and the rollback of the other (R9).
+    async fn wait_for_third_record(&mut self) {
+        let cluster = Rc::clone(&self.context.cluster);
+        let node_ids: SmallVec<[_; REPLICA_COUNT]> =
+            self.voters.iter().map(|voter| voter.member.node_id).collect();
+        let is_vote_expected = (self.voters.iter().filter(|voter| voter.is_waiting()))
+            .filter_map(|voter| voter.connection.as_ref())
+            .any(|connection| {
+                let silence_start_time = connection.rpc().get_flow_status().silence_start_time;
+                connection.is_ready()
+                    && silence_start_time
+                        .is_none_or(|time| Instant::now() < time + cluster.get_hedge_delay())
+            });
+        let third_vote = poll_fn(|context| {
+            self.poll_calls(context);
+            if self.is_unanimous() { Poll::Ready(()) } else { Poll::Pending }
+        });
+        let sync = async {
+            if is_vote_expected {
+                sleep(THIRD_VOTE_DELAY).await;
+            }
+            cluster.persist_witnesses(&node_ids).await;
+        };
+        tokio::select! {
+            biased;
+            () = third_vote => {}
+            () = sync => {}
+        }
+    }
+
     /// Sends the marks that depend on the last reply, and frees what a missed write still reserves.
     fn settle_late_voters(&self) {
         if let Some(late_mask @ 1..) = self.late_voter_mask {

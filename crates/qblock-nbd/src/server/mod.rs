@@ -12,6 +12,7 @@ mod revocation;
 mod session;
 mod tls;
 mod write_tracker;
+mod written_ranges;
 
 pub use export::{ExportCatalog, ExportInfo};
 pub use negotiation::negotiate;

@@ -2,6 +2,10 @@
 //!
 //! A FIN waits behind unsent and lost data. But a closed socket answers new data with a reset, so
 //! the acknowledgement of new data proves that the socket was still open.
+//!
+//! A proxy acknowledges data in its client's place. The first byte that it forwards causes the reset,
+//! the second one fails, and it then closes. A write that would replace a successor's data therefore
+//! needs several acknowledgements, with delays between them.
 
 use std::io;
 use std::task::{Context, Poll, ready};
@@ -12,26 +16,68 @@ use tokio_util::either::Either;
 
 use super::reply::ReplyQueue;
 use super::tls::{Stream, get_socket};
+use super::write_tracker::TrackedConnection;
 use crate::socket::count_unacknowledged_bytes;
+use crate::wire::RequestHeader;
 
 /// An acknowledgement causes no readiness event.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(60);
+/// One for each byte of a reply's magic.
+const PROXY_PROBE_COUNT: usize = 4;
+const PROXY_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 pub struct Probe {
+    /// The write that waits for this probe.
+    pub header: RequestHeader,
+    /// The tracker's sequence before the first byte was sent.
+    start_sequence: u64,
+    acknowledgement_count: usize,
+    /// The time at which the next byte is due.
+    send_time: Instant,
     is_sent: bool,
     poll_timer: Interval,
     deadline: Instant,
 }
 
 impl Probe {
-    pub fn new() -> Self {
-        let deadline = Instant::now() + PROBE_TIMEOUT;
-        Self { is_sent: false, poll_timer: interval(POLL_INTERVAL), deadline }
+    pub fn new(header: RequestHeader, connection: &TrackedConnection<'_>) -> Self {
+        Self {
+            header,
+            start_sequence: connection.get_current_sequence(),
+            acknowledgement_count: 0,
+            send_time: Instant::now(),
+            is_sent: false,
+            poll_timer: interval(POLL_INTERVAL),
+            deadline: Instant::now() + PROBE_TIMEOUT,
+        }
     }
 
-    /// Succeeds once the client has acknowledged a byte that was sent after [`Self::new`].
-    pub fn poll_acknowledgement(
+    /// Succeeds once the write may start.
+    pub fn poll_confirmation(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &mut Stream,
+        replies: &mut ReplyQueue,
+        connection: &TrackedConnection<'_>,
+    ) -> Poll<io::Result<()>> {
+        while self.acknowledgement_count < PROXY_PROBE_COUNT {
+            while Instant::now() < self.send_time {
+                ready!(self.poll_timer.poll_tick(context));
+            }
+            ready!(self.poll_acknowledgement(context, stream, replies))?;
+            if !connection.overlaps_successor_write(&self.header) {
+                return Poll::Ready(Ok(()));
+            }
+            self.acknowledgement_count += 1;
+            (self.send_time, self.is_sent) = (Instant::now() + PROXY_PROBE_INTERVAL, false);
+        }
+        connection.confirm_client(self.start_sequence);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Succeeds once the peer has acknowledged a byte that was sent after `is_sent` was last cleared.
+    fn poll_acknowledgement(
         &mut self,
         context: &mut Context<'_>,
         stream: &mut Stream,

@@ -39,6 +39,7 @@ pub struct Session {
     parameters: SessionParameters,
     input: BytesMut,
     input_state: InputState,
+    has_disconnect_command: bool,
     decoder: RequestDecoder,
     replies: ReplyQueue,
     /// The first failure to send. The input is still read, because it can end with `CMD_DISC`.
@@ -61,6 +62,8 @@ struct ActiveRequests<'a, D: BlockDevice, F> {
     in_flight: FuturesUnordered<F>,
     /// A write that starts once the probe succeeds. No input is read until then.
     probed_write: Option<(F, Probe)>,
+    /// The write whose probe has found the connection closed. It runs only if `CMD_DISC` follows it.
+    held_write: Option<(F, RequestHeader)>,
     /// Taken when a limit stopped the reading of input, and used until that input has been read.
     backlog_stamp: Option<D::Stamp>,
     /// Wakes the session for a hangup while it reads no input. Created at the first backlog.
@@ -77,6 +80,7 @@ impl Session {
             parameters,
             input: BytesMut::new(),
             input_state: InputState::Open,
+            has_disconnect_command: false,
             decoder: RequestDecoder::default(),
             output_error: None,
             memory: MemoryAccount::new(),
@@ -139,6 +143,7 @@ impl Session {
             device,
             in_flight: FuturesUnordered::new(),
             probed_write: None,
+            held_write: None,
             backlog_stamp: None,
             hangup: None,
             final_writes: None,
@@ -153,7 +158,7 @@ impl Session {
         .await;
         connection.may_be_abandoned.set(true);
         device.abandon_writes();
-        requests.probed_write = None;
+        (requests.probed_write, requests.held_write) = (None, None);
         while requests.in_flight.next().await.is_some() {}
         // Sends the TLS close notification if the client can still receive it.
         let _ = self.stream.shutdown().now_or_never();
@@ -167,8 +172,15 @@ impl Session {
         requests: &mut ActiveRequests<'a, D, F>,
         start_request: impl Fn(Request, &Option<D::Stamp>) -> F,
     ) -> Poll<io::Result<()>> {
-        let ActiveRequests { device, in_flight, probed_write, backlog_stamp, hangup, final_writes } =
-            requests;
+        let ActiveRequests {
+            device,
+            in_flight,
+            probed_write,
+            held_write,
+            backlog_stamp,
+            hangup,
+            final_writes,
+        } = requests;
         loop {
             // Stays `None` if a limit stops the loop before the input does.
             let mut input_end = None;
@@ -176,22 +188,49 @@ impl Session {
                 // The probed write already has its memory, so its probe must not wait for capacity.
                 if let Some((_, probe)) = probed_write {
                     let Self { stream, replies, .. } = self;
-                    if probe.poll_acknowledgement(context, stream, replies)?.is_pending() {
-                        break;
+                    let result = match self.output_error.take() {
+                        Some(error) => Poll::Ready(Err(error)),
+                        None => probe.poll_confirmation(context, stream, replies, connection),
+                    };
+                    match result {
+                        Poll::Pending => break,
+                        Poll::Ready(Ok(())) => {
+                            in_flight.extend(probed_write.take().map(|(write, _)| write));
+                        }
+                        Poll::Ready(Err(error)) if error.kind() == io::ErrorKind::TimedOut => {
+                            return Poll::Ready(Err(error));
+                        }
+                        Poll::Ready(Err(error)) => {
+                            *held_write =
+                                probed_write.take().map(|(write, probe)| (write, probe.header));
+                            connection.is_overtaken.set(true);
+                            self.output_error = Some(error);
+                            self.close_input_after_error();
+                        }
                     }
-                    in_flight.extend(probed_write.take().map(|(write, _)| write));
                 }
                 // A closed connection is read to its end at once, which decides the fate of its writes.
                 if input_end.is_some() || !(self.has_capacity(in_flight.len()) || self.is_closing())
                 {
                     break;
                 }
-                match self.poll_request(context, *device, connection)? {
+                let request = self.poll_request(context, *device, connection)?;
+                if let Some((write, header)) = held_write.take_if(|_| request.is_ready()) {
+                    if self.has_disconnect_command {
+                        in_flight.push(write);
+                    } else {
+                        self.memory.remove_request(&header);
+                    }
+                }
+                match request {
                     Poll::Ready(Some(request)) => {
                         self.memory.add_request(&request.header);
-                        if connection.may_have_successor() && self.may_miss_hangup(&request) {
-                            let write = start_request(request, backlog_stamp);
-                            *probed_write = Some((write, Probe::new()));
+                        if self.may_miss_hangup(&request)
+                            && (connection.may_have_successor()
+                                || connection.overlaps_successor_write(&request.header))
+                        {
+                            let probe = Probe::new(request.header, connection);
+                            *probed_write = Some((start_request(request, backlog_stamp), probe));
                         } else {
                             in_flight.push(start_request(request, backlog_stamp));
                         }
@@ -224,12 +263,7 @@ impl Session {
                 self.replies.push_reply(&header, result);
             }
             let flush = self.poll_replies(context);
-            if self.output_error.is_some() && self.begin_closing() {
-                if probed_write.is_some() {
-                    return Poll::Ready(self.output_error.take().map_or(Ok(()), Err));
-                }
-                // This fails only for a socket that is reset, whose input has ended as well.
-                shut_down_input(get_socket(&mut self.stream)).ok();
+            if self.output_error.is_some() && self.close_input_after_error() {
                 continue;
             }
             let has_capacity = self.has_capacity(in_flight.len());
@@ -267,6 +301,16 @@ impl Session {
             self.input_state = InputState::Closing(Vec::new());
         }
         is_open
+    }
+
+    /// Like [`Self::begin_closing`], and makes the input end after the bytes that have arrived.
+    fn close_input_after_error(&mut self) -> bool {
+        let was_open = self.begin_closing();
+        if was_open {
+            // This fails only for a socket that is reset, whose input has ended as well.
+            shut_down_input(get_socket(&mut self.stream)).ok();
+        }
+        was_open
     }
 
     fn is_closing(&self) -> bool {
@@ -316,9 +360,11 @@ impl Session {
             };
             let is_disconnect = request.header.command == command::DISC;
             // Over TCP, the rest of a closed connection can arrive after its successor's writes.
-            let is_overtaken = is_disconnect && self.is_tcp() && connection.may_have_successor();
+            if is_disconnect && self.is_closing() && self.is_tcp() {
+                connection.is_overtaken.set(true);
+            }
+            self.has_disconnect_command |= is_disconnect;
             match &mut self.input_state {
-                InputState::Closing(_) if is_overtaken => self.abandon_input(device),
                 InputState::Closing(requests) if is_disconnect => {
                     let requests = std::mem::take(requests);
                     self.end_input(requests);
@@ -364,6 +410,14 @@ async fn execute_request<D: BlockDevice>(
     parameters: &SessionParameters,
 ) -> Result<Response, RequestError> {
     validate_request(&request.header, parameters)?;
+    // The device orders writes as they start, so no `await` may separate this check from the write.
+    if is_modification(request.header.command)
+        && connection.is_overtaken.get()
+        && connection.overlaps_successor_write(&request.header)
+    {
+        let message = "this connection was closed, and a newer one has written to the same range";
+        return Err(RequestError::new(ErrorCode::Io, message));
+    }
     if is_modification(request.header.command) && !connection.admit_write(&request) {
         let message = "a newer connection has sent the same write and then overwritten its range, \
                        so this one can be a delayed original; repeat it if it is not";

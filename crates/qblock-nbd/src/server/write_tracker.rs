@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use super::request::{Request, is_modification};
 use super::resend_filter::{MAX_RESENT_WRITES, ResendFilter, ResendMatch};
+use super::written_ranges::WrittenRanges;
 use crate::wire::RequestHeader;
 
 /// The writes, trims and write-zeroes in flight on all connections to one export.
@@ -28,6 +29,8 @@ pub struct WriteTracker {
     /// The starts of the open TCP connections.
     tcp_sequences: RefCell<BTreeSet<u64>>,
     resend_filter: RefCell<ResendFilter>,
+    /// The writes of the connections that started after an open TCP connection.
+    written_ranges: RefCell<WrittenRanges>,
 }
 
 struct ActiveWrite {
@@ -44,7 +47,11 @@ pub(super) struct TrackedConnection<'a> {
     latest_sequence: Cell<u64>,
     /// The latest request that was no original of a resent one, or else the connection's start.
     live_sequence: Cell<u64>,
+    /// No connection that started by this sequence is a successor, because the client was open later.
+    confirmed_sequence: Cell<u64>,
     write_count: Cell<usize>,
+    /// Whether the client may have closed this connection before it opened a newer one that has written.
+    pub is_overtaken: Cell<bool>,
     /// False while the connection is open and has seen no hangup.
     pub may_be_abandoned: Rc<Cell<bool>>,
 }
@@ -59,7 +66,9 @@ impl WriteTracker {
             first_write_sequence: OnceCell::new(),
             latest_sequence: Cell::new(start_sequence),
             live_sequence: Cell::new(start_sequence),
+            confirmed_sequence: Cell::new(start_sequence),
             write_count: Cell::new(0),
+            is_overtaken: Cell::new(false),
             may_be_abandoned: Rc::default(),
         }
     }
@@ -75,6 +84,21 @@ impl TrackedConnection<'_> {
     pub fn may_have_successor(&self) -> bool {
         self.tracker.newest_writer_sequence.get() > self.start_sequence
             && self.tracker.latest_first_write_sequence.get() > self.latest_sequence.get()
+    }
+
+    /// Returns whether a connection that can be this one's successor has written to the request's range.
+    pub fn overlaps_successor_write(&self, header: &RequestHeader) -> bool {
+        self.tracker.written_ranges.borrow().find_newest_sequence(&get_range(header))
+            > Some(self.confirmed_sequence.get())
+    }
+
+    pub fn get_current_sequence(&self) -> u64 {
+        self.tracker.last_sequence.get()
+    }
+
+    /// Records that the client had the connection open after `sequence`.
+    pub fn confirm_client(&self, sequence: u64) {
+        self.confirmed_sequence.set(sequence);
     }
 
     /// Counts a write as in flight until the result is dropped.
@@ -114,8 +138,11 @@ impl TrackedConnection<'_> {
             }
         }
         self.write_count.update(|count| count + 1);
-        let may_be_resent = self.write_count.get() <= MAX_RESENT_WRITES
-            && tcp_sequences.first().is_some_and(|&oldest| oldest < start_sequence);
+        let has_predecessor = tcp_sequences.first().is_some_and(|&oldest| oldest < start_sequence);
+        if has_predecessor {
+            tracker.written_ranges.borrow_mut().record_write(range.clone(), start_sequence);
+        }
+        let may_be_resent = has_predecessor && self.write_count.get() <= MAX_RESENT_WRITES;
         let first_write_sequence = self.first_write_sequence.get().filter(|_| may_be_resent);
         let sequences = first_write_sequence.map(|&sequence| (start_sequence, sequence));
         filter.record_write(&range, payload, sequences);
@@ -162,6 +189,7 @@ impl Drop for TrackedConnection<'_> {
             .is_none_or(|&oldest| oldest >= self.tracker.newest_writer_sequence.get())
         {
             self.tracker.resend_filter.borrow_mut().clear_copies();
+            self.tracker.written_ranges.take();
         }
     }
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::thread::available_parallelism;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::builder::BoolishValueParser;
 use clap::{Subcommand, value_parser};
 use qblock_client::{Client, ClientConfig, WritePath};
@@ -13,6 +13,7 @@ use qblock_disk::start_heap_prefaulting;
 use qblock_gateway::{Gateway, GatewayConfig};
 use qblock_nbd::Address;
 use qblock_protocol::Role;
+use qblock_quorum::WitnessTable;
 use sd_notify::NotifyState;
 
 use super::GlobalOptions;
@@ -113,8 +114,15 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     };
     let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?);
     let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
-    let create_client =
-        move || worker_directory.connect(rack).map(|cluster| Client::new(cluster, client_config));
+    let table_path = directory.path().join("witness-table");
+    let witness_table = WitnessTable::open(table_path.clone())
+        .with_context(|| format!("cannot read {}", table_path.display()))?;
+    let create_client = move || {
+        worker_directory.connect(rack).map(|cluster| {
+            cluster.set_witness_table(witness_table);
+            Client::new(cluster, client_config)
+        })
+    };
 
     start_heap_prefaulting();
     let termination = listen_for_termination()?;
