@@ -15,12 +15,13 @@ use qblock_protocol::{
     PayloadStatus, QUORUM_SIZE, Record, RecordKind,
 };
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Cluster, QuorumError, VoteContext, Votes};
 
 /// Time for which a write-back that a full member has refused waits for the third member.
 const SHARE_DELAY: Duration = Duration::from_millis(250);
+const MAX_CONTENTION_DELAY: Duration = Duration::from_secs(5);
 
 /// A record that is committed under `ballot`.
 #[derive(Clone, Debug)]
@@ -71,6 +72,9 @@ impl Cluster {
     }
 
     /// Runs both Paxos phases once, under the epochs of `context`.
+    ///
+    /// If another resolution preempts it, the error is delayed in proportion to the attempt's duration
+    /// and the key's rounds so far. Readers that retry sooner can preempt each other without end.
     pub async fn resolve_in_context(
         self: &Rc<Self>,
         context: &VoteContext,
@@ -78,7 +82,16 @@ impl Cluster {
         lower_bound: Ballot,
         stored_epoch: Option<GroupEpoch>,
     ) -> Result<Resolution, QuorumError> {
-        self.run_phases(context, key, lower_bound, stored_epoch, None).await
+        let start_time = Instant::now();
+        let result = self.run_phases(context, key, lower_bound, stored_epoch, None).await;
+        if let Err(QuorumError::Refused { source: BlockError::Rejected(rejected), .. }) = &result
+            && rejected.promise.round > 1
+        {
+            let max_delay = start_time.elapsed().saturating_mul(rejected.promise.round - 1);
+            let fraction = self.generate_random() as f64 / u64::MAX as f64;
+            sleep(max_delay.min(MAX_CONTENTION_DELAY).mul_f64(fraction)).await;
+        }
+        result
     }
 
     async fn run_phases(

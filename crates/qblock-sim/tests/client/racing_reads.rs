@@ -1,15 +1,20 @@
-//! A read terminates while its blocks are overwritten without a pause (R4).
+//! A read terminates while its blocks are overwritten without a pause, or read by others (R4).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use qblock_client::Volume;
 use qblock_protocol::message::block::{Accept, Prepare, Read, ReadCommitted, ReadCopy};
-use qblock_sim::{Cluster, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
-use crate::support::{BLOCK, STRIPE, assert_content, open_as, run_on_three_nodes, write_data};
+use crate::support::{
+    BLOCK, STRIPE, TIMEOUT, assert_content, create_options, measure_duration, open_as,
+    run_on_three_nodes, write_data,
+};
 
 const READ_COUNT: usize = 40;
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
@@ -111,4 +116,48 @@ fn ignores_committed_record_of_lagging_member_while_fetch_is_late() {
 
         join(assert_content(&reader, 0, &data), release).await;
     });
+}
+
+#[test]
+fn completes_concurrent_reads_that_must_all_resolve_one_block() {
+    for gateway_count in [1, 2, 6] {
+        let options = ClusterOptions { gateway_count, ..create_options(&[400; 3]) };
+        Cluster::run(options, async |cluster| {
+            cluster.create_volume("disk", false).await.unwrap();
+            let value = cluster.write("gateway-0", "disk", 0..1).await.unwrap();
+            cluster.wait_until_healed().await;
+            cluster.kill_process("node-2");
+            cluster.end_attachment("disk").await;
+
+            let reads = join_all((0..48).map(async |index| {
+                sleep(Duration::from_millis(index as u64)).await;
+                let gateway = format!("gateway-{}", index % gateway_count);
+                assert_eq!(cluster.read(&gateway, "disk", 0..1).await.unwrap(), [value]);
+            }));
+
+            tokio::select! {
+                biased;
+                () = delay_accepts(&cluster) => {}
+                duration = measure_duration(reads) => { assert!(duration < TIMEOUT / 2, "{duration:?}") }
+            }
+        });
+    }
+}
+
+/// Delays each accept by 100 to 200 ms, as a queue of large requests does.
+async fn delay_accepts(cluster: &Cluster) {
+    let due_ids = Rc::new(RefCell::new(BTreeSet::new()));
+    let seen_ids = Rc::new(RefCell::new(BTreeSet::new()));
+    let (shared_due_ids, shared_seen_ids) = (due_ids.clone(), seen_ids.clone());
+    cluster.network().add_rule(RuleAction::Hold, move |message| {
+        shared_seen_ids.borrow_mut().insert(message.get_call_id());
+        message.is_request::<Accept>() && !shared_due_ids.borrow().contains(&message.get_call_id())
+    });
+    loop {
+        let call_ids = seen_ids.take();
+        sleep(Duration::from_millis(100)).await;
+        due_ids.replace(call_ids);
+        // The removal of any rule routes the held messages again.
+        cluster.network().remove_rule(cluster.network().add_rule(RuleAction::Hold, |_| false));
+    }
 }
