@@ -28,3 +28,4 @@ shares them again.
 ## Test
 
 `tests/bugs/disks/exit_on_full_filesystem.py`. With `--all-nodes` it is an expected failure.
+So is `moved_to_btrfs_stops_when_full.py`, which restores the case that [the btrfs test had dropped](specification-audit.md).

@@ -1,6 +1,6 @@
 //! The state that a cluster must reach without added space: only a full node lacks copies.
 
-use qblock_protocol::{GroupEntry, GroupId, NodeMode, RecordKind};
+use qblock_protocol::{GroupEntry, GroupId, NodeMode, PayloadStatus, RecordKind};
 use qblock_store::SpaceClass;
 
 use super::healing::{HEALING_TIMEOUT, require};
@@ -42,7 +42,7 @@ impl Cluster {
                 "{name} and {} disagree on group_id={group_id}",
                 first.name
             );
-            check_store(node)?;
+            check_store(node, group_id)?;
         }
         let get_entry = |node: &RunningNode| state.find_node(&node.name);
         let get_rack = |node: &RunningNode| get_entry(node).map(|entry| &entry.rack);
@@ -65,7 +65,7 @@ impl Cluster {
     }
 }
 
-fn check_store(node: &RunningNode) -> Result<(), String> {
+fn check_store(node: &RunningNode, group_id: GroupId) -> Result<(), String> {
     let (name, store) = (&node.name, node.store());
     let (usage, counts) = (store.get_usage(), store.get_required_counts());
     require!(counts.pending_count == 0, "{name} has pending records: {counts:?} {usage:?}");
@@ -73,8 +73,10 @@ fn check_store(node: &RunningNode) -> Result<(), String> {
         usage.reserved_slots + usage.unreferenced_slots == 0,
         "{name} leaks a reservation: {usage:?}"
     );
+    let is_complete = (node.list_entries(group_id).iter())
+        .all(|(_, state)| state.payload_status == PayloadStatus::Present);
     require!(
-        counts.incomplete_count == 0 || store.count_available_slots(SpaceClass::Repair) == 0,
+        is_complete || store.count_available_slots(SpaceClass::Repair) == 0,
         "{name} lacks payloads for which it has space: {counts:?} {usage:?}"
     );
     Ok(())

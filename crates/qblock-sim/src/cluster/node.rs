@@ -171,13 +171,12 @@ impl Cluster {
         let disk = MemoryDisk::from_snapshot(self.generate_seed(), host.disk.take_snapshot());
         disk.set_latency(Duration::ZERO..=Duration::ZERO);
 
-        let mut result = Store::open(Rc::new(disk.clone()), config.clone()).await;
-        if result.is_err() && host.damage.get().had_read_outage {
-            // The node itself then starts only once the read errors have ended.
+        if host.damage.get().had_read_outage {
+            // The read errors can end before the node itself recovers.
             disk.list_nonzero_pages().keys().for_each(|name| disk.make_pages_readable(name));
-            result = Store::open(Rc::new(disk), config).await;
         }
-        let (_, recovery) = result.expect("a damaged store opens");
+        let (_, recovery) =
+            Store::open(Rc::new(disk), config).await.expect("a damaged store opens");
         let damage = host.damage.get();
         if let Some((member, sequence)) = damage.last_position
             && damage.is_replaced

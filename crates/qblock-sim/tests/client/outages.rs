@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, Volume};
+use qblock_protocol::message::block::Commit;
+use qblock_protocol::message::repair::ReadEntries;
 use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
-use qblock_sim::{Cluster, ClusterOptions};
-use tokio::time::sleep;
+use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use tokio::time::{sleep, timeout};
 
 use crate::space::fill_volume;
 use crate::support::{
@@ -174,6 +176,37 @@ fn overwrites_block_on_full_cluster_while_queued_writes_are_refused() {
         let (refusal_duration, overwrite_duration) = durations;
         assert!(refusal_duration < 2 * MIN_SPACE_TIMEOUT, "durations={durations:?}");
         assert!(overwrite_duration < Duration::from_secs(1), "durations={durations:?}");
+    });
+}
+
+/// An open bug: see `journal/bug-stalls-and-resource-limits.md`.
+#[test]
+#[should_panic(expected = "the overwrite waits for the refused writes")]
+fn overwrites_block_on_full_cluster_while_queued_writes_expect_space() {
+    let options = ClusterOptions {
+        configure_node: |config, _| config.pending_timeout = Duration::from_hours(1),
+        ..create_options(&[200; 3])
+    };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let mut offset = 0;
+        while volume.write(offset, generate_data(offset, BLOCK)).await.is_ok() {
+            offset += BLOCK;
+        }
+        // The nodes expect the space of a discard whose commit they do not learn.
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Commit>() || message.is_request::<ReadEntries>()
+        });
+        volume.discard(STRIPE, 2 * STRIPE).await.unwrap();
+        let refusals = join_all(
+            (100..112).map(|index| volume.write(index * STRIPE, generate_data(index, STRIPE))),
+        );
+        let overwrite = async {
+            sleep(Duration::from_millis(10)).await;
+            let result = timeout(TIMEOUT + TIMEOUT_MARGIN, write_data(&volume, 0, BLOCK, 1)).await;
+            result.expect("the overwrite waits for the refused writes");
+        };
+
+        join(refusals, overwrite).await;
     });
 }
 

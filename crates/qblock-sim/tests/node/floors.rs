@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -138,6 +140,47 @@ fn reads_groups_with_majority_while_floors_of_groups_without_one_would_fill_jour
                     assert_eq!(result.await.unwrap(), [0; 16]);
                 }
             }
+        }
+    });
+}
+
+/// Stops all nodes but `node-0` and `partner_name`, detaches `volume_name`, and reads one unwritten
+/// block in each group of those two.
+async fn read_groups_of_pair(cluster: &Rc<Cluster>, volume_name: &str, partner_name: &str) {
+    for name in &cluster.list_node_names()[1..] {
+        if name == partner_name { cluster.start_process(name) } else { cluster.kill_process(name) }
+    }
+    cluster.end_attachment_without_majority(volume_name).await;
+    let volume_id = cluster.borrow_state().find_volume(volume_name).unwrap().volume_id;
+    let mut group_ids = BTreeSet::new();
+    for block_index in (1..1024).map(|index| index * BLOCKS_PER_STRIPE as u32) {
+        let (index, block_index) = (u64::from(block_index), BlockIndex::new(block_index));
+        let key = BlockKey { volume_id, block_index, layer_id: LayerId::ZERO };
+        let group_id = cluster.compute_group_id(key);
+        let members = cluster.list_member_names(group_id);
+        if ["node-0", partner_name].iter().all(|&name| members.contains(&name.into()))
+            && group_ids.insert(group_id)
+        {
+            cluster.read(READER, volume_name, convert_to_pages(index..index + 1)).await.unwrap();
+        }
+    }
+}
+
+/// An open bug: see `journal/bug-stalls-and-resource-limits.md`. These nodes have space for one set of
+/// excluded groups.
+#[test]
+#[should_panic(expected = "FloorOutOfSpace")]
+fn reads_groups_with_majority_after_more_outages_than_excluded_sets_fit() {
+    let options = ClusterOptions { node_slot_counts: vec![100; 4], ..create_options(100, 4096) };
+    Cluster::run(options, async |cluster| {
+        let names = Vec::from_iter((0..8).map(|index| format!("volume-{index}")));
+        for name in &names {
+            cluster.create_volume(name, false).await.unwrap();
+            cluster.write(WRITER, name, 0..1).await.unwrap();
+        }
+
+        for (index, name) in names.iter().enumerate() {
+            read_groups_of_pair(&cluster, name, if index < 3 { "node-1" } else { "node-2" }).await;
         }
     });
 }
