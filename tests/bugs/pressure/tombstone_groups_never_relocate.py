@@ -7,7 +7,7 @@ Expected (S9): the node relocates groups to the three others, which have the spa
 
 from pressure_support import IS_CONTROL, MIB, LocalCluster, fill_volume, run_test, wait_until
 
-IMAGE_BYTES, CLONE_COUNT, QUOTA_BYTES = 64 * MIB, 75, 16 * MIB
+IMAGE_BYTES, CLONE_COUNT, QUOTA_BYTES = 64 * MIB, 150, 20 * MIB
 
 
 def test_shrink():
