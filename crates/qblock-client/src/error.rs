@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use qblock_protocol::AttachEpoch;
 use qblock_protocol::message::block::Shortage;
 use qblock_protocol::message::control::ControlError;
-use qblock_protocol::{AttachEpoch, MAX_WRITE_STRIPES};
 use qblock_quorum::{CallError, ControllersUnavailable, QuorumError};
 
 use crate::MAX_REQUEST_BYTES;
@@ -34,11 +34,6 @@ pub enum VolumeError {
     OutOfRange { offset_bytes: u64, length_bytes: u64, size_bytes: u64 },
     #[error("length_bytes={length_bytes} exceeds the limit of {MAX_REQUEST_BYTES} bytes")]
     RequestTooLarge { length_bytes: usize },
-    #[error(
-        "the range has blocks of a snapshot or parent in more than {MAX_WRITE_STRIPES} stripes, \
-         for which one discard cannot reserve space; split it at offset_bytes={offset_bytes}"
-    )]
-    DiscardTooLarge { offset_bytes: u64 },
     #[error("a snapshot is read-only; create a writable copy with `qblock volume clone`")]
     ReadOnly,
     #[error(
@@ -102,20 +97,22 @@ pub enum VolumeError {
 fn get_remedy(shortage: &Shortage) -> &'static str {
     match shortage {
         Shortage::Slots { .. } => "discard data, delete volumes or snapshots, or add nodes",
-        Shortage::Rows { .. } => "delete volumes or snapshots, or add nodes",
+        Shortage::Rows { .. } | Shortage::DiscardRows { .. } => {
+            "delete volumes or snapshots, or add nodes"
+        }
         Shortage::RowGrant { .. } => {
             "if the node is down, start it or remove it; otherwise add nodes"
         }
-        Shortage::InFlight { .. } | Shortage::Buffers => "check the node's disk",
+        Shortage::InFlight { .. } | Shortage::Buffers | Shortage::OtherDiscards => {
+            "check the node's disk"
+        }
     }
 }
 
 impl VolumeError {
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::OutOfRange { .. }
-            | Self::RequestTooLarge { .. }
-            | Self::DiscardTooLarge { .. } => ErrorKind::InvalidArgument,
+            Self::OutOfRange { .. } | Self::RequestTooLarge { .. } => ErrorKind::InvalidArgument,
             Self::ReadOnly
             | Self::StaleHandle
             | Self::StaleRequest { .. }

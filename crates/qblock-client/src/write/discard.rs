@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -12,10 +13,11 @@ use futures::stream::FuturesUnordered;
 use qblock_protocol::{
     BLOCK_BYTES, BlockIndex, LayerId, MAX_WRITE_STRIPES, STRIPE_BYTES, StripeIndex,
 };
-use qblock_quorum::ReadTarget;
-use tokio::time::timeout;
+use qblock_quorum::{QuorumError, ReadTarget};
+use tokio::time::{sleep, timeout};
 
 use super::discard_parts::DividedDiscardGuard;
+use super::row_forecast::RowForecast;
 use crate::admission::RequestCost;
 use crate::block_range::{get_block_offset, get_touched_indexes};
 use crate::read::Reader;
@@ -24,6 +26,7 @@ use crate::{RequestStamp, VolumeError};
 
 const MAX_CONCURRENT_STRIPES: usize = 32;
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const ROW_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One of the volume's pending requests, until its caller and all its started parts have ended.
 struct LargeDiscard {
@@ -74,6 +77,26 @@ impl VolumeState {
             },
         )
     }
+
+    /// Discards the block-aligned `range` of one stripe. Other stripes may have changed, so it waits
+    /// for space (R2). It then takes one block at a time, which the reserve of any grant covers.
+    async fn discard_stripe(
+        self: &Rc<Self>,
+        stamp: RequestStamp,
+        mut range: Range<u64>,
+    ) -> Result<(), VolumeError> {
+        let mut part_bytes = range.end - range.start;
+        while !range.is_empty() {
+            let (cost, part) =
+                (RequestCost::from_discard(0, part_bytes), range.start..range.start + part_bytes);
+            match self.submit_request(cost, stamp.clone(), part, None).await {
+                Ok(()) => range.start += part_bytes,
+                Err(VolumeError::OutOfSpace { .. }) => part_bytes = BLOCK_BYTES as u64,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
 }
 
 impl LargeDiscard {
@@ -103,13 +126,45 @@ impl LargeDiscard {
             self.run_part(async |volume, stamp| volume.discard_block_set(stamp, ranges).await)
                 .await?;
         }
-        // The other stripes can take longer than a snapshot waits.
-        drop(guard);
         if is_complete {
             return Ok(());
         }
         let discarded_indexes = first_blocks.into_iter().map(BlockIndex::to_stripe_index).collect();
-        self.discard_listed_stripes(&whole_range, &discarded_indexes).await
+        tokio::select! {
+            biased;
+            result = self.discard_listed_stripes(&whole_range, &discarded_indexes) => result,
+            never = self.update_guard(&whole_range, guard) => match never {},
+        }
+    }
+
+    /// The stripes of `range` can take longer than a snapshot waits, but the snapshot makes their
+    /// tombstones need rows. So this holds a guard only while those rows are not known to be free.
+    async fn update_guard(&self, range: &Range<u64>, guard: DividedDiscardGuard) -> Infallible {
+        let mut guard = Some(guard);
+        let forecast = loop {
+            sleep(ROW_CHECK_INTERVAL).await;
+            if let Ok(forecast) = self.forecast_rows(range.clone()).await {
+                break forecast;
+            }
+        };
+        loop {
+            match forecast.check_rows().await {
+                Ok(()) => drop(guard.take()),
+                Err(_) => _ = guard.get_or_insert_with(|| self.volume.begin_divided_discard()),
+            }
+            sleep(ROW_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Counts a key for each block in the block-aligned `range` that may hold data.
+    async fn forecast_rows(&self, mut range: Range<u64>) -> Result<RowForecast<'_>, QuorumError> {
+        let mut forecast = RowForecast::new(&self.volume);
+        while !range.is_empty() {
+            for block_indexes in self.volume.take_stored_stripes(&mut range).await? {
+                forecast.add_keys(block_indexes[0], block_indexes.len())?;
+            }
+        }
+        Ok(forecast)
     }
 
     /// Returns the blocks in the block-aligned `range` that may hold data, or `None` if they lie in
@@ -167,18 +222,8 @@ impl LargeDiscard {
                 if result.is_ok() {
                     let next_parts = parts.by_ref().take(MAX_CONCURRENT_STRIPES - requests.len());
                     requests.extend(next_parts.map(|part| {
-                        let cost = RequestCost::from_discard(0, part.end - part.start);
                         self.run_part(async move |volume, stamp| {
-                            loop {
-                                match volume
-                                    .submit_request(cost, stamp.clone(), part.clone(), None)
-                                    .await
-                                {
-                                    // A new snapshot shares the stripe, and others may have changed (R2).
-                                    Err(VolumeError::OutOfSpace { .. }) => {}
-                                    result => return result.map(|()| true),
-                                }
-                            }
+                            volume.discard_stripe(stamp, part).await.map(|()| true)
                         })
                     }));
                 }

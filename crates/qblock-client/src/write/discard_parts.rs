@@ -45,7 +45,7 @@ fn is_replacing_tombstone(block: &BlockWrite) -> bool {
 }
 
 impl VolumeState {
-    /// The task must not have yielded since it held the guard of the attachment.
+    /// The attachment can still end if the task has yielded since it held the attachment's guard.
     pub(super) fn begin_divided_discard(self: &Rc<Self>) -> DividedDiscardGuard {
         let operation_id = self.attachment.divided_discards.begin_operation();
         DividedDiscardGuard { volume: Rc::clone(self), operation_id }

@@ -19,6 +19,7 @@ mod queue;
 mod reserve;
 mod retry_loop;
 mod round;
+mod row_forecast;
 mod shared_stripes;
 mod slot_release;
 mod space_wait;

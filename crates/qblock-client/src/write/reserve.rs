@@ -3,8 +3,8 @@
 use std::future::poll_fn;
 use std::task::Poll;
 
-use qblock_protocol::message::block::{BlockError, Release, Shortage, SlotDemand};
-use qblock_protocol::{NodeId, QUORUM_SIZE};
+use qblock_protocol::message::block::{BlockError, Release, RowDemand, Shortage, SlotDemand};
+use qblock_protocol::{NodeId, QUORUM_SIZE, RecordKind};
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
@@ -21,6 +21,15 @@ pub(super) fn count_slot_demand(rounds: &[Round], node_id: NodeId) -> SlotDemand
         }
     }
     demand
+}
+
+/// Returns the tombstones of `rounds` on `node_id` that keep their rows after the commit.
+pub(super) fn count_row_demand(rounds: &[Round], node_id: NodeId) -> Option<RowDemand> {
+    let node_rounds = rounds.iter().filter(|round| round.group.involves_node(node_id));
+    let key_count = (node_rounds.flat_map(|round| round.blocks.iter()))
+        .filter(|block| !block.is_overwrite && block.proposal.record.kind == RecordKind::Tombstone)
+        .count() as u32;
+    (key_count > 0).then(|| RowDemand { first_key: rounds[0].blocks[0].proposal.key, key_count })
 }
 
 /// Waits for the third members that may be full. A silent one counts as absent for later writes.

@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use qblock_protocol::timeouts::SPACE_POLL_INTERVAL;
-use qblock_protocol::{Member, NodeId, QUORUM_SIZE};
+use qblock_protocol::message::block::{PollDiscardQueue, Shortage};
+use qblock_protocol::timeouts::{MAX_RETRY_DELAY, SPACE_POLL_INTERVAL};
+use qblock_protocol::{BlockKey, Member, NodeId, QUORUM_SIZE};
 use qblock_quorum::{Backoff, QuorumError, RetryDeadline};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -15,7 +16,7 @@ use tokio::sync::{OwnedMutexGuard, RwLockReadGuard};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::StripeWrite;
-use super::reserve::{count_slot_demand, wait_for_space_checks};
+use super::reserve::{count_row_demand, count_slot_demand, wait_for_space_checks};
 use super::round::{Health, Persistence, Round};
 use super::slot_release::AttemptGuard;
 use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
@@ -66,7 +67,8 @@ struct Retries {
 enum Failure {
     /// The rounds are kept, so that the calls in flight can still complete them.
     Rounds(Health),
-    Space(SpaceRefusal),
+    /// With the write's first key.
+    Space(SpaceRefusal, BlockKey),
     NoQuorum(QuorumError),
     /// The group epoch or the attach epoch has changed.
     Outdated(VolumeError),
@@ -152,7 +154,12 @@ impl<'a> Write<'a> {
         let mut node_demands = FxHashMap::default();
         for index in 0..self.rounds.len() {
             let demands = self.rounds[index].group.members.map(|Member { node_id, .. }| {
-                let count_demand = || count_slot_demand(&self.rounds, node_id);
+                let count_demand = || {
+                    (
+                        count_slot_demand(&self.rounds, node_id),
+                        count_row_demand(&self.rounds, node_id),
+                    )
+                };
                 *node_demands.entry(node_id).or_insert_with(count_demand)
             });
             self.rounds[index].start_phase(Some(StageRequest { demands, wait_start_time }));
@@ -201,12 +208,12 @@ impl<'a> Write<'a> {
             }
             (_, Some(refusal)) => {
                 self.report_error();
+                let key = self.rounds[0].blocks[0].proposal.key;
                 // Where space is expected, the queue limits the demand for it, which avoids `ENOSPC`.
                 if refusal.prospect == Prospect::None {
-                    let key = self.rounds[0].blocks[0].proposal.key;
                     self.volume.admission.discount_writes(key.block_index.to_stripe_index());
                 }
-                Failure::Space(refusal)
+                Failure::Space(refusal, key)
             }
             (Some(_), None) => Failure::NoQuorum(self.report_error()),
         };
@@ -247,8 +254,8 @@ impl<'a> Write<'a> {
         let retries =
             self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
-        if let Failure::Space(refusal) = failure {
-            return retries.wait_for_space(context, refusal).await;
+        if let Failure::Space(refusal, first_key) = failure {
+            return retries.wait_for_space(context, refusal, first_key).await;
         }
         retries.poll_lock = None;
         let create_deadline = || RetryDeadline::new(context.compute_deadline());
@@ -278,7 +285,7 @@ impl<'a> Write<'a> {
             }
             Failure::Final(error) | Failure::Outdated(error) => Err(error),
             Failure::NoQuorum(error) => Err(error.into()),
-            Failure::Rounds(_) | Failure::Space(_) => Err(self.report_error().into()),
+            Failure::Rounds(_) | Failure::Space(..) => Err(self.report_error().into()),
         }
     }
 
@@ -348,6 +355,15 @@ fn is_fence_on_majority(round: &Round) -> bool {
     connections.filter(|it| round.context.spaces.has_fence(it, round.header)).count() >= QUORUM_SIZE
 }
 
+/// Returns once the discard has precedence on `node_id`, or that node fails to reply. Each of the
+/// others has its own timeout.
+async fn wait_for_other_discards(context: &ClientContext, node_id: NodeId, first_key: BlockKey) {
+    while let Ok(false) = context.cluster.call_node(node_id, &PollDiscardQueue { first_key }).await
+    {
+        sleep(MAX_RETRY_DELAY).await;
+    }
+}
+
 impl Retries {
     fn new(context: &ClientContext, space_timeout: Duration) -> Self {
         Self {
@@ -364,15 +380,21 @@ impl Retries {
         &mut self,
         context: &ClientContext,
         refusal: SpaceRefusal,
+        first_key: BlockKey,
     ) -> Result<(), VolumeError> {
         let SpaceRefusal { prospect, node_id, shortage, .. } = refusal;
         self.space_wait.record_progress(refusal);
         self.deadline = None;
         self.wait_start_time.get_or_insert_with(Instant::now);
-        let is_in_flight = prospect == Prospect::WorkInFlight;
+        let is_queued = shortage == Shortage::OtherDiscards;
+        let is_in_flight = prospect == Prospect::WorkInFlight && !is_queued;
         self.poll_lock.take_if(|(locked_id, _)| !is_in_flight || *locked_id != node_id);
         let mut delay = self.backoff.next_delay();
-        if is_in_flight {
+        if is_queued {
+            let start_time = Instant::now();
+            wait_for_other_discards(context, node_id, first_key).await;
+            self.space_wait.exclude_time(start_time.elapsed());
+        } else if is_in_flight {
             if self.poll_lock.is_none() {
                 let start_time = Instant::now();
                 self.poll_lock = Some((node_id, context.spaces.acquire_poll_lock(node_id).await));

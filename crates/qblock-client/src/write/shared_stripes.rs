@@ -7,6 +7,7 @@ use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{BlockIndex, MAX_WRITE_STRIPES, PageMask, RecordKind, STRIPE_BYTES};
 use qblock_quorum::{QuorumError, ReadTarget};
 
+use super::row_forecast::RowForecast;
 use crate::VolumeError;
 use crate::block_range::{get_block_offset, get_touched_indexes};
 use crate::read::{BlockData, Reader};
@@ -32,41 +33,48 @@ impl VolumeState {
     }
 
     /// Returns the stored stripes of the block-aligned `range` that have a block of a snapshot or
-    /// parent. Fails if one write cannot hold them all.
+    /// parent. If one write cannot hold them all, returns none, and fails unless their rows are free.
     pub(super) async fn list_shared_stripes(
         &self,
         range: &Range<u64>,
     ) -> Result<Vec<Vec<BlockIndex>>, VolumeError> {
         let (mut remaining_range, mut shared_stripes) = (range.clone(), Vec::new());
+        let mut forecast = RowForecast::new(self);
         while !remaining_range.is_empty() {
             let stripes = stream::iter(self.take_stored_stripes(&mut remaining_range).await?);
             let checks = stripes.map(async |block_indexes| {
-                let is_shared = self.has_shared_block(&block_indexes).await?;
-                Ok::<_, QuorumError>((is_shared, block_indexes))
+                let shared_count = self.count_shared_blocks(&block_indexes).await?;
+                Ok::<_, QuorumError>((shared_count, block_indexes))
             });
             let mut checks = checks.buffered(MAX_CONCURRENT_READS);
-            while let Some((is_shared, block_indexes)) = checks.try_next().await? {
-                if is_shared && shared_stripes.len() == MAX_WRITE_STRIPES {
-                    let offset_bytes = get_block_offset(block_indexes[0]);
-                    return Err(VolumeError::DiscardTooLarge { offset_bytes });
+            while let Some((shared_count, block_indexes)) = checks.try_next().await? {
+                forecast.add_keys(block_indexes[0], shared_count)?;
+                if shared_count > 0 && shared_stripes.len() <= MAX_WRITE_STRIPES {
+                    shared_stripes.push(block_indexes);
                 }
-                shared_stripes.extend(is_shared.then_some(block_indexes));
             }
+        }
+        if shared_stripes.len() > MAX_WRITE_STRIPES {
+            forecast.check_rows().await?;
+            shared_stripes.clear();
         }
         Ok(shared_stripes)
     }
 
-    async fn has_shared_block(&self, block_indexes: &[BlockIndex]) -> Result<bool, QuorumError> {
+    async fn count_shared_blocks(
+        &self,
+        block_indexes: &[BlockIndex],
+    ) -> Result<usize, QuorumError> {
         let pages = PageMask::EMPTY;
         let create_query = |&block_index| BlockQuery { block_index, pages, cached_version: None };
         let queries = Vec::from_iter(block_indexes.iter().map(create_query));
         let read = self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
         let (values, entry) = (read.await?.blocks, self.context.get_volume(self.volume_id)?);
-        let mut requests = Vec::new();
+        let (mut shared_count, mut requests) = (0, Vec::new());
         for value in values {
             match value.record.kind {
                 RecordKind::Payload if !entry.is_freed_by_overwrite(value.key.layer_id) => {
-                    return Ok(true);
+                    shared_count += 1;
                 }
                 RecordKind::Absent if entry.parent.is_some() => {
                     requests.push((value.key.block_index, pages));
@@ -75,10 +83,11 @@ impl VolumeState {
             }
         }
         if requests.is_empty() {
-            return Ok(false);
+            return Ok(shared_count);
         }
         let reader = Reader::new(&self.context, self.volume_id, ReadTarget::Head);
         let blocks = reader.read_chain(&requests).await?;
-        Ok(blocks.iter().any(|block| matches!(block, BlockData::Payload(_))))
+        Ok(shared_count
+            + blocks.iter().filter(|block| matches!(block, BlockData::Payload(_))).count())
     }
 }

@@ -32,7 +32,9 @@ pub(super) struct SpaceRefusal {
 impl SpaceRefusal {
     pub fn new(node_id: NodeId, shortage: Shortage, is_reclamation_expected: bool) -> Self {
         let prospect = match shortage {
-            Shortage::InFlight { .. } | Shortage::Buffers => Prospect::WorkInFlight,
+            Shortage::InFlight { .. } | Shortage::Buffers | Shortage::OtherDiscards => {
+                Prospect::WorkInFlight
+            }
             _ if is_reclamation_expected => Prospect::Reclamation,
             _ => Prospect::None,
         };

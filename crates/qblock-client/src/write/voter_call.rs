@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, Shortage, SlotDemand, Stage,
-    UpdateCredits, VoteHeader, WriteReply,
+    Accept, AcceptMode, Admission, BlockError, Proposal, ReadCopy, RowDemand, Shortage, SlotDemand,
+    Stage, UpdateCredits, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Content, Member, Pages, REPLICA_COUNT};
 use qblock_quorum::{CallError, NodeConnection, Votes};
@@ -27,7 +27,7 @@ pub(super) enum Request {
 #[derive(Clone, Copy)]
 pub(super) struct StageRequest {
     /// The whole write's demand on each member, in the order of the group's entry.
-    pub demands: [SlotDemand; REPLICA_COUNT],
+    pub demands: [(SlotDemand, Option<RowDemand>); REPLICA_COUNT],
     pub wait_start_time: Option<Instant>,
 }
 
@@ -69,9 +69,9 @@ impl VoterCall {
         match self.request {
             Request::Stage(StageRequest { demands, wait_start_time }) => {
                 let index = self.members.iter().position(|&other| other == member);
-                let demand = demands[index.expect("a voter is a member")];
+                let (demand, row_demand) = demands[index.expect("a voter is a member")];
                 let age = wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
-                let request = Stage { header, credits, demand, age, proposals };
+                let request = Stage { header, credits, demand, row_demand, age, proposals };
                 votes.send_request(connection, member, request);
             }
             Request::Accept(admission, mode) => {

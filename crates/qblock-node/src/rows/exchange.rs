@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::Vote;
-use qblock_protocol::message::rows::{GrantRows, RequestRows, RowAccount, RowGrant};
+use qblock_protocol::message::rows::{
+    CountFreeRows, FreeRows, GrantRows, RequestRows, RowAccount, RowGrant,
+};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, NodeId};
+use qblock_protocol::{LayerId, Member, NodeId};
 use qblock_quorum::RetryDelay;
 use qblock_rpc::Router;
 use qblock_store::{LogSequence, SpaceClass};
@@ -16,7 +18,6 @@ use tokio::time::{Instant, sleep};
 use super::Rows;
 use super::grantor::GroupCounts;
 use super::missing_keys::{MIN_DELAY_DIVISOR, count_missing_keys};
-use crate::entries::count_merged_layers;
 use crate::membership::{get_position_for, record_witness};
 use crate::partners::count_shared_groups;
 use crate::replica::Replica;
@@ -56,6 +57,7 @@ impl Rows {
     pub fn add_routes<S: 'static>(self: &Rc<Self>, router: Router<S>) -> Router<S> {
         (router.route(bind_handler(self, Self::handle_grant_rows)))
             .route(bind_handler(self, Self::handle_request_rows))
+            .route(bind_handler(self, Self::handle_count_free_rows))
     }
 
     pub fn spawn_tasks(self: &Rc<Self>, tasks: &mut JoinSet<()>) {
@@ -84,6 +86,16 @@ impl Rows {
         self.grantor.borrow_mut().handle_demand(grantee.node_id, demand, Instant::now());
         self.grantor.borrow_mut().handle_request(&self.ledger(), grantee.node_id, account);
         self.grant_rows(grantee).await
+    }
+
+    async fn handle_count_free_rows(&self, _: CountFreeRows) -> FreeRows {
+        let partners = count_shared_groups(&self.replica).into_keys();
+        let grant_counts =
+            partners.map(|partner| (partner.node_id, self.count_unclaimed_rows(partner)));
+        FreeRows {
+            table_count: self.replica.store.count_obtainable_rows(),
+            grant_counts: grant_counts.collect(),
+        }
     }
 
     /// Sends `grantee` a grant if it has none or one is due. Returns whether it uses this node's
@@ -198,16 +210,17 @@ impl Rows {
         }
     }
 
-    /// Starts the grants' reserve once this node stores a volume in which a key can replace another.
+    /// Starts the grants' reserve once this node stores a volume in which a key can replace another,
+    /// also if a snapshot must be deleted first. An absent partner's grant can be spent by then.
     async fn enable_reserve_when_needed(self: Rc<Self>) {
         let Replica { store, cluster, scheduler, config, .. } = &*self.replica;
-        let has_merged_layers = |volume_id| {
+        let has_sealed_layer = |volume_id| {
             cluster
                 .state()
                 .get_volume(volume_id)
-                .is_some_and(|volume| count_merged_layers(volume) > 0)
+                .is_some_and(|volume| volume.head_layer_id > LayerId::ZERO)
         };
-        while !store.list_layer_counts().into_iter().any(|(id, ..)| has_merged_layers(id)) {
+        while !store.list_layer_counts().into_iter().any(|(id, ..)| has_sealed_layer(id)) {
             scheduler.wait_for_interval(config.maintenance_interval).await;
         }
         self.grantee.borrow_mut().has_reserve = true;

@@ -98,7 +98,11 @@ impl Grantee {
     }
 
     fn count_reserve_rows(&self, granted_count: u32) -> u32 {
-        if self.has_reserve { (granted_count / RESERVE_DIVISOR).min(MAX_RESERVE_ROWS) } else { 0 }
+        if self.has_reserve {
+            granted_count.div_ceil(RESERVE_DIVISOR).min(MAX_RESERVE_ROWS)
+        } else {
+            0
+        }
     }
 
     /// Returns the unspent rows that the latest grant left.
@@ -147,6 +151,15 @@ impl Grantee {
         let unspent_count = self.get_grant(grantor_id).map_or(0, |grant| grant.count_unspent());
         let demand = self.demands.entry(grantor_id).or_default();
         *demand = unspent_count.max(*demand).saturating_add(1).min(MAX_DEMAND);
+        self.request_renewal(grantor_id);
+    }
+
+    /// Asks `grantor_id` for the claimed rows and those of one more stripe.
+    pub fn renew_demand(&mut self, grantor_id: NodeId) {
+        let claimed_count =
+            self.balances.get(&grantor_id).map_or(0, |balance| balance.borrow().claimed_count);
+        let demand = self.demands.entry(grantor_id).or_default();
+        *demand = (claimed_count + BLOCKS_PER_STRIPE as u32).max(*demand).min(MAX_DEMAND);
         self.request_renewal(grantor_id);
     }
 

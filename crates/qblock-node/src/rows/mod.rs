@@ -127,6 +127,11 @@ impl Rows {
         self.update_grantee(|grantee| grantee.record_demand(grantor_id));
     }
 
+    /// Keeps a sufficient grant from shrinking while its write waits for another grant to grow.
+    pub fn renew_demand(&self, grantor_id: NodeId) {
+        self.update_grantee(|grantee| grantee.renew_demand(grantor_id));
+    }
+
     pub fn count_claims(&self) -> u32 {
         self.grantee.borrow().count_claims()
     }

@@ -101,6 +101,7 @@ pub(super) async fn handle_accept(session: &Session, request: Accept) -> Pending
         acceptor.log.wait_for_space(mutation_count, data_bytes).await;
     }
     acceptor.admission.space_queue.borrow_mut().remove_write(proposals[0].key);
+    acceptor.admission.discard_queue.borrow_mut().handle_accept(proposals[0].key);
     // These marks can free the slots that the proposals need.
     for proposal in &proposals {
         proposal

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::credits::Credits;
+use super::discard_queue::DiscardQueue;
 use super::expired_slots::ExpiredSlots;
 use super::new_keys::NewKeys;
 use super::session::SessionSpace;
@@ -31,6 +32,7 @@ pub(crate) struct WriteAdmission {
     replacing_keys: RefCell<ReplacingKeys>,
     expired_slots: RefCell<ExpiredSlots>,
     pub(super) space_queue: RefCell<SpaceQueue>,
+    pub(super) discard_queue: RefCell<DiscardQueue>,
     last_reclaim_time: Cell<Option<Instant>>,
     credits_recalled: Notify,
 }
@@ -44,6 +46,7 @@ impl WriteAdmission {
             replacing_keys: RefCell::default(),
             expired_slots: RefCell::default(),
             space_queue: RefCell::default(),
+            discard_queue: RefCell::default(),
             last_reclaim_time: Cell::default(),
             credits_recalled: Notify::new(),
         }

@@ -6,6 +6,7 @@ mod admission;
 mod announcements;
 mod copies;
 mod credits;
+mod discard_queue;
 mod expired_slots;
 mod inspect;
 mod key_order;
@@ -59,6 +60,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         .route(stage::handle_release_expired_slots)
         .route(stage::handle_update_credits)
         .route(stage::handle_poll_credit_recall)
+        .route(stage::handle_poll_discard_queue)
         .route(async |session: Rc<Session>, request| {
             copies::handle_read_copy(&session.acceptor, session.connection.peer().role, request)
                 .await

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::block::{
-    Admission, BlockError, BlockResults, CreditGrant, PollCreditRecall, Proposal, Release,
-    ReleaseExpiredSlots, Shortage, SlotDemand, Stage, UpdateCredits, VoteError, VoteHeader,
-    VoteResult, WriteReply,
+    Admission, BlockError, BlockResults, CreditGrant, PollCreditRecall, PollDiscardQueue, Proposal,
+    Release, ReleaseExpiredSlots, RowDemand, Shortage, SlotDemand, Stage, UpdateCredits, VoteError,
+    VoteHeader, VoteResult, WriteReply,
 };
 use qblock_protocol::timeouts::FAILING_WRITE_AGE;
-use qblock_protocol::{Content, VolumeEntry};
+use qblock_protocol::{BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, WriteError};
 use tokio::time::Instant;
 
@@ -25,6 +25,11 @@ use super::session::BlockSpace;
 use super::space_queue::EarlierDemand;
 use super::validation::validate_proposals;
 use crate::entries::MUTATIONS_PER_COMMIT;
+use crate::member_health::{MemberHealth, get_member_health};
+use crate::partners::list_group_partners;
+
+/// A discard with at most this many new keys on a node never defers to another one.
+const MAX_UNORDERED_KEYS: u32 = 2 * BLOCKS_PER_STRIPE as u32;
 
 /// The parts of a [`Stage`] that apply to each of its blocks.
 struct StageContext<'a> {
@@ -33,11 +38,12 @@ struct StageContext<'a> {
     volume: Arc<VolumeEntry>,
     demand: SlotDemand,
     earlier: EarlierDemand,
+    row_precedence: Result<(), BlockError>,
 }
 
 pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteResult<WriteReply> {
     let acceptor = &*session.acceptor;
-    let Stage { header, credits, demand, age, proposals } = request;
+    let Stage { header, credits, demand, row_demand, age, proposals } = request;
     let (volume, mut credit_slots) =
         session.open_write(header, &proposals, credits, Instant::now())?;
     // The carried marks, and an earlier discard that waits for log space, can free slots.
@@ -48,7 +54,9 @@ pub(super) async fn handle_stage(session: Rc<Session>, request: Stage) -> VoteRe
             .map(|ballot| acceptor.entries.apply_commit_mark(proposal.key, ballot));
     }
     let earlier = acceptor.admission.space_queue.borrow().sum_earlier_demand(age, Instant::now());
-    let context = StageContext { acceptor, header, volume, demand, earlier };
+    let row_precedence = row_demand
+        .map_or(Ok(()), |demand| check_row_precedence(acceptor, proposals[0].key, demand, age));
+    let context = StageContext { acceptor, header, volume, demand, earlier, row_precedence };
     let (mut results, mut slots) = (BlockResults::new(), SlotDemand::default());
     for proposal in &proposals {
         let (key, version) = (proposal.key, proposal.record.version);
@@ -85,6 +93,43 @@ fn needs_slot(acceptor: &Acceptor, proposal: &Proposal) -> bool {
     let has_base = matches!(proposal.content, Content::Patch { base_version, .. }
         if acceptor.store.has_payload(proposal.key, base_version));
     !has_base && lacks_payload(&acceptor.store, proposal)
+}
+
+/// Refuses a large discard while an earlier one waits for rows. One that may never obtain its own rows
+/// is not queued, so that the timeouts of refused discards do not add up.
+fn check_row_precedence(
+    acceptor: &Acceptor,
+    key: BlockKey,
+    demand: RowDemand,
+    age: Duration,
+) -> Result<(), BlockError> {
+    let group = acceptor.voter.get_voting_group(acceptor.voter.compute_group_id(key));
+    let partners = group.map(|group| list_group_partners(acceptor, &group)).unwrap_or_default();
+    let is_up =
+        |&partner: &_| get_member_health(&acceptor.cluster.state(), partner) == MemberHealth::Up;
+    let (queue, now) = (&mut *acceptor.admission.discard_queue.borrow_mut(), Instant::now());
+    // Until its commit, a key also takes a row of the grants to both other members.
+    if demand.key_count <= MAX_UNORDERED_KEYS
+        || demand.key_count > acceptor.store.count_obtainable_rows() / REPLICA_COUNT as u32
+        || !partners.iter().all(is_up)
+    {
+        queue.remove_discard(demand.first_key);
+        return Ok(());
+    }
+    if !age.is_zero() {
+        queue.insert_discard(demand.first_key, Some(key), now);
+    }
+    if queue.has_precedence(demand.first_key, now) {
+        if !age.is_zero() {
+            partners.iter().for_each(|partner| acceptor.rows.renew_demand(partner.node_id));
+        }
+        return Ok(());
+    }
+    Err(BlockError::OutOfSpace {
+        shortage: Shortage::OtherDiscards,
+        is_reclamation_expected: true,
+        is_repair_expected: false,
+    })
 }
 
 /// Gives a write that has waited for `age` precedence over later ones, unless it cannot succeed.
@@ -131,6 +176,7 @@ impl StageContext<'_> {
             space.slot = self.reserve_slot(class).await?;
         }
         if is_new_key(&acceptor.store, header, proposal.key, proposal.stored_epoch) {
+            self.row_precedence?;
             if !space.has_slot() {
                 // This also waits until the table has grown.
                 acceptor.log.wait_for_space(1, 0).await;
@@ -213,6 +259,15 @@ pub(super) async fn handle_update_credits(
 
 pub(super) async fn handle_poll_credit_recall(session: Rc<Session>, _: PollCreditRecall) -> bool {
     session.acceptor.admission.wait_for_recall(&session.space).await
+}
+
+pub(super) async fn handle_poll_discard_queue(
+    session: Rc<Session>,
+    request: PollDiscardQueue,
+) -> bool {
+    let (mut queue, now) = (session.acceptor.admission.discard_queue.borrow_mut(), Instant::now());
+    queue.insert_discard(request.first_key, None, now);
+    queue.has_precedence(request.first_key, now)
 }
 
 impl Session {

@@ -254,8 +254,14 @@ impl TestCluster {
         demand: SlotDemand,
     ) -> Result<(), BlockError> {
         let (credits, proposals) = (UpdateCredits::default(), vec![proposal.without_pages()]);
-        let request =
-            Stage { header: self.create_header(), credits, demand, age: Duration::ZERO, proposals };
+        let request = Stage {
+            header: self.create_header(),
+            credits,
+            demand,
+            row_demand: None,
+            age: Duration::ZERO,
+            proposals,
+        };
         self.connections[index].call(&request).await.unwrap().unwrap().value.results[0]
     }
 

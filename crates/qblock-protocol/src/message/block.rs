@@ -35,6 +35,7 @@ define_methods! {
     23: PollCreditRecall => bool, [Admin, Gateway];
     27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
     29: ReleaseExpiredSlots => (), [Admin, Gateway];
+    30: PollDiscardQueue => bool, [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -145,6 +146,13 @@ pub enum Shortage {
     InFlight { needed_slots: u32, settled_slots: u32 },
     #[error("its log is full at the moment")]
     Buffers,
+    #[error(
+        "the discard has needed_rows={needed_rows}, and the record table has free_rows={free_rows}"
+    )]
+    DiscardRows { needed_rows: u64, free_rows: u32 },
+    /// The sender waits with [`PollDiscardQueue`].
+    #[error("other discards have precedence for the granted rows")]
+    OtherDiscards,
 }
 
 /// Reads blocks of one stripe through the layer chain that starts at `top_layer_id`.
@@ -245,6 +253,7 @@ pub struct Stage {
     pub credits: UpdateCredits,
     /// What all stripes of the write need on this node.
     pub demand: SlotDemand,
+    pub row_demand: Option<RowDemand>,
     /// Time for which the write has waited for space. Freed space goes to the longest wait.
     pub age: Duration,
     pub proposals: Vec<Proposal>,
@@ -254,6 +263,20 @@ pub struct Stage {
 pub struct SlotDemand {
     pub new_count: u32,
     pub overwrite_count: u32,
+}
+
+/// The tombstones of one write on one node that hide a block of a snapshot or parent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RowDemand {
+    /// That of the whole write, which it identifies on every node.
+    pub first_key: BlockKey,
+    pub key_count: u32,
+}
+
+/// Keeps a discard in the node's queue for rows. The reply says whether it has precedence.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PollDiscardQueue {
+    pub first_key: BlockKey,
 }
 
 impl SlotDemand {

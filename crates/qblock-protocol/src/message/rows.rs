@@ -1,14 +1,17 @@
 //! Messages with which a node grants rows of its record table to its partners (R16).
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::block::Vote;
 use super::session::LogPosition;
-use crate::{Member, define_methods};
+use crate::{Member, NodeId, define_methods};
 
 define_methods! {
     210: GrantRows => Option<Vote<RowGrant>>, [Node];
     211: RequestRows => bool, [Node];
+    212: CountFreeRows => FreeRows, [Admin, Gateway];
 }
 
 /// Identifies a series of grants whose totals count from the same start.
@@ -56,4 +59,16 @@ pub struct RequestRows {
     pub account: Option<RowAccount>,
     /// The unspent rows that the grantee's writes need at once, or 0 if its grant has sufficed.
     pub demand: u32,
+}
+
+/// Asks how many keys without a payload the receiver can add. It reserves nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CountFreeRows;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FreeRows {
+    /// Includes the rows that the table can gain from free slots.
+    pub table_count: u32,
+    /// The unclaimed rows of each partner's grant, which limit the keys while that partner is down.
+    pub grant_counts: BTreeMap<NodeId, u32>,
 }

@@ -2,14 +2,15 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all, select};
-use qblock_client::{ErrorKind, Volume};
+use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::rows::RequestRows;
-use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, NetworkConditions, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
 
@@ -322,9 +323,15 @@ fn overwrites_unaligned_share_of_deleted_snapshot_while_refused_discards_demand_
     });
 }
 
-#[test]
-fn completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_deleted() {
-    const STRIPE_COUNT: u64 = 200;
+const STRIPE_COUNT: u64 = 200;
+
+/// Lets `prepare` change the cluster, and runs `backup` after the first accept of a large discard.
+/// Returns the duration of that discard, which must succeed.
+fn measure_discard_during_backup(
+    prepare: impl AsyncFnOnce(&Rc<Cluster>, &Client),
+    backup: impl AsyncFnOnce(&Rc<Cluster>),
+) -> Duration {
+    let mut duration = Duration::ZERO;
     run_scenario(
         create_options(&[250; 3]),
         create_config("first"),
@@ -332,25 +339,92 @@ fn completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_dele
             for index in 0..STRIPE_COUNT {
                 write_data(&volume, index * STRIPE, BLOCK, index).await;
             }
-            create_volume(cluster, "filler", false).await;
-            fill_slots_and_rows(cluster, &client.open_volume("filler").await.unwrap()).await;
-            set_slot_counts(cluster, 100).await;
+            prepare(cluster, client).await;
             let latency = TIMEOUT / 100;
             for name in cluster.list_node_names() {
                 cluster.get_disk(&name).set_latency(latency..=latency);
             }
             let first_part = cluster.network().wait_for_message(Message::is_request::<Accept>);
-            let backup = first_part.then(async |_| {
-                create_snapshot(cluster, "disk", "backup").await;
-                sleep(TIMEOUT).await;
-                delete_snapshot(cluster, "backup").await;
-            });
-            let discard = volume.discard(0, STRIPE_COUNT * STRIPE).map(Result::unwrap);
+            let discard = timeout(4 * TIMEOUT, volume.discard(0, STRIPE_COUNT * STRIPE))
+                .map(|result| result.expect("the discard has no reply").unwrap());
 
-            let (duration, ()) = join(measure_duration(discard), backup).await;
+            (duration, ()) =
+                join(measure_duration(discard), first_part.then(|_| backup(cluster))).await;
 
-            assert!(duration > TIMEOUT, "the discard did not lack rows: duration={duration:?}");
-            assert_zeros(&volume, (STRIPE_COUNT - 1) * STRIPE, BLOCK).await;
+            for index in 0..STRIPE_COUNT {
+                assert_zeros(&volume, index * STRIPE, BLOCK).await;
+            }
         },
     );
+    duration
+}
+
+#[test]
+fn delays_snapshot_that_would_make_large_discard_lack_rows() {
+    let duration = measure_discard_during_backup(
+        async |cluster, client| {
+            create_volume(cluster, "filler", false).await;
+            fill_slots_and_rows(cluster, &client.open_volume("filler").await.unwrap()).await;
+            set_slot_counts(cluster, 100).await;
+        },
+        async |cluster| create_snapshot(cluster, "disk", "backup").await,
+    );
+
+    assert!(duration < TIMEOUT / 4, "the discard lacked rows: duration={duration:?}");
+}
+
+/// Fills the table's initial rows, and leaves free slots into which it can grow.
+async fn shrink_grants(cluster: &Rc<Cluster>, client: &Client) {
+    create_volume(cluster, "golden", false).await;
+    write_data(&client.open_volume("golden").await.unwrap(), 0, STRIPE, 1).await;
+    for name in (0..25).map(|index| format!("clone-{index}")) {
+        create_clone(cluster, "golden", &name).await;
+        client.open_volume(&name).await.unwrap().discard(0, STRIPE).await.unwrap();
+    }
+}
+
+/// Stops a member after a snapshot, which it deletes after `TIMEOUT`.
+async fn stop_member_during_backup(cluster: &Rc<Cluster>) {
+    create_snapshot(cluster, "disk", "backup").await;
+    cluster.kill_process("node-2");
+    sleep(TIMEOUT).await;
+    delete_snapshot(cluster, "backup").await;
+}
+
+#[test]
+fn completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_deleted() {
+    let duration = measure_discard_during_backup(shrink_grants, stop_member_during_backup);
+
+    assert!(duration > TIMEOUT, "the discard did not lack rows: duration={duration:?}");
+}
+
+/// An open bug; see `journal/bug-discard-half-applied-with-node-down.md`.
+#[test]
+#[should_panic(expected = "the discard has waited for rows")]
+fn completes_large_discard_if_member_stops_after_its_concurrent_snapshot() {
+    let duration = measure_discard_during_backup(shrink_grants, stop_member_during_backup);
+
+    assert!(duration < TIMEOUT, "the discard has waited for rows: duration={duration:?}");
+}
+
+#[test]
+fn completes_concurrent_clone_discards_that_each_need_a_whole_grant() {
+    const IMAGE_BYTES: u64 = 20 * STRIPE;
+    let options = ClusterOptions { check_interval: TIMEOUT, ..create_options(&[400; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, IMAGE_BYTES, 1).await;
+        let mut clones = Vec::new();
+        for name in (0..30).map(|index| format!("clone-{index}")) {
+            create_clone(cluster, "disk", &name).await;
+            clones.push(open_as(cluster, &name, &name).await);
+        }
+        cluster.network().set_conditions(NetworkConditions {
+            latency_milliseconds: 1..=200,
+            ..Default::default()
+        });
+
+        let results = join_all(clones.iter().map(|clone| clone.discard(0, IMAGE_BYTES))).await;
+
+        results.into_iter().for_each(Result::unwrap);
+    });
 }

@@ -111,6 +111,23 @@ fn applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lack
     }
 }
 
+/// An open bug; see `journal/bug-small-write-half-applied.md`.
+#[test]
+#[should_panic(expected = "more than one synced round trip: modes=[PersistOnly, Replicated]")]
+fn writes_block_that_full_member_refuses_in_one_synced_round_trip() {
+    run_scenario(create_options(&[100; 3]), create_config("first"), async |cluster, _, volume| {
+        write_block_that_full_member_lacks(cluster, &volume).await;
+        let accepts = record_requests::<Accept>(cluster);
+
+        write_data(&volume, 0, 2 * BLOCK, 2).await;
+
+        let accepts = accepts.borrow();
+        let accepts = accepts.iter().filter(|(receiver, _)| &**receiver == "node-0");
+        let modes = Vec::from_iter(accepts.map(|(_, accept)| accept.mode));
+        assert!(modes.len() == 1, "more than one synced round trip: modes={modes:?}");
+    });
+}
+
 /// Cuts off a client with an admitted write for `duration`, in which another one fills the cluster.
 fn check_write_of_silent_client(duration: Duration) {
     // The client continues to retry, as it does after a pause of its process.
@@ -322,15 +339,14 @@ fn discards_more_stripes_than_largest_write() {
 }
 
 #[test]
-fn refuses_discard_of_more_shared_stripes_than_largest_write() {
+fn discards_more_shared_stripes_than_largest_write() {
     run_beyond_largest_write(async |_, client, _, offset| {
         let volume = client.open_volume("disk").await.unwrap();
 
-        let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
+        volume.discard(0, offset + IMAGE_BYTES).await.unwrap();
 
-        assert_eq!(error.kind(), ErrorKind::InvalidArgument);
-        assert!(error.to_string().ends_with(&format!("offset_bytes={offset}")), "error={error}");
-        assert_content(&volume, 0, &generate_data(2, PAGE)).await;
+        assert_zeros(&volume, 0, STRIPE).await;
+        assert_zeros(&volume, offset - STRIPE, STRIPE + IMAGE_BYTES).await;
     });
 }
 
@@ -352,10 +368,14 @@ fn refuses_discard_whose_stripes_after_largest_write_lack_rows() {
             }
         }
 
-        let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
+        // All stripes of `disk` are shared, so that no write can hold them.
+        for volume in [volume, &client.open_volume("disk").await.unwrap()] {
+            let error = volume.discard(0, offset + IMAGE_BYTES).await.unwrap_err();
 
-        let data = volume.read_bytes(0, PAGE as usize).await.unwrap();
-        assert!(data == generate_data(2, PAGE), "the discard is half applied: error={error}");
+            let data = volume.read_bytes(0, PAGE as usize).await.unwrap();
+            assert!(data == generate_data(2, PAGE), "the discard is half applied: error={error}");
+            assert_eq!(error.kind(), ErrorKind::OutOfSpace);
+        }
     });
 }
 

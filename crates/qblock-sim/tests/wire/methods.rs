@@ -54,7 +54,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
-    block: ReadCommitted, ReleaseExpiredSlots;
+    block: ReadCommitted, ReleaseExpiredSlots, PollDiscardQueue;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
@@ -65,7 +65,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
         RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
-    rows: GrantRows, RequestRows;
+    rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,

@@ -41,6 +41,24 @@ impl State {
         self.get_max_row_count().saturating_sub(self.count_admitted_rows())
     }
 
+    /// Returns the rows that keys without a payload can take one after the other, while the grants
+    /// shrink and the table grows into the free slots.
+    pub fn count_obtainable_rows(&self) -> u32 {
+        let can_grow = !self.space.is_growth_refused && !self.is_above_quota();
+        let slot_count =
+            if can_grow { self.count_slots_below_limit(SpaceClass::NewBlock) } else { 0 };
+        let row_count = self.compute_grown_rows(self.get_max_row_count(), slot_count);
+        (row_count.saturating_sub(self.rows.used_count() + self.config.count_reserve_rows()))
+            .saturating_sub(self.space.withheld_rows)
+    }
+
+    /// Returns the length of a table of `row_count` rows after it has taken `slot_count` slots.
+    fn compute_grown_rows(&self, row_count: u32, slot_count: u32) -> u32 {
+        let max_count = (Layout::compute_row_count(self.space.quota_slots) + MAX_EXTRA_ROWS)
+            .next_multiple_of(ROWS_PER_PAGE);
+        row_count.saturating_add(slot_count.saturating_mul(ROWS_PER_FREED_SLOT)).min(max_count)
+    }
+
     fn count_admitted_rows(&self) -> u32 {
         let totals = &self.space.totals;
         // Overwrites have their rows already.
@@ -103,10 +121,8 @@ impl State {
         let slot_count = (lacking_count.div_ceil(ROWS_PER_FREED_SLOT)
             + quota_slots / SLOTS_PER_EXTRA_SLOT)
             .min(self.count_slots_below_limit(class));
-        let max_count = (Layout::compute_row_count(quota_slots) + MAX_EXTRA_ROWS)
-            .next_multiple_of(ROWS_PER_PAGE);
-        let row_count = share_count.saturating_add(slot_count.saturating_mul(ROWS_PER_FREED_SLOT));
-        Some(row_count.min(max_count)).filter(|&row_count| row_count > share_count)
+        Some(self.compute_grown_rows(share_count, slot_count))
+            .filter(|&row_count| row_count > share_count)
     }
 
     /// Returns a smaller length for the table, if it holds space that it does not need.

@@ -29,6 +29,11 @@ impl Store {
         self.engine.state().count_settled_slots(class)
     }
 
+    /// Returns the rows that keys without a payload can take, also from the free slots.
+    pub fn count_obtainable_rows(&self) -> u32 {
+        self.engine.state().count_obtainable_rows()
+    }
+
     /// Returns the retained slots that `class` could otherwise take.
     pub fn count_withheld_slots(&self, class: SpaceClass) -> u32 {
         self.engine.state().count_withheld_slots(class)
