@@ -169,3 +169,26 @@ Each of the three kinds is a rollback with no reachable witness, which is outsid
 | 110327048, 110626005 | Without any fault, a first write on nodes of 34 to 78 slots ended as indeterminate. A member had refused its accept for lack of space, and the schedule's request timeout was 200 ms | Fixed afterwards: [the deadline ended writes that had their majority](bug-accept-refused-for-space.md) |
 
 No campaign of a million has been free of failures in this release, and each found another rare one.
+
+## Inconsistent restores and transient read errors
+
+Seeds from 2,000,000,000 on restore each file from another time, tear copies within files, make reads fail for a time, and write pages that end in their own CRC-32C.
+The same faults were added to the simulator of 965defd, with that version's checks:
+
+| Schedules on 965defd | Failed | Symptom |
+| --- | --- | --- |
+| 1,000 | 30 | A block that stays unreadable (9), or a cluster that does not heal (21) |
+| 1,200 without read errors | 1 | Members with different content for one version |
+
+So they rarely find a bad restore; the store's random test is the denser search. A round with such a restore compares the members' copies before its overwrites.
+
+On the fixed code they found that [readers preempt each other](bug-readers-preempt-each-other.md), and these errors of the new checks:
+
+| Seed | Error of the check |
+| --- | --- |
+| 2000000324 | It refused the documented lock of a restarted gateway on a reused name |
+| 2000001448, 2000038859 | It required repair of all of a node's entries. That node lacked the space to rejoin one group, so the check is now per voting group |
+| 2000013578 | It missed a rollback, because its copy of the disk kept read errors that had ended |
+
+A node that had read errors counts as damaged for the rest of its schedule, which relaxes the checks of copy counts, R15 and R16, but not those of the history or of healing.
+The fault harness for real processes still frees space before it checks healing.

@@ -1,5 +1,7 @@
 //! The state that a cluster must reach without added space: only a full node lacks copies.
 
+use std::collections::BTreeMap;
+
 use qblock_protocol::{GroupEntry, GroupId, NodeMode, PayloadStatus, RecordKind};
 use qblock_store::SpaceClass;
 
@@ -17,6 +19,27 @@ impl Cluster {
         })
         .await;
         self.increment_counter("checks.repair_without_added_space");
+    }
+
+    /// Checks that the members' readable copies of each version are equal.
+    pub(crate) async fn compare_readable_copies(&self) {
+        let group_count = self.borrow_state().group_count();
+        let mut first_hashes = BTreeMap::new();
+        for group_id in (0..group_count).map(GroupId::new) {
+            for node in self.list_running_nodes().iter().filter(|node| node.is_voting(group_id)) {
+                for (key, state) in node.list_entries(group_id) {
+                    let version = state.record.version;
+                    if let Ok(pages) = node.store().read_block_uncached(key, version).await {
+                        let hash = pages.compute_content_hash();
+                        assert!(
+                            *first_hashes.entry((key, version)).or_insert(hash) == hash,
+                            "{} has other content for version={version} of {key}",
+                            node.name
+                        );
+                    }
+                }
+            }
+        }
     }
 
     fn check_group(&self, group_id: GroupId, group: &GroupEntry) -> Result<(), String> {
@@ -68,7 +91,9 @@ impl Cluster {
 fn check_store(node: &RunningNode, group_id: GroupId) -> Result<(), String> {
     let (name, store) = (&node.name, node.store());
     let (usage, counts) = (store.get_usage(), store.get_required_counts());
-    require!(counts.pending_count == 0, "{name} has pending records: {counts:?} {usage:?}");
+    let is_settled = (node.list_entries(group_id).iter())
+        .all(|(_, state)| state.is_committed && state.prepared <= state.ballot);
+    require!(is_settled, "{name} has pending records: {counts:?} {usage:?}");
     require!(
         usage.reserved_slots + usage.unreferenced_slots == 0,
         "{name} leaks a reservation: {usage:?}"

@@ -4,19 +4,24 @@ use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::VolumeCommand;
 
-use super::Driver;
 use super::availability::retry_until_success;
+use super::{Driver, FaultKind};
 use crate::RequestError;
 
 impl Driver {
     /// Writes each block, and then overwrites and discards those for which there was space.
-    pub(super) async fn check_full_cluster(&self) {
+    pub(super) async fn check_full_cluster(&self, faults: &[FaultKind]) {
         let cluster = &self.cluster;
         tracing::info!("checking overwrites and discards");
         cluster.network().remove_faults();
         cluster.list_process_names().iter().for_each(|name| cluster.restore_process(name));
         cluster.wait_for_commands().await;
         self.requests.take().join_all().await;
+        // The overwrites would replace a copy that the restore has changed.
+        if faults.contains(&FaultKind::InconsistentRestore) {
+            cluster.wait_until_repair_ends().await;
+            cluster.compare_readable_copies().await;
+        }
         for volume in self.list_volumes() {
             let (name, gateway) = (&volume.name, self.get_writer(&volume.name));
             self.attach_volume(&gateway, name).await;

@@ -217,7 +217,7 @@ impl Driver {
                 self.check_availability().await;
             }
             if self.schedule.is_strict {
-                self.check_full_cluster().await;
+                self.check_full_cluster(faults).await;
             }
             if self.schedule.options.seed >= FIRST_EXTENDED_SEED {
                 self.cluster.wait_until_repair_ends().await;
