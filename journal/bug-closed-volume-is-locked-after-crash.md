@@ -1,6 +1,6 @@
 # A closed volume is locked after its gateway's crash
 
-Found by an independent model-run test of this release's fixes; 0.2.0 does not have it. Open.
+Found by an independent model-run test of this release's fixes; 0.2.0 does not have it.
 
 ## Symptom
 
@@ -12,15 +12,16 @@ a new guest on that gateway gets `EPERM`. So does a new TCP guest after a write 
 The fence of a holder without an open record commits `RecordSilentHolder`, from [an earlier fix](bug-unreported-writer-survives-failover.md).
 That also applies to a session that had no guest when it ended.
 
-## Options considered
+## Fix
 
-Neither was implemented, because each lets a stale guest overwrite data.
+The restarted gateway [reports](clients-of-ended-sessions.md) that its predecessor had no client. The controllers then end the attachment without a record,
+or remove the record. After a reboot there is no such proof, and `volume unlock` is still needed.
+
+Two options were rejected, because each lets a stale guest overwrite data.
 
 - Omit the record if the gateway runs again. The unreported guest of the ended session can reconnect to that process.
 - Omit it if the session polled until its end. A guest can open the volume and write under the retained attachment before its report commits.
 
-A fix needs the restarted gateway to prove that its predecessor had no client, but it records only those of the Unix socket.
-
 ## Test
 
-`tests/bugs/clients/closed_volume_is_locked_after_crash.py`, also with `--move`, is an expected failure.
+`tests/bugs/clients/closed_volume_is_locked_after_crash.py`, also with `--move`.

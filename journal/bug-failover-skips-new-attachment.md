@@ -12,24 +12,25 @@ Either a reader had kept the volume open on the replacement's gateway, or the le
 Only the open of a closed volume required a new `Attach`, and a failed attempt was never repeated.
 The reader also kept the gateway's record a transfer's source, whose `Attach` does not displace the destination.
 
+A later independent model-run test found that a snapshot during that write also consumed the requirement.
+
 ## Fix
 
-An open requires the `Attach` unless an open handle has written. An `Attach` that directly follows its session's own clean `Detach`
-also displaces a silent destination. If the open or the write finds no leader, the client probes after each poll reply,
-and the first write after a successful probe attaches.
+The first write of each handle asks the leader for silent users, unless that handle has opened a closed volume and attached it (`reattach.rs`).
+If there is one, or the attachment had no writer left, `Reattach` ends it and takes the next in one commit. Without a leader the write proceeds.
+`Reattach` then runs in the background, and replaces any `Detach`, so no hand-over precedes it. It needs no stamp, because it has no effect once the attachment has ended.
+
+A first fix sent `Detach` and `Attach` before the next write. It missed a guest that wrote only once, and any guest while an earlier writer's connection stayed open.
 
 ## Cost
 
-Two more round trips and a commit for the probe. If a new writer replaces all earlier ones on a transfer's source while the destination is silent, the transfer is cancelled.
+Two round trips for that first write; with `Reattach`, a drain and two commits. A new writer on a transfer's source cancels the transfer if the destination is silent.
 
 ## Still open
 
-If all writes of the new guest precede the leader's return, nothing displaces the stale guest, and its waiting write overwrites them.
-The same holds, by the code, while another connection that wrote before the migration stays open on the source.
-
-Refusing writes without a leader would break the promise that I/O continues without the controllers. An `Attach` in the background would narrow the window,
-but has no request stamp to keep it from replacing a later writer; it was not tried. Neither was an `Attach` after every open, which would drain a running guest's writes for each reader.
+If the new guest's gateway also fails before it reaches a leader, nobody records its writes, and the stale guest takes over.
+Refusing that guest's writes would break the promise that attached volumes work without the controllers.
 
 ## Test
 
-`tests/bugs/clients/failover_skips_new_attachment.py`, also with `--election`. With `--election --single-write` it is an expected failure.
+`tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer` and `--unwritten`, and `snapshot_cancels_reattachment.py`. `--kill-source` is an expected failure.

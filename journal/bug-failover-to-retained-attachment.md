@@ -12,7 +12,7 @@ The new guest used the retained attachment, so no `Attach` ran.
 
 ## Fix
 
-If a closed volume is opened with a leader, its first write detaches and attaches again. Without a leader the attachment continues, and [a later write attaches](bug-failover-skips-new-attachment.md).
+If a closed volume is opened with a leader, its first write detaches and attaches again. Without a leader the attachment continues, and [is renewed later](bug-failover-skips-new-attachment.md).
 
 ## Cost
 

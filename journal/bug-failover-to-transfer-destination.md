@@ -1,6 +1,6 @@
 # A failover to a transfer's destination is taken for a migration
 
-Found by an independent model-run test of this release's fixes. Fixed, except with another client on the source.
+Found by an independent model-run test of this release's fixes. Fixed, except with another TCP client of the guest's address.
 
 ## Symptom
 
@@ -14,20 +14,20 @@ displacing it whenever the source's gateway was running.
 
 ## Fix
 
-The record is closed only if a later session of that gateway has the head open, or has closed it (`has_successor_closed`).
-`is_superseded` was considered and rejected: a transfer after the restart sets it without any reconnection.
+The record is closed only if the gateway has [reported](clients-of-ended-sessions.md) that each of its clients has reconnected or ended.
+
+A first fix took any open or close in a later session for the reconnection, so that a reader defeated it.
 
 ## Cost
 
 If a TCP guest sends no request between its gateway's restart and its migration, the ended session is displaced. A later TCP guest
-on that gateway needs `volume unlock`.
+on that gateway needs `volume unlock`. That also holds for a guest that has not written since the upgrade.
 
 ## Still open
 
-The controllers do not know which client a later session serves. Another client that opens the volume through the restarted gateway
-counts as the guest's reconnection, and the stale write is applied. Always displacing the session would prevent that, but refuses the
-running guest in `tcp_migration_refused_after_restart.py`. A fix needs the gateway to report which of its clients have not reconnected; that was not attempted.
+A TCP connection from the guest's address counts as its reconnection. If it is another client's, the stale write is applied.
+The gateway sees the same events as in `tcp_migration_refused_after_restart.py`, where the last writer is the guest that has migrated back and must be admitted.
 
 ## Test
 
-`tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`. `--reader` is an expected failure.
+`tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`, `--reader` and `--tcp`. `--tcp --tcp-reader` is an expected failure.

@@ -24,15 +24,19 @@ This also keeps another client's write through the restarted gateway from ending
 | Refuse other gateways while the writer's gateway runs and its record remains | A hypervisor that has rebooted would block the failover of all its guests |
 | Keep the volume open while the client's process lives | It refuses a program that notices the restart and continues on another gateway |
 
+The gateway cannot see the socket of a TCP client, or of one in another network or PID namespace. It [reports](clients-of-ended-sessions.md) such a client as
+unobservable until its address reconnects. The controllers then keep the record, and refuse other gateways while that one runs, until a transfer or an unlock.
+
 ## Cost
 
-While such a handle is the only one, a refusal or hand-over takes 450 ms more.
+While a placeholder is the only handle, a refusal or hand-over takes 450 ms more. If an unobservable client ends without
+reconnecting, a write through another gateway needs `volume unlock`.
 
-## What remains
+## Limits
 
-Both bugs remain for a TCP client, a client in another network or PID namespace, and a gateway that cannot write its directory. No fix was built for them;
-the first rejected one, limited to one boot, is left to try. A QEMU that has noticed the restart is unprotected until its next attempt, up to 16 s later.
+A second guest can take over, and the first one then gets `EPERM`, in three cases: the gateway cannot write its directory, another TCP client of the guest's
+address has come and gone, or a QEMU on the Unix socket waits between two attempts to reconnect. If that TCP client has written, the volume also counts as closed.
 
 ## Test
 
-`tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`. With `--tcp`, both are expected failures.
+`tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`, also with `--tcp`.

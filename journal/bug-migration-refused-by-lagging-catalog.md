@@ -10,10 +10,16 @@ The destination's first write gets `EPERM` if its gateway has missed the source'
 
 A write is dated by the cached attach epoch, so it seems to precede that attach.
 
-## State
+## Fix
 
-Open, without an attempt. The gateway cannot tell it from a write that did precede the attach, which must fail.
+A gateway dates a write that needs an attachment by the entries of its stripe's members, if they reply within 2 s of its arrival.
+That admits nothing that a network delay of 2 s would not. Exempting a transfer's destination from the check was rejected: it would apply
+a write that waited while the source resumed.
+
+## Cost
+
+One round trip to the nodes before an attachment. The write is still refused, once, if those members also lack the source's attachment.
 
 ## Test
 
-`tests/bugs/clients/migration_refused_by_lagging_catalog.py`, an expected failure.
+`tests/bugs/clients/migration_refused_by_lagging_catalog.py`.

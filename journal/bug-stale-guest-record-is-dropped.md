@@ -12,7 +12,9 @@ An attach removed all records of its gateway's earlier sessions, also displaced 
 
 ## Fix
 
-An attach keeps displaced records. The rebuild is open, without an attempt: it needs the former names in the catalog that the nodes store.
+An attach keeps displaced records. The gateway's [file of each client](clients-of-ended-sessions.md) also has its volume. A client that can have been
+disconnected from another volume of that name cannot write until `volume unlock`, which the catalog records in `unlocked_layer_id`.
+That needs the gateway's directory to outlast the controllers' disks.
 
 ## Cost
 
@@ -20,4 +22,4 @@ After a failover and a move back, a revert or the reuse of the name locks that g
 
 ## Test
 
-`tests/bugs/clients/stale_guest_record_is_dropped.py` with `--tcp`. With `--rebuild` it is an expected failure.
+`tests/bugs/clients/stale_guest_record_is_dropped.py` on both kinds of socket, also with `--rebuild`.

@@ -23,23 +23,25 @@ is never among them.
 While the controllers may not know its open volumes, a client announces each to the three members of its first stripe's group: before the open returns,
 and then every second (`announcement.rs`). A node keeps that in memory until the connection ends. An unforced deletion, revert or rename asks those members first.
 
+An announcement ends with its gateway, so a deletion or revert also waits for every gateway that was shut down and not removed.
+
 | Rejected fix | Reason |
 | --- | --- |
 | Refuse an open without the controllers | It breaks promise 3 |
-| Wait for every gateway that has ever run | Each powered-off workstation would make all deletions need `--force`. It also misses new gateways and Rust clients |
 | A durable record on the nodes | A full disk must accept it, and a client that dies would never end it |
 
 ## Cost
 
 These commands fetch the catalog and ask three nodes. A silent member delays them, and an open without the controllers, by 0.5 s.
+While any gateway is stopped, every deletion and revert needs `--force`.
 
 ## What remains
 
 The command misses a client if none of the three nodes is connected to both, or if the open follows its query. Requiring that group for
-an open would break promise 3 for the other groups. For gateways that the controllers have seen, the second rejected fix would
-close this at the cost of availability only. It was not built.
+an open would break promise 3 for the other groups. It affects a rename, which has no `--force` and so cannot wait for stopped gateways,
+a Rust client, and a gateway that has never reached these controllers.
 
 ## Test
 
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
-With `--kill`, the script is an expected failure.
+The script also runs with `--kill`; `--kill --rename` is an expected failure.

@@ -78,6 +78,9 @@ pub(crate) struct AttachmentState {
     pub is_reattach_required: Cell<bool>,
     /// Replaces `is_reattach_required` for an open without a leader, so that no write waits for one.
     pub is_reattach_deferred: Cell<bool>,
+    /// Whether a handle was opened without the leader, and no report has included it. That report can
+    /// make it stale, and so must precede an `Attach`.
+    pub has_unreported_handle: Cell<bool>,
     /// The argument of `Volume::defer_attach`.
     pub is_attach_permitted: RefCell<Option<Arc<AtomicBool>>>,
 }
@@ -190,7 +193,7 @@ impl VolumeState {
             period.set(Some(FailurePeriod::add_attempt(period.get())));
             let is_permitted = (self.attachment.is_attach_permitted.borrow().as_ref())
                 .is_none_or(|is_permitted| is_permitted.load(Ordering::Relaxed));
-            if !is_permitted {
+            if !is_permitted || self.attachment.has_unreported_handle.get() {
                 sleep(backoff.next_delay()).await;
                 continue;
             }

@@ -3,24 +3,28 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qblock_protocol::message::control::{ControlError, HandleOrigin};
-use qblock_protocol::{AttachEpoch, VolumeEntry};
+use qblock_protocol::{AttachEpoch, STRIPE_BYTES, StripeIndex, VolumeEntry};
 use tokio::task::spawn_local;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::VolumeError;
 use crate::session::fetch_latest_state;
 use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
+/// Time after a request's arrival in which a lookup can date it, as if the network had delayed it.
+const STAMP_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The state that a handle shares with its requests, which can outlive it.
 #[derive(Debug)]
 pub(crate) struct HandleState {
     /// The volume's attach epoch when the handle was opened.
     pub open_epoch: AttachEpoch,
-    /// Whether the volume had no other handle at that time.
-    pub is_first: bool,
+    /// Whether the volume had no other handle at that time, or its user has only reconnected.
+    pub is_first: Cell<bool>,
     /// Whether nobody waits for the results of the handle's requests any more.
     pub is_abandoned: Cell<bool>,
     /// The volume's name, while only a cached catalog has shown it.
@@ -33,7 +37,7 @@ impl HandleState {
     pub fn new(open_epoch: AttachEpoch, is_first: bool) -> Rc<Self> {
         Rc::new(Self {
             open_epoch,
-            is_first,
+            is_first: Cell::new(is_first),
             is_abandoned: Cell::new(false),
             unconfirmed_name: RefCell::new(None),
             writer_token: OnceCell::new(),
@@ -91,6 +95,7 @@ pub(crate) struct WriterHistory {
     /// The stamps up to this one are older than a lookup that found the lock.
     refused_sequence: Cell<u64>,
     lock_lookup: SharedCall<()>,
+    stamp_lookup: SharedCall<()>,
     /// Its clones count the handles that have written.
     writer_token: Rc<()>,
 }
@@ -174,6 +179,28 @@ impl VolumeState {
             arrival_epoch: entry.map(|entry| entry.attach_epoch).unwrap_or_default(),
             arrival_time: Instant::now(),
             sequence: history.last_sequence.get(),
+        }
+    }
+
+    pub async fn correct_stamp(&self, stamp: &mut RequestStamp, offset: u64) {
+        if stamp.handle.is_writer() {
+            return;
+        }
+        let deadline = stamp.arrival_time + STAMP_LOOKUP_TIMEOUT;
+        let look_up_entry = async {
+            let stripe_index = StripeIndex::new((offset / STRIPE_BYTES as u64) as u32);
+            self.context
+                .cluster
+                .refresh_volume_from_majority(self.volume_id, stripe_index)
+                .await
+                .ok();
+        };
+        timeout_at(deadline, self.writer_history.stamp_lookup.run_call(look_up_entry)).await.ok();
+        if Instant::now() < deadline
+            && let Ok(entry) = self.observe_entry()
+            && entry.forced_detach_epoch <= stamp.arrival_epoch
+        {
+            stamp.arrival_epoch = entry.attach_epoch;
         }
     }
 

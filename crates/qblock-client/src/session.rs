@@ -180,7 +180,7 @@ impl Session {
             .filter_map(|(&volume_id, volume)| Some((volume_id, volume.find_oldest_origin()?)))
             .collect();
         if report.recorded_targets.as_ref() == Some(&targets) && report.origins == origins {
-            return;
+            return self.mark_reported(&origins);
         }
         *report = OpenVolumeReport {
             sequence: report.sequence + 1,
@@ -193,8 +193,17 @@ impl Session {
             Ok(Ok(())) => {
                 report.recorded_targets = Some(request.targets);
                 self.confirmed_check_id.set(check_id);
+                self.mark_reported(&request.origins);
             }
             result => tracing::debug!(?result, "cannot report the open volumes"),
+        }
+    }
+
+    fn mark_reported(&self, origins: &BTreeMap<VolumeId, HandleOrigin>) {
+        for (volume_id, volume) in self.volumes.borrow().iter() {
+            if origins.contains_key(volume_id) || volume.find_oldest_origin().is_none() {
+                volume.attachment.has_unreported_handle.set(false);
+            }
         }
     }
 

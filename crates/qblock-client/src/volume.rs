@@ -46,7 +46,7 @@ pub struct Volume {
     state: Rc<VolumeState>,
     target: ReadTarget,
     origin: HandleOrigin,
-    initial_size_bytes: u64,
+    initial_size_bytes: Cell<u64>,
     handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
     is_parent_expected: Cell<bool>,
@@ -83,7 +83,7 @@ impl Volume {
             state,
             target,
             origin,
-            initial_size_bytes,
+            initial_size_bytes: initial_size_bytes.into(),
             handle,
             is_parent_expected,
             last_change_list,
@@ -140,6 +140,21 @@ impl Volume {
             .update(|count| count - usize::from(self.is_placeholder.take()));
     }
 
+    /// Declares that this handle's user had the volume open in an earlier session. Its `Attach` then
+    /// continues a pending transfer.
+    pub fn mark_reconnected(&self) {
+        self.handle.is_first.set(true);
+    }
+
+    /// Takes over the name and size that `other` has looked up for this handle's reconnected user, if
+    /// that is the same volume.
+    pub fn copy_lookup(&self, other: &Self) {
+        if self.volume_id() == other.volume_id() {
+            self.handle.unconfirmed_name.replace(other.handle.unconfirmed_name.borrow().clone());
+            self.initial_size_bytes.set(other.initial_size_bytes.get());
+        }
+    }
+
     /// Keeps this client from attaching the volume until `is_permitted` is set.
     pub fn defer_attach(&self, is_permitted: Arc<AtomicBool>) {
         self.state.attachment.is_attach_permitted.replace(Some(is_permitted));
@@ -164,7 +179,7 @@ impl Volume {
 
     /// Returns the latest known size, in whole sectors of 512 bytes. It grows when the volume is resized.
     pub fn size_bytes(&self) -> u64 {
-        self.get_current_size().unwrap_or(compute_device_bytes(self.initial_size_bytes))
+        self.get_current_size().unwrap_or(compute_device_bytes(self.initial_size_bytes.get()))
     }
 
     /// Returns whether this is a snapshot.
@@ -182,6 +197,14 @@ impl Volume {
     /// Records the arrival of a request that waits in the caller before it is submitted.
     pub fn create_stamp(&self) -> RequestStamp {
         self.state.create_stamp(&self.handle)
+    }
+
+    /// Dates a request at `offset` by the nodes' catalog, if it has just arrived and needs an attachment.
+    /// The cached catalog can lack an attachment that preceded the request.
+    pub async fn correct_stamp(&self, stamp: &mut RequestStamp, offset: u64) {
+        if self.state.get_attachment().is_none() {
+            Box::pin(self.state.correct_stamp(stamp, offset)).await;
+        }
     }
 
     /// Fails this handle's waiting and later writes and discards, because their sender has ended. They
@@ -333,6 +356,7 @@ impl Volume {
     /// Makes each request confirm `name`, which the leader has not.
     pub(crate) fn mark_name_unconfirmed(&self, name: &str) {
         self.handle.unconfirmed_name.replace(Some(name.to_owned()));
+        self.state.attachment.has_unreported_handle.set(true);
     }
 
     /// A majority of every group stores the release of a name before it is reused, so any one group
@@ -344,7 +368,7 @@ impl Volume {
         self.handle.check_name(&*context.get_volume(self.volume_id())?)?;
         let is_first_read = self.handle.unconfirmed_name.take().is_some();
         // A copy of the volume would be truncated. A writer can have had it open long before the resize.
-        let size_bytes = compute_device_bytes(self.initial_size_bytes);
+        let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
         if is_first_read && size_bytes < self.size_bytes() && self.state.get_held_epoch().is_none()
         {
             return Err(VolumeError::OutdatedSize { size_bytes });

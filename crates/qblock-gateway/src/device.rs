@@ -208,11 +208,12 @@ impl BlockDevice for VolumeDevice<'_> {
 
     async fn write(
         &self,
-        stamp: RequestStamp,
+        mut stamp: RequestStamp,
         offset: u64,
         data: Bytes,
     ) -> Result<(), RequestError> {
         let _request = self.poller.start_request();
+        self.volume.correct_stamp(&mut stamp, offset).await;
         self.check_client().await?;
         self.volume
             .write_stamped(stamp, offset, data)
@@ -222,10 +223,11 @@ impl BlockDevice for VolumeDevice<'_> {
 
     async fn discard(
         &self,
-        stamp: RequestStamp,
+        mut stamp: RequestStamp,
         offset: u64,
         length: u32,
     ) -> Result<(), RequestError> {
+        self.volume.correct_stamp(&mut stamp, offset).await;
         self.check_client().await?;
         let result = self.volume.discard_stamped(stamp, offset, length.into()).await;
         result.map_err(|error| self.report_error(&error))

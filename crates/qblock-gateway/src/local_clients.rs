@@ -241,6 +241,7 @@ impl LocalClients {
                 (earlier.state, matched_process_index) =
                     (ClientState::Reconnected, Some(earlier.process_index));
                 earlier_indexes.push(index);
+                volume.mark_reconnected();
                 self.state_changed.notify_one();
             }
         }

@@ -307,7 +307,7 @@ impl Worker {
             .then(|| LocalClient::from_session(&mut session, export_name, &volume))
             .and_then(|client| export.take_placeholder(&client));
         drop(placeholders);
-        let volume = &placeholder.unwrap_or(volume);
+        let volume = &placeholder.inspect(|handle| handle.copy_lookup(&volume)).unwrap_or(volume);
         let mut device = self.create_device(export, volume);
         let mut client = LocalClient::from_session(&mut session, export_name, volume);
         device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();

@@ -8,7 +8,7 @@
 import signal
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
 from tcp_guest import start_guest
 
 
@@ -32,9 +32,13 @@ def test_idle_guest():
             guest.check_command("sleep 5000")
             guest.kill_process()
             if "--tcp" in sys.argv:
+                second_guest.kill_process()
+                wait_until(lambda: not cluster.get_volume_info("quickstart")["displaced_gateways"])
                 cluster.run_qblock("volume", "unlock", "quickstart")
             start_guest(cluster, 1, "quickstart").check_command("write 0 64k")
-        return error is None or bool(own_error), f"second guest error={error!r}, first guest error={own_error!r}; before: {description}"
+        return error is None or bool(
+            own_error
+        ), f"second guest error={error!r}, first guest error={own_error!r}; before: {description}"
 
 
 run_test(test_idle_guest)

@@ -11,7 +11,7 @@ import signal
 import subprocess
 import time
 
-from local_cluster import BLOCK_BYTES, IS_CONTROL, MIB, LocalCluster, run_test
+from local_cluster import BLOCK_BYTES, IS_CONTROL, MIB, LocalCluster, run_test, wait_until
 
 VOLUME_MIB = 32
 
@@ -38,6 +38,7 @@ def test_paused_gateway():
             stdout=subprocess.DEVNULL,
         )
         cluster.clients.append(old_guest)
+        wait_until(lambda: cluster.get_volume_info("disk").get("holder"))
         time.sleep(1.5)
         if old_guest.poll() is not None:
             raise RuntimeError(f"qemu-img bench exited with returncode={old_guest.returncode}")

@@ -43,7 +43,7 @@ impl VolumeState {
         }
         // After another handle's open, the controllers can take an `Attach` for that of a transfer's source.
         let is_new = self.context.get_volume(self.volume_id).is_ok_and(|entry| {
-            !entry.is_multi_attach && (!handle.is_first || self.is_attachment_older(handle))
+            !entry.is_multi_attach && (!handle.is_first.get() || self.is_attachment_older(handle))
         });
         if !is_new {
             self.add_writer(handle);

@@ -108,7 +108,7 @@ impl StateMachine {
         self.attach_volume(Attach { volume_id, holder, expected_epoch })
     }
 
-    /// Locks the holder's gateway, else the recorded writers and their transfer's destination, else
+    /// Locks the holder's gateway, the recorded writers and their transfer's destination, else
     /// every gateway that has the volume open. Only format version 2 reads `silent_names`.
     pub(super) fn force_detach(
         &mut self,
@@ -119,6 +119,9 @@ impl StateMachine {
         let mut destinations = self.list_names(volume.volume_id, OpenRecord::may_have_guest);
         destinations.retain(|name| self.is_transfer_permitted(volume.volume_id, name));
         let names = match &volume.holder {
+            Some(holder) if self.is_version_3 => {
+                (writers.into_iter().chain(destinations)).chain([holder.name.clone()]).collect()
+            }
             Some(holder) => BTreeSet::from([holder.name.clone()]),
             None if !writers.is_empty() => &writers | &destinations,
             None if self.is_version_3 => self.list_gateways_in_use(volume),

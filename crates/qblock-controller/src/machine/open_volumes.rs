@@ -33,6 +33,8 @@ pub(crate) struct OpenRecord {
     pub former_name: Option<String>,
     /// Whether the session ran the guest when the latest transfer was permitted.
     pub is_transfer_source: bool,
+    /// Whether the gateway had the head open at that time. A writer on any other is not the migrating guest.
+    pub precedes_transfer: bool,
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
     /// record then no longer shows where the guest runs.
     pub is_superseded: bool,
@@ -61,6 +63,7 @@ impl OpenRecord {
             usage,
             former_name: None,
             is_transfer_source: false,
+            precedes_transfer: false,
             is_superseded: false,
             client_state: ClientState::Disconnected,
             has_successor_attached: false,

@@ -1,6 +1,7 @@
 //! Permissions to hand an open volume over to another gateway.
 
 use qblock_protocol::VolumeEntry;
+use qblock_protocol::message::control::OpenTarget;
 
 use super::{CommandResult, Output, StateMachine, check_unlocked};
 use crate::validation::validate_label;
@@ -46,6 +47,7 @@ impl StateMachine {
         let mut writer_names = self.list_writer_names(volume.volume_id);
         writer_names.remove(destination_name);
         self.open_volumes.retain_records(volume.volume_id, |session, record| {
+            record.precedes_transfer = record.is_blocking(OpenTarget::Head);
             record.is_transfer_source = session.name != destination_name
                 && record.may_have_guest()
                 && (writer_names.is_empty() || writer_names.contains(&session.name));

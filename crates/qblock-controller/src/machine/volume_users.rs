@@ -6,7 +6,7 @@ use qblock_protocol::message::control::{
     Attach, ClientState, ControlError, Detach, HandleOrigin, OpenTarget, Reattach,
     ReportOpenVolumes,
 };
-use qblock_protocol::{Holder, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 
 use super::StateMachine;
 use super::open_volumes::{OpenRecord, Usage};
@@ -198,17 +198,21 @@ impl StateMachine {
         }
         for (volume_id, origin) in &report.origins {
             let Ok(volume) = self.get_volume(*volume_id) else { continue };
+            let has_other_writer = !volume.is_multi_attach
+                && !self.is_transfer_permitted(*volume_id, &report.holder.name)
+                && volume
+                    .get_last_attachment()
+                    .is_some_and(|(writer, _)| writer.name != report.holder.name);
+            let change_epoch = (volume.revert_epoch.max(volume.forced_detach_epoch))
+                .max(if has_other_writer { volume.writer_epoch } else { AttachEpoch::ZERO });
             if is_gateway
                 && new_ids.contains(volume_id)
-                && origin.open_epoch < volume.revert_epoch
+                && origin.open_epoch < change_epoch
                 && !self.is_user_of_recorded_gateway(&report.holder, *volume_id)
             {
-                // The revert did not know this guest, and so has not locked its gateway.
+                // That change did not know this guest, and so has neither locked nor displaced its gateway.
                 let mut volume = volume.clone();
-                volume
-                    .displaced_sessions
-                    .entry(report.holder.clone())
-                    .or_insert(volume.revert_epoch);
+                volume.displaced_sessions.entry(report.holder.clone()).or_insert(change_epoch);
                 self.state.publish_volumes([volume]);
             } else if (volume.displaced_sessions.get(&report.holder))
                 .is_some_and(|&epoch| epoch <= origin.open_epoch)
@@ -319,16 +323,22 @@ impl StateMachine {
         volume.writer_epoch = volume.attach_epoch;
         // The writers of a multi-attach volume coexist, so one is no evidence about another.
         if !volume.is_multi_attach {
-            let destination_name = self.find_destination(volume_id, &writer.name);
             if let Some(holder) = previous_holder.filter(|holder| *holder != writer) {
                 let record = OpenRecord::new(self.is_holder_gateway(volume_id), Usage::Writer);
                 self.open_volumes.insert_record(holder.clone(), volume_id, record);
                 silent_sessions.insert(holder);
             }
+            if !self.list_names(volume_id, |record| record.precedes_transfer).contains(&writer.name)
+            {
+                self.transfers.remove(&volume_id);
+            }
+            let permitted_name = self.transfers.get(&volume_id).cloned();
+            let destination_name = self.find_destination(volume_id, &writer.name);
             self.open_volumes.retain_records(volume_id, |session, record| {
                 let is_silent = silent_sessions.contains(session);
                 if session.name == writer.name && record.is_gateway {
                     record.is_transfer_source = destination_name.is_some();
+                    record.precedes_transfer = permitted_name.is_some();
                     // A displaced guest is not the one that writes now, and can still reconnect.
                     if *session != writer && volume.displaced_sessions.contains_key(session) {
                         (record.usage, record.is_transfer_source) = (Usage::Displaced, false);
@@ -339,7 +349,13 @@ impl StateMachine {
                 }
                 let is_exempt = session.name == writer.name
                     || (!is_reattach && destination_name.as_ref() == Some(&session.name));
-                if is_silent && !is_exempt && record.usage != Usage::Snapshot {
+                // A session that replies is no evidence that its guest is the current one. Only a
+                // writer has released the volume, and only a transfer's destination awaits it.
+                let is_stale = is_silent
+                    || (record.usage == Usage::Reader
+                        && record.is_gateway
+                        && permitted_name.as_ref() != Some(&session.name));
+                if is_stale && !is_exempt && record.usage != Usage::Snapshot {
                     // A failover ends the migration.
                     if std::mem::take(&mut record.is_transfer_source)
                         || self.transfers.get(&volume_id) == Some(&session.name)

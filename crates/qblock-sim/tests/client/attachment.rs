@@ -37,14 +37,16 @@ pub fn kill_controllers(cluster: &Cluster) {
 fn permits_second_writer_only_after_holder_drops_volume() {
     run_on_three_nodes(async |cluster, _, volume| {
         forbid_unclean_detach(cluster);
-        let second = open_as(cluster, "second", "disk").await;
-        second.read(0, 1).await.unwrap();
+        let earlier = open_as(cluster, "third", "disk").await;
+        earlier.read(0, 1).await.unwrap();
         let data = write_data(&volume, 0, PAGE, 1).await;
+        let second = open_as(cluster, "second", "disk").await;
 
         assert_writes_not_permitted(&second).await;
         assert_content(&second, 0, &data).await;
         drop(volume);
 
+        assert_writes_not_permitted(&earlier).await;
         assert_content(&second, 0, &write_data(&second, 0, PAGE, 2).await).await;
     });
 }

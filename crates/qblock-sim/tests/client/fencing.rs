@@ -372,7 +372,7 @@ fn refuses_write_during_whose_wait_another_client_has_written_and_closed() {
 
             assert_content(&volume, 0, &data).await;
             assert!(results.iter().all(Result::is_err), "results={results:?}");
-            assert_eq!(volume.is_stale(), has_written && !is_multi_attach);
+            assert_eq!(volume.is_stale(), !is_multi_attach);
             write_data(&client.open_volume("other").await.unwrap(), 0, BLOCK, 5).await;
         });
     }

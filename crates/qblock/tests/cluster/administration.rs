@@ -57,14 +57,16 @@ fn keeps_snapshot_content_through_clone_and_revert() {
 #[test]
 fn lets_second_gateway_write_only_after_transfer_or_forced_detach() {
     let cluster = TestCluster::start("--nodes 3 --quota 64MiB --gateways 2");
-    let (first, second) = (cluster.create_volume("disk", "8MiB"), cluster.open_volume(1, "disk"));
+    let (first, stale) = (cluster.create_volume("disk", "8MiB"), cluster.open_volume(1, "disk"));
     let data = generate_data(3, 4096);
     first.write(0, &data).unwrap();
+    let second = cluster.open_volume(1, "disk");
     assert_eq!(second.write(0, &data).unwrap_err().get_code(), Some(ErrorCode::NotPermitted));
 
     cluster.run("volume transfer disk --to gateway-1");
 
     second.write(4096, &data).unwrap();
+    assert_eq!(stale.write(0, &data).unwrap_err().get_code(), Some(ErrorCode::NotPermitted));
     first.assert_content(4096, &data);
     assert_eq!(cluster.run_json("volume info disk")["holder"], "gateway-1");
     cluster.assert_fails("volume delete disk --yes", "gateway-1");
