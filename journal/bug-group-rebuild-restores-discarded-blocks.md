@@ -26,8 +26,12 @@ copies are at or below such a version. A damaged store has no such evidence.
 
 37 of those 39 were discarded blocks that had returned. The other two appeared together with such blocks, and were not diagnosed.
 
-A discard that no remaining disk can date is still lost like any other write: if all members' disks are empty or damaged, or if all members
-joined after the purge and either the discarding attachment had not ended at their images or no witness file showed the rollback.
+That left the case in which all members' disks are empty or damaged. Nodes now also [drop their copies of discarded blocks](bug-group-rebuild-with-survivor-ignores-cached-copies.md)
+when the group's epoch changes, so a purged block has no copy left.
+
+A discard that only the three lost disks knew is lost like any other write: before its purge, or while the former member is down. Every remaining disk is
+then the same as in an execution without the discard, in which the rebuild must take the copy. Telling the two apart would need a discard to wait for
+the controllers or for every former member.
 
 ## Cost
 
@@ -38,4 +42,5 @@ restored member had missed at its image is not taken from a surplus copy.
 
 `tests/bugs/recovery/group_rebuild_restores_discarded_blocks.py` failed before the fix and passed 3 of 3 runs.
 `group_rebuild_keeps_blocks_written_after_purge.py` guards against the opposite error. Only the load runs covered the attach epochs.
-With `--erased`, the first script is an expected failure.
+With `--erased`, the first script failed before the second fix. The simulator's
+`former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down` covers a restart.

@@ -20,7 +20,11 @@ Cost: one small write for each idle node every 10 s.
 ## A node that loses large packets
 
 `status` still showed such a node as `up`. It is now `down` once the [link probes](bug-maintenance-check-ignores-links.md) of most
-controllers and gateways have failed for 10 s. Like a node with a wrong advertised address, it sends heartbeats and is not replaced.
+controllers and gateways have failed for 10 s.
+
+It sends heartbeats, so it was still never replaced. The leader now declares it dead once that condition has lasted for the grace period, and keeps assigning probes of it, so
+that it is up again when they succeed. Without a running gateway there is no such verdict. A new leader counts the node as up, and starts the period again.
+The script now also requires that its groups have moved, which failed before this change.
 
 Padded heartbeats were considered: they stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
 

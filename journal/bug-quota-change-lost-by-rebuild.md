@@ -16,10 +16,11 @@ previous value.
 The node journals the configured quota of its latest accepted heartbeat, and sends it along. Controllers without a previous value
 compare with that one. Cost: up to 11 bytes in each heartbeat.
 
-If the node loses its disk together with the controllers, no previous value exists, and the quota in the map stays. So it does if the
-node's first request after the rebuild is for a new incarnation. `node set-quota` corrects it.
+That failed if the node lost its disk together with the controllers. The configured quota is now also in the node's map entry, which every node stores, at up to 11 bytes
+for each node. An entry of an earlier release lacks it until the node's description or incarnation changes. A registration then takes the lower of the two quotas,
+which can undo a raise by `node set-quota`.
 
 ## Test
 
 `tests/bugs/recovery/quota_change_lost_by_rebuild.py`, which failed before the fix.
-With `--erased`, the script is an expected failure.
+With `--erased`, it failed before the second fix.

@@ -13,11 +13,10 @@ The authority needed a [confirmed leader](bug-rolled-back-controllers-reuse-volu
 ## Fix
 
 The authority also takes the state of an unconfirmed leader. That leader updates no liveness, so a node counts as running if it has reported to it.
-If no node has, the state may lack a revocation, and the token must be [newer than the authority's start](bug-restored-authority-accepts-revoked-token.md).
 
 ## Cost
 
-If a majority of the controllers was rolled back to before a token's revocation, and only nodes that also missed it run, that token can enroll.
+The state may lack a revocation, so the token must be [newer than the leader's election](bug-rolled-back-controllers-accept-revoked-token.md).
 
 ## Test
 

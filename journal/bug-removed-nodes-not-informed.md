@@ -53,8 +53,16 @@ which breaks promise 2. Every way out changes one of the premises:
 So `--force` is the operator's statement that the disk will not return. The monitor and the commands also know of a removal, and
 call nobody: the monitor's role may change nothing, and a command does not keep running.
 
-An independent model-run review found that the argument holds only for a rebuild in place. A rebuild into new volume identifiers and names,
-which leaves the old group unavailable, would make the old data a right answer. That is not built.
+An independent model-run review proposed a rebuild into new identifiers. The argument uses only that a client asks G for the name N, and that a write to N was acknowledged
+in execution 2:
+
+| Rebuild into | Result |
+| --- | --- |
+| New group, volume or history identifiers, under the name N | G resolves N in the catalog of A and B, so nothing that A, B or G see changes |
+| A new name, and N can be deleted or reused | G still serves N: a deleted volume, or the wrong one |
+| A new name, and N is never written, deleted or reused | The old data is a right answer. But a large volume has stripes in every group, so every guest would need another export name, and N stays unavailable for good |
+
+So promises 2 and 3 hold together only if no affected name is ever recovered. An operator comes close by renaming the listed volumes before their next write.
 
 ## Test
 

@@ -9,13 +9,16 @@ accepted the state of the unconfirmed leader for every enrollment.
 
 ## Fix
 
-With an unconfirmed leader, a token enrolls only under the name of a node in the map.
+With an unconfirmed leader, a token enrolls only under the name of a node in the map. That still admitted a revoked node token under a stopped
+node's name, so the token must also be newer than that leader's election. A lost revocation precedes the election, and an unconfirmed leader commits none.
 
-## What remains
+Rejected: an authority that reads the revocations continuously. It misses those during its own outage or partition.
 
-A revoked node token still enrolls under the name of a stopped node. The authority reads revocations only during a request. Reading them
-continuously would close the case while it keeps running; that was not tried.
+## Cost
+
+A node that is reinstalled while the controllers await confirmation needs a new token. The refusal says so.
 
 ## Test
 
-`tests/bugs/access/rolled_back_controllers_accept_revoked_token.py`. With `--node` it is an expected failure.
+`tests/bugs/access/rolled_back_controllers_accept_revoked_token.py`, also with `--node`. Both failed before their fix.
+`reinstalled_nodes_cannot_enroll.py` used the token of the first installation, and now creates one.

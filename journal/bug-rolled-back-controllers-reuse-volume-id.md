@@ -37,7 +37,27 @@ until one starts or is removed. `status` and each command name these nodes. Atta
 
 A revision that at most one member of each group knows can still be reissued. No acknowledged write depends on such an entry.
 
+## Why attachments still wait
+
+A and B are the silent members, and the controllers start from the state S.
+
+1. S is current.
+2. After S, the controllers, A, B and a gateway were cut off from the other nodes. The gateway attached a volume, and wrote to the group of A and B. Then all of them stopped, and the
+   controllers were restored to S.
+
+The running processes are the same in both. An attachment in the second reuses an attach epoch, so two writes can get one version. These ways out were rejected by reasoning; none was built:
+
+| Option | Why |
+| --- | --- |
+| Attach without a revision, under an epoch beyond a margin | The entries of A and B have a higher revision and a lower epoch, and can seal, hide or delete the layer that the new attachment writes |
+| Attach only volumes without a stripe in that group | The lost entries can concern any volume, and large volumes have stripes in every group |
+| A witness file outside the data directory | An image of the whole machine includes it, so the rollback would again go unnoticed |
+| A mark of a clean stop | An image of a stopped controller has it too |
+| Each commit first reaches W nodes, and a confirmation needs all but W - 1 | Safe. But every command then waits for W syncs and fails with fewer running nodes, and three nodes gain nothing. It is the option to build |
+
 ## Test
+
+`tests/bugs/recovery/silent_group_blocks_other_attachments.py` shows the wait, as an expected failure.
 
 `tests/bugs/recovery/rolled_back_controllers_reuse_volume_id.py`, and in `crates/qblock-controller/tests/controller/recovery.rs`
 `issues_no_revision_after_restart_while_two_members_of_group_are_silent` and the two tests after it.
