@@ -251,6 +251,9 @@ fn list_activities(status: &Status) -> Vec<String> {
     for node in iter_running_nodes(status) {
         let drain = match node.state {
             NodeState::Draining => Some("draining"),
+            NodeState::Drained if status.availability.unavailable_group_count > 0 => {
+                Some("drained; keep it while a group has no majority")
+            }
             NodeState::Drained => Some("drained; `qblock node remove` is now safe"),
             _ => None,
         };

@@ -2,7 +2,7 @@
 
 use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription};
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, Revision, Role};
+use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, QUORUM_SIZE, Revision, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{CommandResult, NodeRegistration, Output, StateMachine};
@@ -157,6 +157,13 @@ impl StateMachine {
                     Some(reason) if !is_forced => {
                         return Err(ControlError::NodeRequired { name: node.name, reason });
                     }
+                    None if self.is_version_3 && !is_forced && self.has_unavailable_group() => {
+                        let reason =
+                            "a group has no majority, and the node can hold the last copies for \
+                                      `qblock group rebuild`"
+                                .into();
+                        return Err(ControlError::NodeRequired { name: node.name, reason });
+                    }
                     None if self.is_version_3 => Liveness::Down,
                     _ => Liveness::Dead,
                 };
@@ -190,6 +197,12 @@ impl StateMachine {
             .filter(|other| node.may_return_unaware() && is_partner(other))
             .map(|other| NodeEntry { liveness: Liveness::Dead, ..other.clone() })
             .collect()
+    }
+
+    fn has_unavailable_group(&self) -> bool {
+        self.cluster().iter_groups().any(|(_, group)| {
+            group.members.iter().filter(|&&member| self.is_member_up(member)).count() < QUORUM_SIZE
+        })
     }
 
     fn find_removal_risk(&self, node: &NodeEntry) -> Option<String> {
