@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 
 use qblock_protocol::message::session::{LogPosition, Witness};
-use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT};
+use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, Revision};
 use qblock_store::Store;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -79,6 +79,8 @@ pub(crate) struct Identity {
     pub boot: Cell<LogPosition>,
     /// The fences that this start recovered, until the rollback check takes them.
     pub boot_fences: Cell<Fences>,
+    /// The highest revision that the disk had at this start.
+    pub boot_revision: Cell<Revision>,
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
@@ -92,6 +94,7 @@ impl Identity {
             member_lost: Notify::new(),
             boot: Cell::default(),
             boot_fences: Cell::default(),
+            boot_revision: Cell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
         }

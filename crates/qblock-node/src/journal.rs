@@ -89,6 +89,8 @@ pub(crate) enum Change {
     CheckedRevision(Revision),
     /// Sets or removes an entry of [`Contents::purge_revisions`].
     PurgeRevision(GroupId, Option<Revision>),
+    /// See [`Contents::image_revision`].
+    ImageRevision(Option<Revision>),
 }
 
 /// Everything in the journal except the cluster state.
@@ -122,6 +124,10 @@ struct Contents {
     /// changes too.
     #[serde(skip)]
     purge_revisions: BTreeMap<GroupId, Revision>,
+    /// The highest revision in the image to which the disk was last rolled back. A snapshot has it as
+    /// a change too.
+    #[serde(skip)]
+    image_revision: Option<Revision>,
 }
 
 #[derive(Deserialize)]
@@ -149,6 +155,7 @@ impl Contents {
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
             .chain(self.acknowledged_quota_bytes.map(Change::AcknowledgedQuota))
             .chain(self.checked_revision.map(Change::CheckedRevision))
+            .chain(self.image_revision.map(|revision| Change::ImageRevision(Some(revision))))
             .chain(
                 (self.purge_revisions.iter())
                     .map(|(&group_id, &revision)| Change::PurgeRevision(group_id, Some(revision))),
@@ -195,6 +202,7 @@ impl Contents {
                 _ = self.purge_revisions.insert(group_id, revision)
             }
             Change::PurgeRevision(group_id, None) => _ = self.purge_revisions.remove(&group_id),
+            Change::ImageRevision(revision) => self.image_revision = revision,
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
     }
@@ -274,7 +282,7 @@ impl Journal {
         if recovery.outcome != RecoveryOutcome::Intact {
             // A missing entry can then be lost instead of purged.
             contents.purge_history = PurgeHistory::default();
-            contents.checked_revision = None;
+            (contents.checked_revision, contents.image_revision) = (None, None);
         }
         Ok(Self {
             contents: RefCell::new(contents),
@@ -326,6 +334,10 @@ impl Journal {
 
     pub fn get_checked_revision(&self) -> Revision {
         self.contents.borrow().checked_revision.unwrap_or_default()
+    }
+
+    pub fn get_image_revision(&self) -> Option<Revision> {
+        self.contents.borrow().image_revision
     }
 
     pub fn get_purge_revision(&self, group_id: GroupId) -> Option<Revision> {

@@ -100,7 +100,10 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
                 source.may_precede_purge
                     && match has_survivor {
                         true => source.checked_revision < purge_revision,
-                        false => Some(&source.copy.state.record.version) <= purged_version,
+                        false => {
+                            !source.is_member
+                                && Some(&source.copy.state.record.version) <= purged_version
+                        }
                     }
             };
             if sources.iter().all(is_purged) {
@@ -145,7 +148,12 @@ async fn list_copies(
             checked_revision = checked_revision.max(page.checked_revision);
             purge_revision = purge_revision.max(page.purge_revision);
             let is_member = is_member && !is_cached;
-            let may_precede_purge = !is_member && !page.is_from_unfinished_join;
+            let (may_precede_purge, checked_revision) = match page.image_revision {
+                Some(revision) if is_member => {
+                    (true, revision.max(purge_revision.unwrap_or_default()))
+                }
+                _ => (!is_member && !page.is_from_unfinished_join, checked_revision),
+            };
             sources.extend(page.copies.into_iter().map(|copy| Source {
                 node_id,
                 is_member,

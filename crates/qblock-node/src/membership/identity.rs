@@ -56,6 +56,7 @@ pub(crate) async fn check_first_map(replica: &Replica) -> Result<(), NodeError> 
 pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Result<(), StoreFailed> {
     let identity = &replica.identity;
     identity.boot_fences.set(list_fences(replica));
+    identity.boot_revision.set(replica.cluster.state().highest_revision());
     let previous_boot = replica.journal.metadata().boots.back().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,
@@ -153,6 +154,9 @@ fn handle_rollback(replica: &Replica, member: Member, evidence: &dyn std::fmt::D
         "the disk was rolled back or copied; rejoining as a new incarnation"
     );
     replica.counters.borrow_mut().detected_rollbacks += 1;
+    let is_image_unchanged = replica.counters.borrow().write_count == 0;
+    let revision = is_image_unchanged.then(|| replica.identity.boot_revision.get());
+    replica.journal.append(Change::ImageRevision(revision));
     request_incarnation(replica, Some(member));
 }
 

@@ -33,6 +33,7 @@ pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -
         is_from_unfinished_join,
         purged_versions,
         checked_revision: replica.journal.get_checked_revision(),
+        image_revision: replica.journal.get_image_revision(),
         purge_revision: replica.journal.get_purge_revision(start.group_id),
         ..CopyPage::default()
     };

@@ -77,6 +77,8 @@ pub struct CopyPage {
     /// The first group's revision at the node's latest purge in it, or at its join. `None` if both
     /// precede every check of any node.
     pub purge_revision: Option<Revision>,
+    /// The highest revision in the image to which the node's disk was last rolled back, if known.
+    pub image_revision: Option<Revision>,
 }
 
 /// Asks for each key whether the node has no entry, or a committed one without payload. The reply is

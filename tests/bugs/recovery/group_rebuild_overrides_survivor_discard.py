@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""Blocks are discarded and purged. One member then returns to an earlier image, and another loses its disk.
+
+Expected (O17, docs/recover.md): the third member is intact, has every write, and is known to be later than the image,
+so the blocks stay zeros. With --control, the tombstones are not purged.
+"""
+
+import signal
+import time
+
+from local_cluster import (
+    BLOCK_BYTES,
+    IS_CONTROL,
+    MIB,
+    HarnessError,
+    LocalCluster,
+    read_generations,
+    run_scenario,
+    wait_until,
+    write_generation,
+)
+
+
+def run_test():
+    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
+        handle = cluster.open_volume("quickstart")
+        write_generation(handle, 1, 8)
+        time.sleep(1)
+        cluster.kill_processes("node-1", signal_number=signal.SIGTERM)
+        cluster.save_image("node-1", "image")
+        cluster.start_processes("node-1")
+        write_generation(handle, 2, 8)
+        handle.trim(8 * MIB, 0)
+        # This many tombstones start the purge at once, instead of within an hour.
+        for first_index in [] if IS_CONTROL else range(128, 2048, 64):
+            for index in range(first_index, first_index + 64, 2):
+                handle.pwrite(b"xx", (index + 1) * BLOCK_BYTES - 1)
+            handle.trim(64 * BLOCK_BYTES, first_index * BLOCK_BYTES)
+        handle.shutdown()
+        time.sleep(12)
+        cluster.kill_processes("node-1", "node-2")
+        cluster.restore_image("node-1", "image")
+        cluster.erase_disks("node-2")
+        cluster.start_processes("node-1", "node-2")
+
+        def list_survivors():
+            return [group["survivor"] for group in cluster.query_json("group", "rebuild")["groups"]]
+
+        if not wait_until(lambda: list_survivors() == ["node-0"] * 16, 60):
+            raise HarnessError(f"survivors={list_survivors()}")
+        if not wait_until(lambda: all(node["state"] != "down" for node in cluster.get_status()["nodes"]), 60):
+            raise HarnessError("a node is down")
+        cluster.run_command("group", "rebuild", "--yes")
+        if block_count := read_generations(cluster.open_volume("quickstart"), 8).count(1):
+            return f"{block_count} of 128 discarded blocks have their first content again, despite an intact member"
+    return None
+
+
+run_scenario(run_test)
