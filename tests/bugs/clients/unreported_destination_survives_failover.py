@@ -20,9 +20,9 @@ def test_failover():
     with LocalCluster(gateway_count=3) as cluster:
         source = cluster.start_qemu(0, "quickstart")
         source.check_command("write -P 1 0 64k")
+        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         if not IS_CONTROL:
             cluster.partition_gateway(1, CONTROLLER_NAMES)
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         stale_guest = cluster.start_qemu(1, "quickstart")
         if IS_CONTROL:
             cluster.partition_gateway(1, CONTROLLER_NAMES)
