@@ -12,12 +12,16 @@ An open without the leader confirmed only the name.
 
 ## Fix
 
-The first read fails if the confirmed size is larger, unless the client holds the volume.
+Every read and block status request of the connection fails if the confirmed size is larger, unless the client holds the volume.
+
+The first fix reported the error once. An independent model-run test of the connectors then got a successful `blockdev-backup` of 8 of 16 MiB,
+because QEMU ignores a failed block status request. Failing one read as well would leave a client that retries, or a guest that is backed up later.
+A client that reconnects to a restarted gateway keeps its earlier size in any case, and still gets only one error.
 
 ## Cost
 
-A guest in that situation gets one `EIO`. A client that repeats the read keeps the old size.
+A client that connected without the leader gets `EIO` until it connects again if the volume grew before its first read.
 
 ## Test
 
-`tests/bugs/clients/stale_size_truncates_copy.py`.
+`tests/bugs/clients/stale_size_truncates_copy.py` and `stale_size_truncates_qemu_backup.py`.

@@ -14,8 +14,10 @@ use qblock_quorum::ReadTarget;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, timeout_at};
 
+use crate::VolumeError;
 use crate::block_range::get_touched_indexes;
 use crate::read::Reader;
+use crate::request_stamp::HandleState;
 use crate::started_requests::StartedRequests;
 use crate::volume_state::VolumeState;
 
@@ -23,6 +25,8 @@ use crate::volume_state::VolumeState;
 const MAX_STARTED_BYTES: usize = 8 << 20;
 /// A volume that was idle for this long may use that time's allowance at once.
 const BURST_DURATION: Duration = Duration::from_millis(250);
+/// Interval at which a request that waits for the rate limits checks whether it is abandoned.
+const ABANDON_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 pub(crate) struct RequestCost {
@@ -213,6 +217,7 @@ impl VolumeState {
             let Err(time) = admission.limiter.borrow_mut().admit_request(limits, cost, now) else {
                 break;
             };
+            let time = time.min(now + ABANDON_CHECK_INTERVAL);
             timeout_at(time, self.context.cluster.wait_for_state_change()).await.ok();
         }
         self.record_queue_time(start_time.elapsed());
@@ -244,16 +249,24 @@ impl VolumeState {
         }
     }
 
+    /// Fails if `handle` is abandoned while the request waits on a volume that has limits.
     pub async fn admit_request(
         self: &Rc<Self>,
+        handle: &HandleState,
         cost: RequestCost,
         range: &Range<u64>,
-    ) -> AdmissionPermit<'_> {
-        match self.try_admit_request(cost, range) {
-            Ok(permit) => permit,
-            // Boxed to keep the future of the common case small.
-            Err(position) => Box::pin(self.wait_for_admission(position, || false)).await,
+    ) -> Result<AdmissionPermit<'_>, VolumeError> {
+        let position = match self.try_admit_request(cost, range) {
+            Ok(permit) => return Ok(permit),
+            Err(position) => position,
+        };
+        let is_abandoned = || handle.is_abandoned.get();
+        // Boxed to keep the future of the common case small.
+        let permit = Box::pin(self.wait_for_admission(position, is_abandoned)).await;
+        if is_abandoned() && self.get_limits() != VolumeLimits::default() {
+            return Err(VolumeError::StaleRequest { holder_name: None });
         }
+        Ok(permit)
     }
 
     pub fn record_queue_time(&self, duration: Duration) {

@@ -262,7 +262,12 @@ impl VolumeState {
         if !is_required() {
             return Ok(());
         }
-        let _guard = self.drain_writes().await?;
+        let _guard = match self.drain_writes().await {
+            Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers() => {
+                return self.fence_attachment(attach_epoch).await;
+            }
+            result => result?,
+        };
         // Without a leader, the client would give up its epoch and get no other.
         let is_continued =
             self.is_open() && matches!(mode, DetachMode::HandOver | DetachMode::RenewIfOpen);
@@ -289,6 +294,20 @@ impl VolumeState {
         let request = RenewAttachment { detach: self.create_detach(attach_epoch) };
         let reply = self.context.cluster.call_controller(&request).await??;
         self.install_attachment(reply, attach_epoch);
+        Ok(())
+    }
+
+    /// Returns whether the volume is multi-attach, and its other writers can have a quorum that this client lacks.
+    fn is_blocking_other_writers(&self) -> bool {
+        self.context.get_volume(self.volume_id).is_ok_and(|entry| entry.is_multi_attach)
+            && self.context.cluster.has_local_outage()
+    }
+
+    /// Ends the attachment uncleanly despite its running writes, as the controllers do for a silent holder.
+    async fn fence_attachment(&self, attach_epoch: AttachEpoch) -> Result<(), VolumeError> {
+        let (cluster, holder) = (&self.context.cluster, self.context.holder.clone());
+        let detach = Detach { volume_id: self.volume_id, holder, attach_epoch, is_clean: false };
+        cluster.merge_signed_state(cluster.call_controller(&detach).await??);
         Ok(())
     }
 

@@ -77,7 +77,7 @@ pub enum VolumeError {
     OutdatedName { name: String, current_name: String },
     #[error(
         "the volume was opened with size_bytes={size_bytes} from an outdated catalog, and has grown; open \
-         it again, or repeat the request"
+         it again"
     )]
     OutdatedSize { size_bytes: u64 },
     #[error("the attachment with attach_epoch={attach_epoch} was taken over or detached by force")]

@@ -52,6 +52,9 @@ pub struct Volume {
     is_parent_expected: Cell<bool>,
     last_change_list: Cell<Option<ChangeList>>,
     is_placeholder: Cell<bool>,
+    is_reconnected: Cell<bool>,
+    /// Whether reads fail, because the volume may have grown before this handle's lookup.
+    is_size_outdated: Cell<bool>,
 }
 
 impl Volume {
@@ -88,6 +91,8 @@ impl Volume {
             is_parent_expected,
             last_change_list,
             is_placeholder: Cell::new(false),
+            is_reconnected: Cell::new(false),
+            is_size_outdated: Cell::new(false),
         }
     }
 
@@ -144,6 +149,7 @@ impl Volume {
     /// continues a pending transfer.
     pub fn mark_reconnected(&self) {
         self.handle.is_first.set(true);
+        self.is_reconnected.set(true);
     }
 
     /// Takes over the name and size that `other` has looked up for this handle's reconnected user, if
@@ -208,7 +214,7 @@ impl Volume {
     }
 
     /// Fails this handle's waiting and later writes and discards, because their sender has ended. They
-    /// could otherwise apply after the writes of its successor.
+    /// could otherwise apply after the writes of its successor. Reads that wait for a rate limit fail too.
     pub fn abandon_writes(&self) {
         self.handle.is_abandoned.set(true);
     }
@@ -221,8 +227,8 @@ impl Volume {
             let Some(range) = self.check_range(offset, length as u64)? else {
                 return Ok(Vec::new());
             };
-            let _permit =
-                self.state.admit_request(RequestCost::from_transfer(false, length), &range).await;
+            let cost = RequestCost::from_transfer(false, length);
+            let _permit = self.state.admit_request(&self.handle, cost, &range).await?;
             self.run_read(&range, async |reader| reader.read_segments(range.clone()).await).await
         }
         .await;
@@ -371,6 +377,8 @@ impl Volume {
         let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
         if is_first_read && size_bytes < self.size_bytes() && self.state.get_held_epoch().is_none()
         {
+            // A client can ignore one error. One that has reconnected keeps its earlier size anyway.
+            self.is_size_outdated.set(!self.is_reconnected.get());
             return Err(VolumeError::OutdatedSize { size_bytes });
         }
         Ok(())
@@ -383,6 +391,10 @@ impl Volume {
     ) -> Result<T, VolumeError> {
         if self.handle.unconfirmed_name.borrow().is_some() {
             Box::pin(self.confirm_name(range.start)).await?;
+        }
+        if self.is_size_outdated.get() {
+            let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
+            return Err(VolumeError::OutdatedSize { size_bytes });
         }
         let reader = Reader {
             is_parent_expected: Some(&self.is_parent_expected),

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::{GroupEntry, GroupId, PageMask, QUORUM_SIZE, StripeIndex, VolumeId};
+use qblock_protocol::{
+    GroupEntry, GroupId, Liveness, PageMask, QUORUM_SIZE, StripeIndex, VolumeId,
+};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
 use tokio::time::{Instant, sleep};
@@ -72,6 +74,19 @@ impl Cluster {
             entry.remove();
         }
         !groups.is_empty()
+    }
+
+    /// Returns whether this process lacks the quorum of a group that has one according to the cached map.
+    pub fn has_local_outage(&self) -> bool {
+        let state = self.state();
+        let is_group_up = |group: &GroupEntry| {
+            let nodes = group.iter_voters().filter_map(|voter| state.get_node(voter.node_id));
+            nodes.filter(|node| node.liveness == Liveness::Up).count() >= QUORUM_SIZE
+        };
+        self.has_outage()
+            && (self.outages.groups.borrow().keys())
+                .filter_map(|&group_id| state.get_group(group_id))
+                .any(|group| self.is_majority_suspected(group) && is_group_up(group))
     }
 
     /// Completes when a group next loses its quorum, even if it is polled later.

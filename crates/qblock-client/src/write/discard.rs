@@ -55,10 +55,8 @@ impl VolumeState {
         let (volume, is_changed) = (Rc::clone(self), Cell::new(false));
         let discard =
             Rc::new(LargeDiscard { volume, pending_id, stamp: stamp.clone(), is_changed });
-        drop(
-            self.admit_request(RequestCost::from_discard(1, 0), &(range.start..range.start + 1))
-                .await,
-        );
+        let (cost, first_byte) = (RequestCost::from_discard(1, 0), range.start..range.start + 1);
+        drop(self.admit_request(&stamp.handle, cost, &first_byte).await?);
         // These include the earlier large discards, so only one lists stored blocks at a time.
         let mut earlier_requests = pin!(earlier_requests);
         while timeout(QUORUM_CHECK_INTERVAL, &mut earlier_requests).await.is_err() {

@@ -120,6 +120,7 @@ impl StateMachine {
             VolumeCommand::Unlock => {
                 volume.locked_gateways.clear();
                 volume.displaced_sessions.clear();
+                self.upgrade.unrecorded_ids.remove(&volume.volume_id);
                 volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
             }
             VolumeCommand::Rename { new_name } => {
@@ -152,6 +153,7 @@ impl StateMachine {
         self.transfers.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
         self.client_attached_ids.remove(&volume_id);
+        self.upgrade.unrecorded_ids.remove(&volume_id);
         self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
         self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
         self.state.publish_deletion(volume_id);

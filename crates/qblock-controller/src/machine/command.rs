@@ -13,6 +13,7 @@ use qblock_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::upgrade::UpgradeEvidence;
 use super::version_1::AdminRequestV1;
 use super::version_2::ReportOpenVolumesV2;
 
@@ -142,6 +143,8 @@ pub(crate) enum Command {
         is_gateway: bool,
         silent_sessions: BTreeSet<Holder>,
     },
+    /// Protects the guests of an earlier version. Has no effect if that was done.
+    FinishUpgrade(UpgradeEvidence),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -21,6 +21,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod upgrade;
 mod version_1;
 mod version_2;
 mod volume_users;
@@ -41,6 +42,7 @@ use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::open_volumes::Usage;
 use self::released_names::NameRelease;
 pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds};
+use self::upgrade::UpgradeState;
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
 #[cfg(any(test, feature = "raft"))]
@@ -83,6 +85,7 @@ pub(crate) struct StateMachine {
     authors: authors::Authors,
     /// Gateways that were shut down. They can start again without reaching the controllers.
     stopped_gateway_names: BTreeSet<String>,
+    upgrade: UpgradeState,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -92,6 +95,9 @@ pub(crate) struct StateMachine {
 impl StateMachine {
     pub fn apply_command(&mut self, command: Command) -> CommandResult {
         self.is_version_3 = matches!(command, Command::Version3(_));
+        if !self.is_version_3 {
+            self.record_upgrade_evidence(&command);
+        }
         self.dispatch_command(command)
     }
 
@@ -192,8 +198,15 @@ impl StateMachine {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request_v1)?;
             }
             Command::AdministerV1(request) => return self.apply_admin_request_v1(request),
-            Command::RestoreV1(state) => self.restore_state(StateUpdate::from(*state).into())?,
-            Command::RestoreV2(state) => self.restore_state(StateUpdate::from(*state).into())?,
+            Command::RestoreV1(state) => {
+                self.restore_state(StateUpdate::from(*state).into())?;
+                self.upgrade = UpgradeState::for_snapshot(false);
+            }
+            Command::RestoreV2(state) => {
+                self.restore_state(StateUpdate::from(*state).into())?;
+                self.upgrade = UpgradeState::for_snapshot(true);
+            }
+            Command::FinishUpgrade(evidence) => self.finish_upgrade(evidence),
             Command::Version3(command) => return self.dispatch_command(*command),
         }
         Ok(Output::Done)

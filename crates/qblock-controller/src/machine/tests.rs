@@ -7,7 +7,7 @@ use qblock_protocol::message::control::{
 };
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{
-    AttachEpoch, GroupEpoch, GroupId, Holder, Incarnation, Member, NodeId, VolumeId,
+    AttachEpoch, GroupEpoch, GroupId, Holder, Incarnation, Member, NodeId, VolumeEntry, VolumeId,
 };
 
 use super::version_1::AdminRequestV1;
@@ -188,6 +188,79 @@ fn replays_forced_revert_of_format_version_1_without_fence_step_or_lock() {
     );
     assert_eq!(volume.head_layer_id, previous.head_layer_id.next());
     assert_eq!(volume.locked_gateways, BTreeSet::new());
+}
+
+/// Returns a state of format version 2 after a full stop. Gateways "g" and "i" had volume 1 open, and
+/// "g" held it.
+fn create_stopped_machine_v2(is_detached: bool) -> StateMachine {
+    let mut machine = apply_commands(create_commands());
+    let volume_id = VolumeId::new(1);
+    let [holder, other] = ["g", "i"].map(|name| Holder { name: name.into(), session_id: 3 });
+    for session in [&holder, &other] {
+        let report = decode_value(&encode_value(&(session, 1u64, vec![volume_id]))).unwrap();
+        machine.apply_command(Command::SetOpenVolumesV2 { report, is_gateway: true }).unwrap();
+    }
+    if is_detached {
+        let detach =
+            Detach { volume_id, holder, attach_epoch: AttachEpoch::new(4), is_clean: true };
+        machine.apply_command(Command::Detach(detach)).unwrap();
+    }
+    machine
+}
+
+#[test]
+fn displaces_every_gateway_of_format_version_2_except_known_writer() {
+    for (is_detached, is_log_compacted, expected_names) in
+        [(true, false, vec!["i"]), (false, true, vec!["i"]), (true, true, vec!["g", "i"])]
+    {
+        let mut replayed = create_stopped_machine_v2(is_detached);
+        let mut compacted: StateMachine = decode_value(&encode_value(&replayed)).unwrap();
+        let leader = if is_log_compacted { &compacted } else { &replayed };
+        let command = Command::Version3(Box::new(leader.plan_upgrade().unwrap()));
+
+        replayed.apply_command(command.clone()).unwrap();
+        replayed.apply_command(command.clone()).unwrap();
+        compacted.apply_command(command).unwrap();
+
+        let sessions = &replayed.get_volume(VolumeId::new(1)).unwrap().displaced_sessions;
+        assert_eq!(Vec::from_iter(sessions.keys().map(|session| &session.name)), expected_names);
+        assert!(sessions.values().all(|&epoch| epoch == AttachEpoch::new(5)));
+        assert_eq!(encode_as_hex(&replayed), encode_as_hex(&compacted));
+    }
+}
+
+#[test]
+fn counts_volume_of_format_version_1_as_open_until_unlock() {
+    for (text, is_open_expected) in [
+        (include_str!("../../tests/golden/machine-v1.hex"), true),
+        (include_str!("../../tests/golden/machine-v2.hex"), false),
+    ] {
+        let mut lines: Vec<_> = text.lines().map(parse_hex).collect();
+        let migrated: StateMachine =
+            decode_and_migrate(&lines.pop().unwrap(), StateMachineV1::into, StateMachineV2::into)
+                .unwrap();
+        let commands = lines.iter().map(|line| decode_value(line).unwrap());
+        for mut machine in [migrated, apply_commands(commands.collect())] {
+            let is_open = |machine: &StateMachine| {
+                let volume = machine.state().find_volume("v").unwrap();
+                let volume = VolumeEntry { holder: None, ..VolumeEntry::clone(volume) };
+                machine.check_closed(&volume, OpenTarget::Head).is_err()
+            };
+            let unlock = AdminCommand::Volume { name: "v".into(), command: VolumeCommand::Unlock };
+            let unlock = Command::Administer(AdminRequest {
+                request: Administer::new(99, unlock),
+                unix_seconds: 0,
+                silent_names: BTreeSet::new(),
+            });
+
+            let upgrade = machine.plan_upgrade().unwrap();
+            machine.apply_command(Command::Version3(Box::new(upgrade))).unwrap();
+            assert_eq!(is_open(&machine), is_open_expected);
+
+            machine.apply_command(Command::Version3(Box::new(unlock))).unwrap();
+            assert!(!is_open(&machine));
+        }
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::CommandContext;
 use super::node::Registration;
 use super::snapshot::{check_snapshot_name, get_snapshot};
+use super::upgrade::UpgradeState;
 use super::{CommandResult, Output, StateMachine};
 use crate::witness::WitnessTable;
 
@@ -48,6 +49,7 @@ impl From<StateMachineV1> for StateMachine {
             results: machine.results,
             result_order: machine.result_order,
             loss_evidence: machine.loss_evidence,
+            upgrade: UpgradeState::for_snapshot(false),
             ..Self::default()
         }
     }

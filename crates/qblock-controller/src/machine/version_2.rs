@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::node::Registration;
 use super::open_volumes::OpenVolumeTableV2;
+use super::upgrade::UpgradeState;
 use super::{CommandResult, StateMachine};
 use crate::witness::WitnessTable;
 
@@ -53,6 +54,7 @@ impl From<StateMachineV2> for StateMachine {
             gateway_names: machine.gateway_names,
             open_volumes: machine.open_volumes.into(),
             temporary_snapshots: machine.temporary_snapshots,
+            upgrade: UpgradeState::for_snapshot(true),
             ..Self::default()
         }
     }

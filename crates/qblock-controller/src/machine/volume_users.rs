@@ -19,7 +19,10 @@ impl StateMachine {
         target: OpenTarget,
     ) -> Result<(), ControlError> {
         let sessions = self.list_blocking_sessions(volume, target);
-        let names: BTreeSet<_> = sessions.into_iter().map(|session| session.name).collect();
+        let mut names: BTreeSet<_> = sessions.into_iter().map(|session| session.name).collect();
+        if self.upgrade.unrecorded_ids.contains(&volume.volume_id) {
+            names.insert("any gateway of release 0.1.0, until `qblock volume unlock`".into());
+        }
         if names.is_empty() {
             return Ok(());
         }
@@ -163,7 +166,11 @@ impl StateMachine {
     /// as such a gateway because it can open the volume again without the controllers.
     pub(super) fn list_gateways_in_use(&self, volume: &VolumeEntry) -> BTreeSet<String> {
         let sessions = self.list_sessions(volume.volume_id, may_reconnect);
-        sessions.iter().chain(&volume.holder).map(|session| session.name.clone()).collect()
+        let names = sessions.iter().chain(&volume.holder).map(|session| session.name.clone());
+        match self.upgrade.unrecorded_ids.contains(&volume.volume_id) {
+            true => names.chain(self.list_known_gateway_names()).collect(),
+            false => names.collect(),
+        }
     }
 
     pub(super) fn set_open_volumes(&mut self, report: &ReportOpenVolumes, is_gateway: bool) {
@@ -373,6 +380,9 @@ impl StateMachine {
                 }
                 true
             });
+        }
+        if is_gateway && !volume.is_multi_attach {
+            self.upgrade.unrecorded_ids.remove(&volume_id);
         }
         self.open_volumes.mark_writer(&writer, volume_id);
         if is_gateway {
