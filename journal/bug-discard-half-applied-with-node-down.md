@@ -26,7 +26,16 @@ We first removed the vote before the first part, and restored it: a member that 
 
 The first version also held the attachment for the whole of any discard above 32 MiB. An independent model-run test found two regressions. Such a discard waited for itself when resolving
 an indeterminate write had to renew the attachment; the resolution now comes first. And a snapshot failed during a trim of 24 s. Extending the drain's timeout ran into the command's
-15 s, and more concurrent stripes did not help on slow disks. A snapshot now passes after the first write, and a later stripe that it makes lack rows waits for them.
+15 s, and more concurrent stripes did not help on slow disks.
+
+## A snapshot during a large discard
+
+The next version let a snapshot pass after the first write. With a full table, the later stripes then waited until the snapshot was deleted. Now the client asks the nodes every second
+whether they have rows for all stored blocks of the range, and lets a snapshot pass only while they do. It thus waits at least 1 s, or until the discard's end.
+
+That is no reservation. If the table fills after the snapshot, or a member stops whose grant is too small, the discard still waits. Reserving the rows would take three times
+their number on every node, because either partner can stop; it was not built. `layer_space::delays_snapshot_that_would_make_large_discard_lack_rows` shows the fix, and
+`completes_large_discard_if_member_stops_after_its_concurrent_snapshot` is the expected failure.
 
 ## Test
 

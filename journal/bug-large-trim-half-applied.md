@@ -20,7 +20,8 @@ other could deadlock with a chain of requests between them.
 ## Beyond 4,097 stripes
 
 One `discard` of the Rust client can cover more stripes, and the rest could run out of rows. The client now reads their records first. The first write has the stripes
-with a block of a snapshot or parent, and the others need no space. If more than 4,097 stripes have such a block, the request is refused before any change, with the offset at which to split it.
+with a block of a snapshot or parent, and the others need no space. If more than 4,097 stripes have such a block, the client counts their tombstones for each node, and gives `ENOSPC` before any change
+unless those rows are free. If other writes take them afterwards, the remaining stripes wait. The first version refused every such request, which 965defd had served.
 
 | Option (reasoning) | Verdict |
 | --- | --- |
@@ -31,10 +32,10 @@ with a block of a snapshot or parent, and the others need no space. If more than
 
 ## Test
 
-`tests/bugs/clients/large_trim_half_applied.py` and `tests/bugs/pressure/large_write_zeroes_half_applied.py`. In the simulator, `partial_writes::refuses_large_discard_*` and `refuses_discard_*`.
+`tests/bugs/clients/large_trim_half_applied.py` and `tests/bugs/pressure/large_write_zeroes_half_applied.py`. In the simulator, `partial_writes::refuses_large_discard_*` and `refuses_discard_*`, and `discards_more_shared_stripes_than_largest_write`.
 
 ## Cost
 
 In a debug build on six local nodes, a trim of 4 GiB in a clone with two blocks per stripe took 0.5 s, and raised the gateway's peak memory by 84 MiB.
 Each volume runs one such trim at a time; nothing bounds their sum. A snapshot of the volume waits for it. A full cluster now refuses the whole trim where it used to apply a part.
-A Rust client must split a discard of over 4 GiB of shared stripes, also on an empty cluster.
+A discard of over 4 GiB of shared stripes reads its records twice.

@@ -46,6 +46,7 @@ Two mutants of R15 needed other tests, because writes that a full member refuses
 
 `tests/bugs/history/small_write_half_applied.py` and `clean_stop_fails_write_lacking_space.py`. In the simulator, `partial_writes::refuses_patches_*` and
 `applies_all_or_none_of_write_if_member_stops_at_any_step_and_full_member_lacks_one_block`.
+`writes_block_that_full_member_refuses_in_one_synced_round_trip` is the expected failure for the second sync.
 
 ## Cost
 

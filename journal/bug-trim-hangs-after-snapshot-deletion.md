@@ -1,6 +1,6 @@
 # A trim hangs after a snapshot deletion
 
-Found by an independent model-run test of 1c94b33. Open; no fix was attempted, and the cause comes from reading the code.
+Found by an independent model-run test of 1c94b33.
 
 ## Symptom
 
@@ -9,8 +9,17 @@ after 70 s, and ended when the node returned.
 
 ## Cause
 
-`discard_listed_stripes` retries without a limit, and the absent node's row grant is spent.
+The trim had spent the absent node's row grant. A grant had a reserve only after a snapshot's deletion, and it could be smaller than a stripe.
+
+## Fix
+
+The reserve starts with the first snapshot and is at least one row, and a refused stripe is repeated one block at a time.
+[The snapshot also waits](bug-discard-half-applied-with-node-down.md#a-snapshot-during-a-large-discard) if it would make the trim lack rows. A timeout would leave the trim half applied.
 
 ## Test
 
-`tests/bugs/pressure/trim_hangs_after_snapshot_deletion.py`, an expected failure.
+`tests/bugs/pressure/trim_hangs_after_snapshot_deletion.py`, and `layer_space::completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_deleted`.
+
+## Cost
+
+On a node that stores a volume with a snapshot, new keys leave a sixteenth of each grant, up to 64 rows.

@@ -240,6 +240,7 @@ impl VolumeState {
             split_stripes(&self.context.cluster, &mut stripes);
             Ok(PlannedWrite { attachment, drain_guard: Some(drain_guard), stripes })
         };
-        self.run_write(space_timeout, plan_write).await
+        let must_complete = || !stamps.iter().all(|stamp| stamp.is_abandoned());
+        self.run_write(space_timeout, must_complete, plan_write).await
     }
 }

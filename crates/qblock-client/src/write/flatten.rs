@@ -49,8 +49,10 @@ impl VolumeState {
             }
             Ok(PlannedWrite { attachment, drain_guard: None, stripes })
         };
-        self.finish_write(self.run_write(self.context.config.space_timeout, plan_write).await?)
-            .await;
+        self.finish_write(
+            self.run_write(self.context.config.space_timeout, || false, plan_write).await?,
+        )
+        .await;
         Ok(copied_count.get())
     }
 

@@ -127,6 +127,24 @@ impl Round {
         (0..self.blocks.len()).filter_map(|index| self.find_block_refusal(index)).min()
     }
 
+    /// Returns whether a majority is reachable, and a member lacks space for a block without a quorum.
+    pub fn lacks_only_space(&self) -> bool {
+        let is_reachable = |voter: &&Voter| match voter.status {
+            VoterStatus::Replied(_) => true,
+            _ => {
+                voter.is_waiting()
+                    && !self.context.cluster.has_connection_failed(voter.member.node_id)
+            }
+        };
+        let indexes = (0..self.blocks.len()).filter(|&index| !self.has_quorum(index));
+        let mut refusals = indexes
+            .flat_map(|index| self.voters.iter().filter_map(move |voter| voter.get_refusal(index)));
+        self.voters.iter().filter(is_reachable).count() >= QUORUM_SIZE
+            && refusals.any(|refusal| {
+                matches!(refusal, BlockError::OutOfSpace { shortage, .. } if shortage != Shortage::Buffers)
+            })
+    }
+
     fn find_block_refusal(&self, index: usize) -> Option<SpaceRefusal> {
         let (mut best_refusal, mut veto) = (None, None);
         for voter in &self.voters {

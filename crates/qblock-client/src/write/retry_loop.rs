@@ -89,9 +89,11 @@ impl From<VolumeError> for Failure {
 impl VolumeState {
     /// Writes what `plan_write` returns. Its argument asks it to recognize every overwrite as one,
     /// which can take a read. After the first accept, the only error is an indeterminate one (R2).
+    /// While `must_complete` holds, a lack of space does not cause it.
     pub(super) async fn run_write<'a>(
         self: &'a Rc<Self>,
         space_timeout: Duration,
+        must_complete: impl Fn() -> bool,
         plan_write: impl AsyncFn(bool) -> Result<PlannedWrite<'a>, VolumeError>,
     ) -> Result<CommittedWrite, VolumeError> {
         let (attachment, rounds, retries) = Default::default();
@@ -102,6 +104,9 @@ impl VolumeState {
                 write.rounds.iter().for_each(Round::report_availability);
                 return Ok(CommittedWrite { rounds: write.rounds });
             };
+            if write.is_admitted && must_complete() {
+                write.extend_deadline_for_space();
+            }
             // Boxed to keep the future of the common case small.
             if let Err(error) = Box::pin(write.prepare_retry(failure)).await {
                 return Err(write.abort(error));
@@ -246,6 +251,20 @@ impl<'a> Write<'a> {
             Poll::Pending
         })
         .await
+    }
+
+    /// A restarted node has lost its reservations. An error would leave the admitted write half applied,
+    /// so it waits without a timeout if it lacks only space, and lets later discards start.
+    fn extend_deadline_for_space(&mut self) {
+        let rounds = || self.rounds.iter().filter(|round| !round.is_complete());
+        if let Some(retries) = &mut self.retries
+            && rounds().all(Round::lacks_only_space)
+        {
+            retries.deadline = None;
+            for key in rounds().map(|round| round.blocks[0].proposal.key) {
+                self.volume.admission.discount_writes(key.block_index.to_stripe_index());
+            }
+        }
     }
 
     /// Decides whether the write is repeated, and waits until it may be.

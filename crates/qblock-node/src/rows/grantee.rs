@@ -124,10 +124,8 @@ impl Grantee {
         if row_count <= granted_count - granted_count / RENEWAL_DIVISOR {
             self.request_renewal(grantor.node_id);
         }
-        if row_count <= granted_count / DEPLETION_DIVISOR
-            && self.depleted_ids.insert(grantor.node_id)
-        {
-            self.actions.push_back(GranteeAction::ReportDepletion);
+        if row_count <= granted_count / DEPLETION_DIVISOR {
+            self.report_depletion(grantor.node_id);
         }
 
         let Some(balance) = balance else { return false };
@@ -161,6 +159,12 @@ impl Grantee {
         let demand = self.demands.entry(grantor_id).or_default();
         *demand = (claimed_count + BLOCKS_PER_STRIPE as u32).max(*demand).min(MAX_DEMAND);
         self.request_renewal(grantor_id);
+    }
+
+    pub fn report_depletion(&mut self, grantor_id: NodeId) {
+        if self.depleted_ids.insert(grantor_id) {
+            self.actions.push_back(GranteeAction::ReportDepletion);
+        }
     }
 
     pub fn request_renewal(&mut self, grantor_id: NodeId) {

@@ -132,6 +132,12 @@ impl Rows {
         self.update_grantee(|grantee| grantee.renew_demand(grantor_id));
     }
 
+    /// Call it if all unclaimed rows of `grantor_id` are kept for admitted writes.
+    pub fn handle_depletion(&self, grantor_id: NodeId) {
+        self.update_grantee(|grantee| grantee.report_depletion(grantor_id));
+        self.refund_rows();
+    }
+
     pub fn count_claims(&self) -> u32 {
         self.grantee.borrow().count_claims()
     }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::credits::Credits;
 use super::discard_queue::DiscardQueue;
-use super::expired_slots::ExpiredSlots;
+use super::expired_slots::{ExpiredSlots, ExpiredSpace};
 use super::new_keys::NewKeys;
 use super::session::SessionSpace;
 use super::space_queue::SpaceQueue;
@@ -31,6 +31,7 @@ pub(crate) struct WriteAdmission {
     new_keys: RefCell<NewKeys<RowClaim>>,
     replacing_keys: RefCell<ReplacingKeys>,
     expired_slots: RefCell<ExpiredSlots>,
+    expired_row_count: Cell<u32>,
     pub(super) space_queue: RefCell<SpaceQueue>,
     pub(super) discard_queue: RefCell<DiscardQueue>,
     last_reclaim_time: Cell<Option<Instant>>,
@@ -45,6 +46,7 @@ impl WriteAdmission {
             new_keys: RefCell::default(),
             replacing_keys: RefCell::default(),
             expired_slots: RefCell::default(),
+            expired_row_count: Cell::default(),
             space_queue: RefCell::default(),
             discard_queue: RefCell::default(),
             last_reclaim_time: Cell::default(),
@@ -218,25 +220,33 @@ impl WriteAdmission {
         let is_obsolete = |key, version| self.is_reservation_obsolete(key, version);
         let blocks = space.expire_staged(stage_timeout, is_obsolete, now);
         store.record_abandoned_blocks(blocks.len());
-        // An overwrite can always complete in its own share.
-        let new_blocks = blocks.into_iter().filter(|&((key, version), ref block)| {
-            block.has_slot() && !store.has_slot(key) && !is_obsolete(key, version)
-        });
-        let slot_count =
-            new_blocks.count() as u32 + space.credits.expire_spent(credit_timeout, now);
-        self.retain_expired_slots(space, slot_count, now);
+        let credit_rows = space.credits.count_rows();
+        let slot_count = space.credits.expire_spent(credit_timeout, now);
+        let mut expired = ExpiredSpace { slot_count, row_count: credit_rows.min(slot_count) };
+        for ((key, _), block) in
+            blocks.iter().filter(|((key, version), _)| !is_obsolete(*key, *version))
+        {
+            // An overwrite can always complete in its own share.
+            expired.slot_count += u32::from(block.has_slot() && !store.has_slot(*key));
+            expired.row_count += u32::from(block.claim.is_some());
+        }
+        self.retain_expired_slots(space, expired, now);
     }
 
-    /// Keeps `slot_count` slots that `space` has lost for its client's admitted writes.
+    /// Keeps what `space` has lost for its client's admitted writes.
     pub(super) fn retain_expired_slots(
         &self,
         space: &mut SessionSpace,
-        slot_count: u32,
+        expired: ExpiredSpace,
         now: Instant,
     ) {
-        if let Some(release) = space.record_expiry(slot_count, now) {
-            self.update_expired_slots(|slots| slots.add_slots(release, slot_count));
+        if let Some(release) = space.record_expiry(expired.slot_count.max(expired.row_count), now) {
+            self.update_expired_slots(|slots| slots.add_slots(release, expired));
         }
+    }
+
+    pub(super) fn count_expired_rows(&self) -> u32 {
+        self.expired_row_count.get()
     }
 
     pub(super) fn release_expired_slots(&self, request: ReleaseExpiredSlots) {
@@ -247,7 +257,9 @@ impl WriteAdmission {
     fn update_expired_slots(&self, update: impl FnOnce(&mut ExpiredSlots)) {
         let mut expired_slots = self.expired_slots.borrow_mut();
         update(&mut expired_slots);
-        self.replica.store.set_expired_slots(expired_slots.count_slots());
+        let ExpiredSpace { slot_count, row_count } = expired_slots.sum_space();
+        self.replica.store.set_expired_slots(slot_count);
+        self.expired_row_count.set(row_count);
     }
 
     /// Returns whether `version` can need no slot here: the node has stored it, has committed

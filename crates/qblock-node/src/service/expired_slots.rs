@@ -8,15 +8,22 @@ use std::collections::{BTreeMap, BTreeSet};
 use qblock_protocol::ClusterState;
 use qblock_protocol::message::block::ReleaseExpiredSlots;
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct ExpiredSpace {
+    pub slot_count: u32,
+    /// Rows of each partner's grant (R16).
+    pub row_count: u32,
+}
+
 #[derive(Default)]
 pub(super) struct ExpiredSlots {
-    /// The slots of each retention, by the lowest request that releases it.
-    retentions: BTreeMap<ReleaseExpiredSlots, u32>,
+    /// The space of each retention, by the lowest request that releases it.
+    retentions: BTreeMap<ReleaseExpiredSlots, ExpiredSpace>,
 }
 
 impl ExpiredSlots {
-    pub fn add_slots(&mut self, release: ReleaseExpiredSlots, slot_count: u32) {
-        self.retentions.insert(release, slot_count);
+    pub fn add_slots(&mut self, release: ReleaseExpiredSlots, space: ExpiredSpace) {
+        self.retentions.insert(release, space);
     }
 
     pub fn release_slots(&mut self, request: ReleaseExpiredSlots) {
@@ -36,7 +43,10 @@ impl ExpiredSlots {
         self.retentions.retain(|release, _| !fenced_ids.contains(&release.owner.session_id));
     }
 
-    pub fn count_slots(&self) -> u32 {
-        self.retentions.values().sum()
+    pub fn sum_space(&self) -> ExpiredSpace {
+        ExpiredSpace {
+            slot_count: self.retentions.values().map(|space| space.slot_count).sum(),
+            row_count: self.retentions.values().map(|space| space.row_count).sum(),
+        }
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use qblock_protocol::message::block::{
     Admission, BlockError, Proposal, RowRefusal, Shortage, VoteHeader,
 };
-use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, RecordKind};
+use qblock_protocol::{BallotRejected, BlockKey, Content, GroupEpoch, Member, RecordKind};
 use qblock_store::{Reservation, SpaceClass, SpaceUsage, Store, WriteError};
 use tokio::time::Instant;
 
 use super::Acceptor;
+use crate::member_health::{MemberHealth, get_member_health};
 use crate::partners::list_group_partners;
 use crate::planner::ReclamationEstimate;
 use crate::rows::RowClaim;
@@ -112,7 +113,35 @@ pub(super) fn claim_rows(
     // A key whose own rows are still claimed has none to pass on.
     let replaced_key = (acceptor.entries.find_replaced_key(key))
         .filter(|&replaced_key| !acceptor.admission.has_claim(replaced_key));
+    if !is_admitted && replaced_key.is_none() && acceptor.admission.count_expired_rows() > 0 {
+        let mut partners = group.iter().flat_map(|group| list_group_partners(acceptor, group));
+        partners.try_for_each(|partner| check_expired_rows(acceptor, partner))?;
+    }
     acceptor.rows.claim_rows(group_id, RowClaim::new(replaced_key, is_admitted))
+}
+
+/// Leaves the rows on which silent clients may rely in a grant that `grantor` cannot renew (R2).
+fn check_expired_rows(acceptor: &Acceptor, grantor: Member) -> Result<(), RowRefusal> {
+    let (admission, node_id) = (&acceptor.admission, grantor.node_id);
+    let has_free_row = || {
+        let row_count = acceptor
+            .rows
+            .count_unclaimed_rows(grantor)
+            .saturating_sub(admission.count_expired_rows());
+        row_count > 0 && !admission.are_rows_needed_by_credits(row_count)
+    };
+    let is_up = get_member_health(&acceptor.cluster.state(), grantor) == MemberHealth::Up;
+    if (is_up && !acceptor.cluster.has_connection_failed(node_id)) || has_free_row() {
+        return Ok(());
+    }
+    admission.reclaim_space(Instant::now());
+    acceptor.rows.handle_depletion(node_id);
+    let granted_rows = acceptor.rows.count_unclaimed_rows(grantor);
+    has_free_row().then_some(()).ok_or(RowRefusal {
+        is_grant_expected: true,
+        node_id,
+        granted_rows,
+    })
 }
 
 /// Admits a new key that has no slot, and so no reserved row of this node's own table.

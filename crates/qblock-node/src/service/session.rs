@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::Acceptor;
 use super::credits::Credits;
+use super::expired_slots::ExpiredSpace;
 use crate::rows::RowClaim;
 
 /// A running client repeats a write for `QUORUM_TIMEOUT` after its first call has failed.
@@ -51,7 +52,9 @@ impl Drop for Session {
         let admission = &self.acceptor.admission;
         let timeout = if space.is_revoked { Duration::ZERO } else { CALL_TIMEOUT };
         if space.credits.is_idle_for(timeout, now) {
-            admission.retain_expired_slots(space, space.credits.count_unspent(), now);
+            let slot_count = space.credits.count_unspent();
+            let row_count = space.credits.count_rows().min(slot_count);
+            admission.retain_expired_slots(space, ExpiredSpace { slot_count, row_count }, now);
         }
         admission.expire_reservations(space, timeout, timeout, now);
     }
@@ -120,6 +123,10 @@ impl SessionSpace {
         if space.has_slot() || space.claim.is_some() {
             self.staged.insert((proposal.key, proposal.record.version), (space, now));
         }
+    }
+
+    pub fn is_staged(&self, proposal: &Proposal) -> bool {
+        self.staged.contains_key(&(proposal.key, proposal.record.version))
     }
 
     pub fn take_staged(&mut self, key: BlockKey, version: Version) -> Option<BlockSpace> {

@@ -280,12 +280,25 @@ impl Session {
         now: Instant,
     ) -> Result<(Arc<VolumeEntry>, Reservation), VoteError> {
         let result = self.acceptor.voter.check_header(header);
-        self.space.borrow_mut().update_credits(update, now);
-        let credits = &mut self.space.borrow_mut().credits;
-        // After `NodeBehind` the sender repeats the request with the same credits.
-        let is_repeated = matches!(result, Err(VoteError::NodeBehind));
-        let slots =
-            credits.take_spent_slots(if is_repeated { 0 } else { update.attached_count }, now);
+        let space = &mut *self.space.borrow_mut();
+        space.update_credits(update, now);
+        // After `NodeBehind` the sender repeats the request with the same credits, or sends the next
+        // phase without them. Either one finds their slots staged.
+        let staged_count = proposals.iter().filter(|proposal| space.is_staged(proposal)).count();
+        let slot_count = update.attached_count.saturating_sub(staged_count as u32);
+        let mut slots = space.credits.take_spent_slots(slot_count, now);
+        if matches!(result, Err(VoteError::NodeBehind)) {
+            let mut unstaged =
+                Vec::from_iter(proposals.iter().filter(|proposal| !space.is_staged(proposal)));
+            unstaged.sort_by_key(|proposal| !takes_credit(&self.acceptor.store, proposal));
+            for proposal in unstaged {
+                space.stage_block(
+                    proposal,
+                    BlockSpace { slot: slots.split_off(1), claim: None },
+                    now,
+                );
+            }
+        }
         let volume = result?;
         validate_proposals(header, self.acceptor.config.store.group_count, &volume, proposals)?;
         Ok((volume, slots))
@@ -300,6 +313,7 @@ impl Session {
                 .map(|&partner| acceptor.rows.count_unclaimed_rows(partner))
                 .min()
                 .unwrap_or(0)
+                .saturating_sub(acceptor.admission.count_expired_rows())
         };
         acceptor.admission.refill_credits(
             &mut self.space.borrow_mut().credits,

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use qblock_protocol::message::block::{
-    Admission, BlockError, PollCreditRecall, Shortage, UpdateCredits,
+    Admission, BlockError, PollCreditRecall, Shortage, UpdateCredits, VoteError,
 };
 use qblock_rpc::Connection;
 use qblock_store::SpaceClass;
@@ -115,4 +115,26 @@ fn covers_every_stripe_overwrite_with_credits_at_94_percent_of_256_mib() {
             granted_total = reply.credits.granted_total;
         }
     });
+}
+
+#[test]
+fn uses_credit_of_request_that_found_node_behind_exactly_once() {
+    for attached_count in [0, 1] {
+        run_test(112, async |cluster| {
+            let connection = cluster.connection(0);
+            assert_eq!(request_credits(connection, 2).await, 2);
+            let credits = UpdateCredits { spent_total: 2, attached_count: 1, ..Default::default() };
+            let mut accept =
+                cluster.create_accept(Admission::Reserved, vec![cluster.create_proposal(0, 1)]);
+            (accept.credits, accept.header.attach_epoch) =
+                (Some(credits), accept.header.attach_epoch.next());
+            assert!(matches!(connection.call(&accept).await.unwrap(), Err(VoteError::NodeBehind)));
+
+            accept.header = cluster.create_header();
+            accept.credits = Some(UpdateCredits { attached_count, ..credits });
+            connection.call(&accept).await.unwrap().unwrap().value.results[0].unwrap();
+
+            assert_eq!(cluster.get_usage(0).reserved_slots, 1, "attached_count={attached_count}");
+        });
+    }
 }

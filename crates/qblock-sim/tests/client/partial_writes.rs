@@ -1,5 +1,6 @@
 //! A request that lacks space for one block changes no other block (R2).
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -165,6 +166,73 @@ fn completes_admitted_write_after_partition_in_which_cluster_fills() {
 #[test]
 fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
     check_write_of_silent_client(2 * TIMEOUT);
+}
+
+/// Cuts off a client with an admitted write, whose first block is an overwrite. After `inject_fault`,
+/// another one takes all free space, and frees it two timeouts after the end of the partition.
+/// Returns whether the write, which must succeed, has waited for that.
+fn write_while_other_volume_fills(
+    is_member_down: bool,
+    inject_fault: impl FnOnce(&Rc<Cluster>),
+) -> bool {
+    let mut has_waited = false;
+    let slot_counts = if is_member_down { [800, 800, 200] } else { [200; 3] };
+    run_scenario(
+        create_options(&slot_counts),
+        create_config("first"),
+        async |cluster, _, volume| {
+            create_volume(cluster, "other", false).await;
+            let other_volume = open_as(cluster, "second", "other").await;
+            write_data(&other_volume, 0, BLOCK, 2).await;
+            cluster.wait_until_healed().await;
+            if is_member_down {
+                cluster.kill_process("node-2");
+            }
+            raise_credit_window(&volume).await;
+            cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("first"));
+            let accepts = record_requests::<Accept>(cluster);
+            let mut write = pin!(write_data(&volume, STRIPE - BLOCK, STRIPE, 9));
+            timeout(TIMEOUT / 600, &mut write).await.expect_err("the client is cut off");
+            assert!(!accepts.borrow().is_empty(), "the write is not admitted");
+            inject_fault(cluster);
+            // The nodes revoke the idle credits meanwhile.
+            sleep(TIMEOUT / 3).await;
+            let mut end = 0;
+            while other_volume.write(end, generate_data(2, 4 * BLOCK)).await.is_ok() {
+                end += 4 * BLOCK;
+            }
+            cluster.network().remove_faults();
+
+            has_waited = timeout(2 * TIMEOUT, &mut write).await.is_err();
+
+            if has_waited {
+                other_volume.discard(0, end).await.unwrap();
+                write.await;
+            }
+            assert_content(&volume, STRIPE - BLOCK, &generate_data(9, STRIPE)).await;
+        },
+    );
+    has_waited
+}
+
+#[test]
+fn completes_admitted_write_after_partition_in_which_grants_of_absent_member_are_spent() {
+    assert!(!write_while_other_volume_fills(true, |_| {}));
+}
+
+/// The write is never half applied, but its wait is an open bug; see
+/// `journal/bug-restarted-nodes-lose-reservations.md`.
+#[test]
+#[should_panic(expected = "the admitted write has waited for space")]
+fn completes_admitted_write_after_all_nodes_have_restarted_and_filled() {
+    let has_waited = write_while_other_volume_fills(false, |cluster| {
+        for name in cluster.list_node_names() {
+            cluster.kill_process(&name);
+            cluster.start_process(&name);
+        }
+    });
+
+    assert!(!has_waited, "the admitted write has waited for space");
 }
 
 /// Returns the slots that are kept from new blocks, other than for write-backs (R15).

@@ -347,3 +347,23 @@ fn reports_constant_usable_space_while_writes_fill_nodes() {
         assert_eq!(initial.usable_bytes, Some(end));
     });
 }
+
+/// An open bug; see `journal/bug-stopped-full-node-admits-new-blocks.md`.
+#[test]
+#[should_panic(expected = "the stopped member has no slots for")]
+fn refuses_new_blocks_while_full_member_without_replacement_is_down() {
+    let options = create_options(&[400, 400, 100]);
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let end = fill_volume(cluster, &volume).await;
+        cluster.kill_process("node-2");
+        sleep(TIMEOUT / 4).await;
+
+        let mut block_count = 0;
+        while volume.write(end + block_count * BLOCK, generate_data(1, BLOCK)).await.is_ok() {
+            block_count += 1;
+        }
+
+        let is_repairable = block_count <= u64::from(get_share_slots());
+        assert!(is_repairable, "the stopped member has no slots for block_count={block_count}");
+    });
+}
