@@ -35,7 +35,7 @@ def abandon_large_write(cluster, connection, mount_path):
     cluster.send_signal("node-1", signal.SIGSTOP)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         executor.submit(connection.send_request, "write", 0, LARGE_WRITE_MIB * PAGES_PER_MIB, 2)
-        # node-0 refuses the write instead if the others have grown further ahead of demand.
+        # The growth can end with more free space than this, and still show the bug.
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: shutil.disk_usage(mount_path).free < 2 * MIB, 30, "the growth of node-0")
         cluster.stop_processes(["gateway-0", "node-1"], signal.SIGKILL)
