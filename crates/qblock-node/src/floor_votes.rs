@@ -12,6 +12,7 @@ use qblock_protocol::message::repair::{Entry, GroupHeader, Selection};
 use qblock_protocol::{AttachEpoch, Ballot, GroupEntry, GroupId, VolumeId};
 use qblock_store::{LogSequence, WriteError};
 use roaring::RoaringBitmap;
+use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use crate::journal::Change;
@@ -24,24 +25,40 @@ const SNAPSHOT_BYTES_PER_FLOOR: u64 = 64;
 const EXCLUDED_SET_DIVISOR: u64 = 16;
 const CONCURRENT_GROUP_COUNT: usize = 32;
 
-pub(crate) async fn handle_raise_floor(replica: &Replica, request: RaiseFloor) -> VoteResult<()> {
-    let header @ VoteHeader { group_id, volume_id, attach_epoch, .. } = request.header;
-    if needs_floor(replica, header)? {
-        // A caller whose timeout expires closes its connection, so the refusal must come earlier.
-        let listing = obtain_partner_keys(replica, header);
-        if timeout(replica.config.cluster.call_timeout / 2, listing).await != Ok(true) {
-            return Err(replica.voter.check_header(header).err().unwrap_or(VoteError::Abstained));
-        }
-        if needs_floor(replica, header)? {
-            replica.events.floors_added.notify_one();
-            if !has_floor_space(replica) {
-                return Err(VoteError::FloorOutOfSpace);
-            }
-            replica.journal.append(Change::Floor { volume_id, group_id, floor: attach_epoch });
-            replica.counters.borrow_mut().raised_floor_count += 1;
-        }
+pub(crate) async fn handle_raise_floor(
+    replica: &Rc<Replica>,
+    request: RaiseFloor,
+) -> VoteResult<()> {
+    if needs_floor(replica, request.header)? {
+        // A caller whose timeout expires closes its connection, so the refusal must come earlier. The
+        // task continues, so that a retry succeeds even if the partner's disk is slower than that.
+        let task = spawn_local(raise_floor(Rc::clone(replica), request.header));
+        let Ok(Ok(result)) = timeout(replica.config.cluster.call_timeout / 2, task).await else {
+            return Err(create_refusal(replica, request.header));
+        };
+        result?;
     }
     Ok(replica.voter.cast_vote(LogSequence::default(), ()).await)
+}
+
+async fn raise_floor(replica: Rc<Replica>, header: VoteHeader) -> Result<(), VoteError> {
+    let VoteHeader { group_id, volume_id, attach_epoch, .. } = header;
+    if !obtain_partner_keys(&replica, header).await {
+        return Err(create_refusal(&replica, header));
+    }
+    if needs_floor(&replica, header)? {
+        replica.events.floors_added.notify_one();
+        if !has_floor_space(&replica) {
+            return Err(VoteError::FloorOutOfSpace);
+        }
+        replica.journal.append(Change::Floor { volume_id, group_id, floor: attach_epoch });
+        replica.counters.borrow_mut().raised_floor_count += 1;
+    }
+    Ok(())
+}
+
+fn create_refusal(replica: &Replica, header: VoteHeader) -> VoteError {
+    replica.voter.check_header(header).err().unwrap_or(VoteError::Abstained)
 }
 
 /// Refuses a volume without an unclean mark, whose floor nothing would ever drop.

@@ -141,7 +141,7 @@ impl Subsystems {
                 limits.handle_renewal_request(request)
             }))
             .route(bind_handler(&self.skip_permits, SkipPermits::handle_request))
-            .route(bind_handler(replica, floor_votes::handle_raise_floor))
+            .route(bind_handler(&Rc::new(replica.clone()), floor_votes::handle_raise_floor))
             .route(bind_handler(replica, reclamation::handle_find_discarded_blocks))
             .route(bind_handler(
                 &self.heartbeats.reporter,

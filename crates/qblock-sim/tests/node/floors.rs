@@ -3,13 +3,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use qblock_protocol::message::block::RaiseFloor;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::{AttachEpoch, BLOCKS_PER_STRIPE, BlockIndex, BlockKey, LayerId};
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
 use tokio::time::sleep;
 
 use crate::{
-    READER, VOLUME, WRITER, convert_to_pages, create_options, get_counters, wait_until_equal,
+    READER, VOLUME, WRITER, convert_to_pages, create_options, get_counters, sum_counter,
+    wait_until_equal,
 };
 
 /// Reads the second block of 200 stripes, which no test has written.
@@ -182,5 +184,27 @@ fn reads_groups_with_majority_after_more_outages_than_excluded_sets_fit() {
         for (index, name) in names.iter().enumerate() {
             read_groups_of_pair(&cluster, name, if index < 3 { "node-1" } else { "node-2" }).await;
         }
+    });
+}
+
+#[test]
+fn raises_floor_although_partner_listing_ends_after_refusal() {
+    Cluster::run(create_options(100, 8), async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.write(WRITER, VOLUME, 0..1).await.unwrap();
+        cluster.kill_process("node-2");
+        cluster.end_attachment(VOLUME).await;
+        let delay = cluster.get_node("node-0").unwrap().cluster().config().call_timeout * 4 / 5;
+        let rule_id = (cluster.network())
+            .add_rule(RuleAction::Hold, |message| message.is_request::<ListEntries>());
+
+        // No retry arrives, so only the listings of the refused requests can raise the floors.
+        let read = cluster.read(READER, VOLUME, convert_to_pages(1..2));
+        tokio::time::timeout(delay / 2, read).await.unwrap_err();
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_request::<RaiseFloor>());
+        sleep(delay / 2).await;
+        cluster.network().remove_rule(rule_id);
+
+        wait_until_equal(|| sum_counter(&cluster, |counters| counters.raised_floor_count), 2).await;
     });
 }
