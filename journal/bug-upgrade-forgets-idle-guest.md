@@ -21,9 +21,10 @@ A volume that was not written since the upgrade needs `volume unlock` before a r
 
 ## Limit
 
-Only the controllers store this mark, and it has no former name. `controller rebuild` and a forced deletion end it, as they end
-[other records](bug-stale-guest-record-is-dropped.md).
+Open: only the controllers store this mark, so `controller rebuild` loses it. A flag in the volume's entry would keep it; that was not attempted.
+A forced deletion also ends it, so the guest can write to a new volume of that name.
 
 ## Test
 
 `tests/bugs/recovery/rebuild_forgets_guest_of_restarted_gateway.py --upgrade`, and `counts_volume_of_format_version_1_as_open_until_unlock` in `qblock-controller`.
+`--upgrade --rebuild` is expected to fail.

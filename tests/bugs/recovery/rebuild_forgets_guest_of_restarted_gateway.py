@@ -3,6 +3,7 @@
 
 Expected (V6, V7): without --force, the volume cannot be reverted, so the guest cannot write over the result.
 With --control, the controllers restart with their data. With --upgrade, QBLOCK_PREVIOUS (0.1.0) is upgraded instead.
+With --upgrade --rebuild, the rebuild follows the upgrade.
 """
 
 import os
@@ -52,7 +53,7 @@ def run_test():
         if IS_CONTROL:
             cluster.kill_processes(*CONTROLLERS)
             cluster.start_processes(*CONTROLLERS)
-        elif not IS_UPGRADE:
+        elif not IS_UPGRADE or "--rebuild" in sys.argv:
             cluster.restart_controllers_empty()
             cluster.run_command("controller", "rebuild", "--yes")
         cluster.wait_until_healthy()

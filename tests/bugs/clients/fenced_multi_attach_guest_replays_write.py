@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+"""The holder of a multi-attach volume is killed, and its guest's write waits. Another gateway fences it and writes.
+
+The waiting write must fail, like one that waits in the fenced gateway.
+--control: the holder is paused instead of killed.
+"""
+
+import signal
+import time
+
+from local_cluster import IS_CONTROL, LocalCluster, run_test
+
+
+def test_fence():
+    with LocalCluster() as cluster:
+        cluster.run_qblock("volume", "create", "shared", "--size", "8M", "--multi-attach")
+        guest = cluster.start_qemu(0, "shared")
+        guest.check_command("write -P 1 0 4k")
+        cluster.gateways[0].send_signal(signal.SIGSTOP if IS_CONTROL else signal.SIGKILL)
+        time.sleep(0.5)
+        guest.process.stdin.write(b"write -P 0xaa 0 4k\n")
+        cluster.start_qemu(1, "shared").check_command("write -P 0xbb 0 4k")
+        if IS_CONTROL:
+            cluster.gateways[0].send_signal(signal.SIGCONT)
+        else:
+            cluster.start_gateway(0)
+        output = guest.read_output(60).splitlines()[0]
+        value = cluster.open_export(1, "shared").pread(1, 0)[0]
+        return value != 0xBB, f"the acknowledged 0xbb reads as {value:#x}; the waiting write: {output!r}"
+
+
+run_test(test_fence)
