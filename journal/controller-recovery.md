@@ -47,7 +47,7 @@ by reasoning.
 | Keep the current holders attached | An unknown later holder's pending record outranks their writes | Every volume is detached uncleanly, which can fail writes in flight |
 
 The leader [enforces the margin](bug-unbounded-revisions.md). Restoring a backup verbatim would reuse everything issued since,
-so a backup is only one more copy in the same merge.
+so a backup is only one more copy in the same merge, [unless it conflicts](bug-restore-of-old-backup-deletes-volume.md).
 
 ## A full filesystem
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use proptest::prelude::{Just, Strategy, proptest};
 use qblock_protocol::{
-    ClusterState, DeletedVolumes, LayerId, Revised, Revision, Snapshot, StateUpdate, VolumeEntry,
-    VolumeId,
+    ClusterState, DeletedVolumes, LayerId, Revised, Revision, Revocations, Role, Snapshot,
+    StateUpdate, VolumeEntry, VolumeId,
 };
 
 /// Returns updates that create or resize volumes 0 to 4 and delete volumes 2 and 4.
@@ -34,7 +34,51 @@ fn create_history() -> Vec<StateUpdate> {
     (1..=20).map(create_update).collect()
 }
 
+/// Returns a deletion and a revocation, a rebuilt state that lacks both, and one entry of that state.
+fn create_rebuild_updates() -> Vec<StateUpdate> {
+    let (volume_id, revision) = (VolumeId::new(1), Revision::new(9));
+    let (mut deleted, mut revocations) = (DeletedVolumes::default(), Revocations::default());
+    deleted.insert(volume_id);
+    revocations.insert(Role::Node, "node-3");
+    let lost = StateUpdate {
+        deleted_volumes: Some(Revised { revision, value: deleted }),
+        revocations: Some(Revised { revision, value: revocations }),
+        ..StateUpdate::default()
+    };
+    let revision = Revision::new(1 << Revision::BITS_PER_REBUILD);
+    let volumes = vec![Arc::new(VolumeEntry { revision, volume_id, ..VolumeEntry::default() })];
+    let selected = StateUpdate { volumes, ..StateUpdate::default() };
+    let rebuilt = StateUpdate {
+        revision,
+        deleted_volumes: Some(Revised { revision, value: DeletedVolumes::default() }),
+        revocations: Some(Revised { revision, value: Revocations::default() }),
+        ..selected.clone()
+    };
+    vec![lost, rebuilt, selected]
+}
+
 proptest! {
+    #[test]
+    fn prefers_rebuilt_state_in_any_merge_order(updates in Just(create_rebuild_updates()).prop_shuffle()) {
+        let [mut actual, mut replayed] = [(); 2].map(|()| ClusterState::default());
+        for update in updates {
+            let volume_count = actual.iter_volumes().count();
+            replayed.merge(actual.merge(update));
+            assert!(actual.iter_volumes().count() >= volume_count);
+        }
+
+        assert_eq!(actual, ClusterState::from(create_rebuild_updates().remove(1)));
+        assert_eq!(replayed, actual);
+    }
+
+    #[test]
+    fn inserts_complement_of_live_volume_ids(ids in proptest::collection::btree_set(1..=40u32, 0..30)) {
+        let mut deleted = DeletedVolumes::default();
+        deleted.insert_complement(ids.iter().copied().map(VolumeId::new), VolumeId::new(40));
+
+        assert!((1..50).all(|id| deleted.contains(VolumeId::new(id)) == (id <= 40 && !ids.contains(&id))));
+    }
+
     #[test]
     fn reaches_same_catalog_in_any_merge_order(updates in Just(create_history()).prop_shuffle()) {
         let [mut expected, mut actual, mut replayed] = [(); 3].map(|()| ClusterState::default());

@@ -69,6 +69,14 @@ pub enum AdminError {
     )]
     OutcomeUnknown { reason: String },
     #[error(
+        "the change has taken effect, but no two members of a group have confirmed their copy, so \
+         a loss of the controllers would undo it; start or reconnect the nodes, which then store it"
+    )]
+    ChangeNotStored {
+        /// The result of the committed command.
+        volume_id: Option<VolumeId>,
+    },
+    #[error(
         "{}, because some groups have no reachable majority and a gateway that is cut off with them \
          could still use the volume's previous state; start or reconnect {node_names:?}, and run the \
          command again",
@@ -140,7 +148,7 @@ impl Admin {
             let AdminReply { volume_id, update, needs_fence } = reply;
             self.cluster.merge_state(update.clone());
             if !needs_fence && !changes_fence(&request.command) {
-                self.push_change(update).await;
+                self.push_change(&request.command, update, volume_id).await?;
                 return Ok(volume_id);
             }
             let volume = update.volumes.first();

@@ -1,43 +1,83 @@
 //! Delivery of a committed command's entries to the nodes, before the command reports success.
 
 use std::collections::BTreeSet;
-use std::future::ready;
+use std::future::{pending, ready};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::select;
 use futures::stream::FuturesUnordered;
+use qblock_protocol::message::control::{AdminCommand, VolumeCommand};
 use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
     ChangeOutcome, ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision,
-    StateUpdate,
+    StateUpdate, VolumeId,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Admin, AdminError};
 
 /// Time for which a committed command waits for one group to store its change.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time for which a command waits for a majority of every group to store its fence.
+/// Time after which a command offers its change to all groups instead of one.
+const FALLBACK_DELAY: Duration = Duration::from_secs(1);
+/// Time for which a command waits for a majority of every group to store its fence, and for one
+/// group before it fails with `ChangeNotStored`.
 const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Admin {
-    /// Has at least a majority of the group in `update` store it. A rebuild of the controllers reads
-    /// a majority of every group, so it finds the change even if no heartbeat has delivered it.
-    pub(super) async fn push_change(&self, update: StateUpdate) {
-        let Some(&(_, group)) = update.groups.first() else { return };
+    /// Has a majority of some group store `update`, the result of `command`. A rebuild of the controllers
+    /// reads a majority of every group, so it finds the change even if no heartbeat has delivered it.
+    pub(super) async fn push_change(
+        &self,
+        command: &AdminCommand,
+        update: StateUpdate,
+        volume_id: Option<VolumeId>,
+    ) -> Result<(), AdminError> {
+        let is_required = must_survive_rebuild(command);
+        let push_timeout = if is_required { FENCE_TIMEOUT } else { PUSH_TIMEOUT };
+        if !self.store_change(update, push_timeout).await {
+            let error = AdminError::ChangeNotStored { volume_id };
+            if is_required {
+                return Err(error);
+            }
+            tracing::warn!("{error}");
+        }
+        Ok(())
+    }
+
+    /// Returns whether a majority of some group has confirmed `update` within `push_timeout`.
+    async fn store_change(&self, update: StateUpdate, push_timeout: Duration) -> bool {
+        let Some(&(_, group)) = update.groups.first() else { return true };
         let request = PushState { update };
-        let calls =
-            group.members.iter().map(|member| self.cluster.call_node(member.node_id, &request));
-        let confirmations =
-            FuturesUnordered::from_iter(calls).filter(|result| ready(result.is_ok()));
-        if confirmations.take(QUORUM_SIZE).take_until(sleep(PUSH_TIMEOUT)).count().await
-            < QUORUM_SIZE
-        {
-            tracing::warn!(
-                "the controllers have committed the change, but fewer than two nodes confirmed their copy"
-            );
+        let first_set = BTreeSet::from([group.members.map(|member| member.node_id)]);
+        let push_to_all_groups = async {
+            sleep(FALLBACK_DELAY).await;
+            self.cluster.refresh_state().await.ok();
+            let replica_sets = (self.cluster.state().iter_groups())
+                .map(|(_, group)| group.members.map(|member| member.node_id))
+                .collect();
+            self.push_to_any_majority(replica_sets, &request).await;
+        };
+        let first_push = pin!(self.push_to_any_majority(first_set, &request));
+        timeout(push_timeout, select(first_push, pin!(push_to_all_groups))).await.is_ok()
+    }
+
+    /// Completes only once a majority of one of `replica_sets` has stored `request`.
+    async fn push_to_any_majority(
+        &self,
+        replica_sets: BTreeSet<[NodeId; REPLICA_COUNT]>,
+        request: &PushState,
+    ) {
+        let node_ids: BTreeSet<_> = replica_sets.iter().flatten().collect();
+        let mut calls: FuturesUnordered<_> =
+            node_ids.into_iter().map(|&node_id| self.push_until_stored(node_id, request)).collect();
+        let mut confirmed_ids = BTreeSet::new();
+        while !replica_sets.iter().any(|node_ids| has_majority(node_ids, &confirmed_ids)) {
+            let Some(node_id) = calls.next().await else { return pending().await };
+            confirmed_ids.insert(node_id);
         }
     }
 
@@ -108,6 +148,21 @@ impl Admin {
         }
         node_id
     }
+}
+
+/// Excludes the commands that repair a cluster without any majority, and those whose loss is harmless.
+fn must_survive_rebuild(command: &AdminCommand) -> bool {
+    !matches!(
+        command,
+        AdminCommand::Node { .. }
+            | AdminCommand::CreateHold { .. }
+            | AdminCommand::ReleaseHold { .. }
+            | AdminCommand::AbortImport { .. }
+            | AdminCommand::Volume {
+                command: VolumeCommand::Transfer { .. } | VolumeCommand::Unlock,
+                ..
+            }
+    )
 }
 
 /// Lists the distinct replica sets. A change in progress can end with either of its two.

@@ -8,15 +8,12 @@ use qblock_protocol::{
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::ensure_argument;
 
-/// A revision's bits above these count the rebuilds.
-const REVISION_BITS_PER_REBUILD: u32 = 40;
-
 /// Number of epochs or identifiers that a rebuild skips. It bounds what the lost controllers can
 /// have issued without any reachable node learning of it.
 pub(crate) const REBUILD_MARGIN: u32 = 1 << 16;
 
 pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
-    revision.get() >> REVISION_BITS_PER_REBUILD
+    revision.count_rebuilds()
 }
 
 /// Overrides `restored` with the values of `changed` that are not the default. The space limits
@@ -36,6 +33,14 @@ fn merge_settings(restored: &Settings, changed: &Settings) -> Settings {
 }
 
 impl StateMachine {
+    /// Returns the last identifier that the rebuild at `revision` skips after the `highest` known one.
+    ///
+    /// The nodes may have no record of earlier skips, so each rebuild skips further than the one before.
+    pub fn add_rebuild_margin(highest: Option<u32>, revision: Revision) -> u32 {
+        let margin = (count_rebuilds(revision) as u32).saturating_mul(REBUILD_MARGIN);
+        highest.unwrap_or(0).saturating_add(margin)
+    }
+
     /// Checks that the controllers hold no usable state, so that a rebuild may replace it.
     pub fn check_restore_permitted(&self) -> Result<(), ControlError> {
         ensure_argument!(
@@ -49,7 +54,7 @@ impl StateMachine {
     pub fn count_undistributed_revisions(&self) -> u64 {
         let revision = self.cluster().revision();
         // The nodes store the result of a rebuild before the controllers do.
-        let first_revision = count_rebuilds(revision) << REVISION_BITS_PER_REBUILD;
+        let first_revision = count_rebuilds(revision) << Revision::BITS_PER_REBUILD;
         revision.get().saturating_sub(self.distributed_revision.get().max(first_revision))
     }
 
@@ -77,7 +82,7 @@ impl StateMachine {
             "revision={highest_revision} is in the upper half of its range"
         );
         let rebuild_count = count_rebuilds(highest_revision) + 1;
-        let revision = Revision::new(rebuild_count << REVISION_BITS_PER_REBUILD);
+        let revision = Revision::new(rebuild_count << Revision::BITS_PER_REBUILD);
         self.loss_evidence.get_or_insert_with(|| "a rebuild has started and not finished".into());
         self.state.skip_revisions(revision);
         Ok(Output::Revision(revision))
@@ -120,12 +125,7 @@ impl StateMachine {
             return self.check_not_lost();
         }
         self.check_restore_permitted()?;
-        // No node records the identifiers that a rebuild skips, so each rebuild skips further than
-        // the one before it.
-        let rebuild_count = count_rebuilds(revision) as u32;
-        let add_margin = |highest: Option<u32>| {
-            highest.unwrap_or(0).saturating_add(rebuild_count.saturating_mul(REBUILD_MARGIN))
-        };
+        let add_margin = |highest| Self::add_rebuild_margin(highest, revision);
         let update = StateUpdate::from(cluster);
         let StateUpdate { nodes, volumes, deleted_volumes, .. } = &update;
         let volume_ids = (volumes.iter().map(|volume| volume.volume_id))

@@ -3,6 +3,7 @@
 //! `journal/controller-recovery.md` explains why a rebuild reuses no epoch, revision or identifier.
 
 mod backup;
+mod conflict;
 mod rebuild;
 mod survey;
 
@@ -43,7 +44,7 @@ pub enum RecoveryError {
     SeveralHistories { node_names: Vec<Vec<String>> },
     #[error(
         "the backup records {transfer} that no reachable node knows as complete, so the nodes may \
-         have been restored to an earlier time and lack its blocks; start all nodes and run \
+         have been restored to an earlier time and hold other blocks; start all nodes and run \
          `qblock controller rebuild`, which needs no backup"
     )]
     BackupAheadOfNodes { transfer: String },

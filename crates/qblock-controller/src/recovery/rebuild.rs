@@ -8,7 +8,7 @@ use std::time::Duration;
 use qblock_protocol::message::control::{BeginRebuild, PrepareRebuild, RestoreState};
 use qblock_protocol::{
     AttachEpoch, GroupEntry, GroupEpoch, GroupId, HistoryId, LayerId, QUORUM_SIZE, Revision,
-    StateUpdate, VolumeEntry,
+    StateUpdate, VolumeEntry, VolumeId,
 };
 use qblock_quorum::Cluster;
 use qblock_rpc::Network;
@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use super::survey::Survey;
 use super::{Backup, RecoveryError};
-use crate::machine::{REBUILD_MARGIN, count_rebuilds};
+use crate::machine::{REBUILD_MARGIN, StateMachine, count_rebuilds};
 
 /// The pauses between the rounds add up to over a minute, in which members can end a change.
 const MAX_ROUND_COUNT: u32 = 13;
@@ -72,7 +72,12 @@ pub async fn rebuild_controllers(
     };
     let (mut survey, revision) =
         fence_groups(survey, revision, read_nodes, options.is_forced).await?;
-    let update = create_successor_state(&survey, revision.next());
+    let mut update = create_successor_state(&survey, revision.next());
+    // Without a majority of each group, an unknown volume can have acknowledged writes. A history
+    // without volumes must remain one, so that it still yields to another history.
+    if check_majorities(&survey, options.is_forced)? == 0 && survey.state.has_volumes() {
+        delete_unknown_volumes(&mut update);
+    }
     // The nodes come first, so that a second loss of the controllers cannot reissue these epochs.
     survey.push_update(update.clone()).await;
     let report = RebuildReport {
@@ -197,6 +202,16 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
         }
     }
     update
+}
+
+/// Deletes each volume that the lost controllers can have created and `update` lacks, so that no
+/// process that knows it goes on serving it.
+fn delete_unknown_volumes(update: &mut StateUpdate) {
+    let live_ids = update.volumes.iter().map(|volume| volume.volume_id);
+    let deleted = &mut update.deleted_volumes.get_or_insert_default().value;
+    let highest_id = live_ids.clone().chain(deleted.last()).max();
+    let last_id = StateMachine::add_rebuild_margin(highest_id.map(VolumeId::get), update.revision);
+    deleted.insert_complement(live_ids, VolumeId::new(last_id));
 }
 
 /// Ends every attachment that the lost controllers can have issued. The new head layer lies above

@@ -13,6 +13,8 @@ use qblock_protocol::{
 use qblock_rpc::{Connection, Network};
 use tokio::time::{sleep, timeout};
 
+use super::conflict::find_conflicting_change;
+
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Bounds the number of whole cluster states in memory.
@@ -26,7 +28,7 @@ pub(super) struct Survey {
     pub connections: BTreeMap<Member, Connection>,
     /// The nodes that supplied a copy. One without an incarnation is in no majority.
     pub node_names: BTreeSet<String>,
-    /// A completed transfer of blocks that only the backup knows of.
+    /// A completed transfer of blocks, or a conflicting change, that only the backup knows of.
     pub unconfirmed_transfer: Option<String>,
     unregistered_connections: Vec<Connection>,
 }
@@ -57,8 +59,12 @@ impl Survey {
             if unvisited.is_empty() {
                 if let Some(backup) = backup {
                     let survey = surveys.entry(backup.history_id()).or_default();
-                    survey.unconfirmed_transfer = survey.find_unconfirmed_transfer(backup);
-                    survey.merge_copy(None, backup.create_update(Revision::ZERO));
+                    // An earlier backup differs only by changes that a rollback has abandoned.
+                    if backup.revision() > survey.state.revision() {
+                        survey.unconfirmed_transfer = (survey.find_unconfirmed_transfer(backup))
+                            .or_else(|| find_conflicting_change(&survey.state, backup));
+                        survey.merge_copy(None, backup.create_update(Revision::ZERO));
+                    }
                 }
                 return surveys;
             }

@@ -35,14 +35,25 @@ impl Leader {
         request: Administer,
     ) -> HandlerResult<AdminReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
+        let mut abandoned_name = None;
         if let AdminCommand::Node { name, command: NodeCommand::Remove { is_forced: true } } =
             &request.command
             && connection.peer().role == Role::Admin
             && let Some(node) = self.borrow_machine().cluster().find_node(name)
         {
             self.confirmation.borrow_mut().record_abandoned_node(node.node_id);
+            abandoned_name = Some(name);
         }
-        self.wait_before_command(request.request_id).await?;
+        let mut result = self.wait_before_command(request.request_id).await;
+        if let Some(name) = abandoned_name
+            && let Err(HandlerError::Refused(ControlError::NotReady { reason })) = &mut result
+        {
+            *reason = format!(
+                "node {name:?} is no longer awaited, but not yet removed: {reason}; then repeat \
+                 this command for {name:?}"
+            );
+        }
+        result?;
         let Administer { request_id, command, pool, .. } = request.clone();
         let peer = connection.peer();
         let recorded_result = || self.borrow_machine().get_result(request_id);

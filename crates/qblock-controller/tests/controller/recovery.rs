@@ -167,6 +167,7 @@ async fn serves_after_restart_once_silent_members_are_removed_by_force() {
 
         let error = remove_node("node-0").await.unwrap_err();
         assert!(error.to_string().contains(r#"["node-1", "node-2"]"#), "error={error}");
+        assert!(error.to_string().contains(r#"repeat this command for "node-0""#), "error={error}");
         remove_node("node-1").await.unwrap();
         remove_node("node-0").await.unwrap();
 

@@ -78,7 +78,17 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
         (update.pools, update.revision) = (None, Revision::ZERO);
     }
+    remove_superseded_volumes(&mut update, &replica.cluster.state());
     replica.cluster.merge_state(update);
+}
+
+/// Removes the unknown volumes that precede a rebuild of the controllers. That rebuild may have
+/// read `state` already, so its catalog can lack them.
+fn remove_superseded_volumes(update: &mut StateUpdate, state: &ClusterState) {
+    update.volumes.retain(|volume| {
+        volume.revision.count_rebuilds() >= state.highest_revision().count_rebuilds()
+            || state.get_volume(volume.volume_id).is_some()
+    });
 }
 
 fn has_newer_entry(update: &StateUpdate, state: &ClusterState) -> bool {

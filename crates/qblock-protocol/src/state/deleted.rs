@@ -27,6 +27,21 @@ impl DeletedVolumes {
         self.insert_range(volume_id.get(), volume_id.get());
     }
 
+    /// Adds the identifiers from 1 to `last_id`, except the ascending `live_ids`.
+    pub fn insert_complement(
+        &mut self,
+        live_ids: impl Iterator<Item = VolumeId>,
+        last_id: VolumeId,
+    ) {
+        let mut first = 1;
+        for end in live_ids.map(VolumeId::get).chain([last_id.get().saturating_add(1)]) {
+            if first < end {
+                self.insert_range(first, end - 1);
+            }
+            first = end.saturating_add(1);
+        }
+    }
+
     /// Adds all identifiers of `other` and returns whether any was new.
     pub fn merge(&mut self, other: &Self) -> bool {
         let mut is_changed = false;

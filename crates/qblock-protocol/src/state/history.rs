@@ -7,7 +7,16 @@
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
-use crate::HistoryId;
+use crate::{HistoryId, Revision};
+
+impl Revision {
+    /// A revision's bits above these count the rebuilds of the controllers.
+    pub const BITS_PER_REBUILD: u32 = 40;
+
+    pub const fn count_rebuilds(self) -> u64 {
+        self.get() >> Self::BITS_PER_REBUILD
+    }
+}
 
 /// What a process would lose by leaving its history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,9 @@
 //!
 //! Every entry carries the revision of its last change, and merging keeps the newer of two entries.
 //! Any process can therefore pass any entries to any other, in any order.
+//!
+//! The sets of deleted volumes and of revocations only grow between two rebuilds of the controllers.
+//! A rebuild replaces them, because it can have restored what an unreachable process had removed.
 
 mod deleted;
 mod entry;
@@ -274,6 +277,7 @@ impl ClusterState {
     }
 
     fn merge_revocations(&mut self, update: &mut StateUpdate) {
+        self.revocations.discard_superseded_set(&mut update.revocations);
         update.revocations.take_if(|revocations| {
             let previous_revision = self.revocations.revision;
             self.revocations.revision = previous_revision.max(revocations.revision);
@@ -283,6 +287,15 @@ impl ClusterState {
     }
 
     fn merge_volumes(&mut self, update: &mut StateUpdate) {
+        // A single entry of a rebuilt catalog can arrive before that rebuild's set.
+        update.deleted_volumes.take_if(|deleted| {
+            deleted.revision.count_rebuilds() < self.highest_revision.count_rebuilds()
+                && self.volumes.values().any(|volume| {
+                    volume.revision.count_rebuilds() > deleted.revision.count_rebuilds()
+                        && deleted.value.contains(volume.volume_id)
+                })
+        });
+        self.deleted_volumes.discard_superseded_set(&mut update.deleted_volumes);
         update.deleted_volumes.take_if(|deleted| {
             let is_changed = self.deleted_volumes.value.merge(&deleted.value);
             !is_changed && deleted.revision <= self.deleted_volumes.revision
@@ -301,6 +314,17 @@ impl ClusterState {
             }
             is_newer
         });
+    }
+}
+
+impl<T: Default> Revised<T> {
+    /// Empties whichever of this set and `received` precedes the other's rebuild of the controllers.
+    fn discard_superseded_set(&mut self, received: &mut Option<Self>) {
+        let rebuild_count = self.revision.count_rebuilds();
+        received.take_if(|set| set.revision.count_rebuilds() < rebuild_count);
+        if received.as_ref().is_some_and(|set| set.revision.count_rebuilds() > rebuild_count) {
+            self.value = T::default();
+        }
     }
 }
 

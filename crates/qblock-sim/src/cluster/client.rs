@@ -37,7 +37,12 @@ impl Cluster {
 
     /// Returns what `qblock status` shows.
     pub async fn fetch_status(&self) -> Result<Status, AdminError> {
-        Admin::new(self.create_view(Role::Admin, ADMIN_NAME, "rack-0")).fetch_status().await
+        self.connect_admin().fetch_status().await
+    }
+
+    /// Returns an administrator with an empty state, in the scenario's own process.
+    pub fn connect_admin(&self) -> Admin {
+        Admin::new(self.create_view(Role::Admin, ADMIN_NAME, "rack-0"))
     }
 
     fn create_view(&self, role: Role, name: &str, rack: &str) -> Rc<ClusterView> {

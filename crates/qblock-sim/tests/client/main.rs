@@ -1,5 +1,6 @@
 //! Directed tests of the volume client against simulated nodes and controllers.
 
+mod admin;
 mod allocation;
 mod attachment;
 mod discard_space;

@@ -225,9 +225,8 @@ impl<'a> CopyChecker<'a> {
         if !suspects.is_empty() {
             sleep(confirmation_delay).await;
         }
-        if !suspects.is_empty() || node_ids.len() < REPLICA_COUNT {
-            self.refresh_state(group_id, node_ids).await;
-        }
+        // Three former members agree too: none of them lists a record.
+        self.refresh_state(group_id, node_ids).await;
         let confirmations = suspects.iter().map(|suspect| self.confirm_finding(suspect, node_ids));
         for (suspect, counts) in suspects.iter().zip(join_all(confirmations).await) {
             *totals.entry(suspect.block.volume_id).or_default() += counts;

@@ -1,0 +1,53 @@
+//! Changes in a backup that would delete or redefine what the nodes hold.
+//!
+//! A cluster that was rolled back as a whole issues its revisions and identifiers again, so a higher
+//! revision does not prove that a backup's entry succeeds the nodes' entry.
+
+use qblock_protocol::{ClusterState, NodeEntry, NodeMode, VolumeEntry};
+
+/// Describes a difference between `backup` and `observed`, the nodes' state, that no change after
+/// the backup's revision explains and that a merge cannot apply without risk to data or access.
+pub(super) fn find_conflicting_change(
+    observed: &ClusterState,
+    backup: &ClusterState,
+) -> Option<String> {
+    let later = observed.create_update(backup.revision());
+    let changed_volume = observed.iter_volumes().find(|volume| {
+        backup.is_volume_deleted(volume.volume_id)
+            || (volume.revision <= backup.revision()
+                && !backup
+                    .get_volume(volume.volume_id)
+                    .is_some_and(|saved| preserves_content(volume, saved)))
+    });
+    let undeleted_volume = backup.iter_volumes().find(|saved| {
+        observed.is_volume_deleted(saved.volume_id) && later.deleted_volumes.is_none()
+    });
+    if let Some(volume) = changed_volume.or(undeleted_volume) {
+        return Some(format!("a change of volume {:?}", volume.name));
+    }
+    let changed_node = observed.iter_nodes().find(|node| {
+        backup.get_node(node.node_id).is_some_and(|saved| {
+            saved.revision > node.revision && !preserves_membership(node, saved)
+        })
+    });
+    if let Some(node) = changed_node {
+        return Some(format!("the removal or replacement of node {:?}", node.name));
+    }
+    let (role, name) = (observed.revocations().iter()).find(|&(role, name)| {
+        later.revocations.is_none() && !backup.revocations().contains(role, name)
+    })?;
+    Some(format!("a history without the revocation of {role} {name:?}"))
+}
+
+fn preserves_content(observed: &VolumeEntry, saved: &VolumeEntry) -> bool {
+    (&saved.name, &saved.snapshots, &saved.branches, saved.parent)
+        == (&observed.name, &observed.snapshots, &observed.branches, observed.parent)
+        && saved.is_incomplete == observed.is_incomplete
+        && saved.size_bytes >= observed.size_bytes
+        && saved.head_layer_id >= observed.head_layer_id
+}
+
+fn preserves_membership(observed: &NodeEntry, saved: &NodeEntry) -> bool {
+    (&saved.name, saved.incarnation) == (&observed.name, observed.incarnation)
+        && (saved.mode == NodeMode::Removed) == (observed.mode == NodeMode::Removed)
+}

@@ -1,0 +1,57 @@
+//! What an operator's command reports while nodes stop or groups move.
+
+use qblock_client::admin::{AdminError, CopyChecker};
+use qblock_protocol::GroupId;
+use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
+use qblock_sim::{ClusterOptions, wait_until};
+
+use crate::support::{
+    BLOCK, TIMEOUT, VOLUME_BYTES, create_config, create_options, run_scenario, write_data,
+};
+
+#[test]
+fn checks_new_members_after_all_three_have_moved() {
+    let options = ClusterOptions { group_count: 1, ..create_options(&[400; 3]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, 4 * BLOCK, 1).await;
+        let admin = cluster.connect_admin();
+        admin.fetch_status().await.unwrap();
+        let new_names = [(); 3].map(|()| cluster.add_node(400));
+        for name in ["node-0", "node-1", "node-2"] {
+            cluster.wait_until_healed().await;
+            cluster.administer_node(name, NodeCommand::Drain).await.unwrap();
+        }
+        wait_until(TIMEOUT, || {
+            let names = cluster.list_member_names(GroupId::ZERO);
+            let is_moved = names.iter().all(|name| new_names.contains(name));
+            is_moved.then_some(()).ok_or(format!("names={names:?}"))
+        })
+        .await;
+
+        let check = CopyChecker::new(&admin).check_group(GroupId::ZERO).await.unwrap();
+
+        assert_eq!(check.volumes.values().map(|counts| counts.block_count).sum::<u64>(), 4);
+    });
+}
+
+#[test]
+fn reports_success_only_if_some_group_has_stored_change() {
+    run_scenario(create_options(&[400; 4]), create_config("first"), async |cluster, _, _| {
+        let admin = cluster.connect_admin();
+        let resize_volume = async |block_count| {
+            let size_bytes = VOLUME_BYTES + block_count * BLOCK;
+            admin.change_volume("disk", VolumeCommand::Resize { size_bytes }).await
+        };
+        cluster.kill_process("node-0");
+        cluster.kill_process("node-1");
+        // Each revision selects the next group.
+        for block_count in 1..=16 {
+            resize_volume(block_count).await.unwrap();
+        }
+
+        cluster.kill_process("node-2");
+        let result = resize_volume(17).await;
+
+        assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
+    });
+}
