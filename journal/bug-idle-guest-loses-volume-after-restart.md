@@ -27,6 +27,9 @@ This also keeps another client's write through the restarted gateway from ending
 The gateway cannot see the socket of a TCP client, or of one in another network or PID namespace. It [reports](clients-of-ended-sessions.md) such a client as
 unobservable until its address reconnects. The controllers then keep the record, and refuse other gateways while that one runs, until a transfer or an unlock.
 
+A later independent model-run test deleted the volume of a QEMU that was waiting to reconnect, and so had no placeholder.
+Another client's write now keeps the record of every client whose process runs, until it reconnects or exits.
+
 ## Cost
 
 While a placeholder is the only handle, a refusal or hand-over takes 450 ms more. If an unobservable client ends without
@@ -39,4 +42,4 @@ address has come and gone, or a QEMU on the Unix socket waits between two attemp
 
 ## Test
 
-`tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`, also with `--tcp`.
+`tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`, also with `--tcp`, and `reconnecting_guest_volume_deleted.py`.

@@ -15,10 +15,12 @@ QEMU reconnects by name, and former names were checked only for writes.
 The gateway's record of each local client has the volume and layer. A process that reconnects to another snapshot gets `EIO`.
 A TCP client cannot be identified, so every client of its address gets `EIO` until `volume unlock`.
 
+A later independent model-run test found the same for reads of a volume that was deleted with `--force`. They also get `EIO` until `volume unlock`.
+
 ## Cost
 
 That process must restart to read the new snapshot. Over TCP, a reader that never reconnected also makes the unlock necessary.
 
 ## Test
 
-`tests/bugs/clients/snapshot_reader_changes_volume.py`, also with `--recreate` and `--tcp`.
+`tests/bugs/clients/snapshot_reader_changes_volume.py`, also with `--recreate` and `--tcp`, and `stale_guest_reads_replaced_volume.py`.

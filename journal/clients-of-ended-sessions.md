@@ -15,7 +15,8 @@ Its successor sends `ReportEndedSessions` with one state for each volume (`local
 | `Ended` | The files are complete, and each client's process has exited or has closed its new connection | It is not displaced, and an earlier displacement ends |
 | `Reconnected` | A connection of that process or address was admitted | A transfer closes it |
 | `Disconnected` | None | Any other gateway's attachment displaces it |
-| `Unobservable` | None, and the gateway cannot see the client's socket | It also survives another client's write, and refuses other gateways |
+| `Running` | The client's process runs | It also survives another client's write |
+| `Unobservable` | None, and the gateway cannot see the client's socket | It also refuses other gateways |
 
 | Rejected option | Reason |
 | --- | --- |

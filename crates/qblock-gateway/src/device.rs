@@ -87,15 +87,15 @@ impl<'a> VolumeDevice<'a> {
     }
 
     async fn check_snapshot(&self) -> Result<(), RequestError> {
-        if !self.is_target_replaced || !self.volume.is_read_only() {
+        if !self.is_target_replaced {
             return Ok(());
         }
-        let message = if self.client_start_ticks.is_some() {
+        let message = if self.client_start_ticks.is_some() && self.volume.is_read_only() {
             "this process had another snapshot of this name open before the gateway's restart; start \
              the process again"
         } else if self.may_expect_other_target().await {
-            "a client of this address had another snapshot of this name open before the gateway's \
-             restart; stop that client, then run `qblock volume unlock`"
+            "another volume or snapshot had this name before the gateway's restart, and this client \
+             can be its reader; stop that reader, then run `qblock volume unlock`"
         } else {
             return Ok(());
         };

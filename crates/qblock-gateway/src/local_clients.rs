@@ -171,6 +171,7 @@ impl LocalClients {
                 let state = match (is_closed, client.socket_inode, client.target) {
                     (true, ..) => ClientState::Reconnected,
                     (_, None, (_, None)) => ClientState::Unobservable,
+                    (_, Some(_), (_, None)) => ClientState::Running,
                     _ => ClientState::Disconnected,
                 };
                 clients.push(EarlierClient {
@@ -218,8 +219,7 @@ impl LocalClients {
         let (mut earlier_indexes, mut is_target_replaced) = (Vec::new(), false);
         let mut matched_process_index = None;
         for (index, earlier) in self.lock_clients().iter_mut().enumerate() {
-            if earlier.state == ClientState::Unobservable && earlier.client.target == client.target
-            {
+            if earlier.state >= ClientState::Running && earlier.client.target == client.target {
                 // An earlier `Attach` would end that client's record.
                 volume.defer_attach(Arc::clone(&self.is_reported));
             }

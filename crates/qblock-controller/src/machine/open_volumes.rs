@@ -40,7 +40,7 @@ pub(crate) struct OpenRecord {
     pub is_superseded: bool,
     /// What a later process of the gateway has reported about the session's clients.
     pub client_state: ClientState,
-    /// Whether a later session of the gateway has attached, so that only an unobservable client keeps
+    /// Whether a later session of the gateway has attached, so that only a remaining client keeps
     /// the record.
     pub has_successor_attached: bool,
 }

@@ -352,7 +352,9 @@ impl StateMachine {
                         return true;
                     }
                     record.has_successor_attached = *session != writer;
-                    return *session == writer || record.has_unobservable_guest();
+                    return *session == writer
+                        || record.has_unobservable_guest()
+                        || record.client_state == ClientState::Running;
                 }
                 let is_exempt = session.name == writer.name
                     || (!is_reattach && destination_name.as_ref() == Some(&session.name));

@@ -93,6 +93,8 @@ pub enum ClientState {
     Reconnected,
     /// The client can reconnect with a pending write.
     Disconnected,
+    /// Like `Disconnected`, and the gateway sees that the client's process runs.
+    Running,
     /// Like `Disconnected`, and the gateway cannot see whether the client is only idle.
     Unobservable,
 }

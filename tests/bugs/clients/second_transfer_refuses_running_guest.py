@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""A guest migrates from gateway-0 to gateway-1 while another reader stays on gateway-0. Before its first write there,
+its transfer to gateway-2 is permitted.
+
+The running guest's write must succeed. --control: no second transfer.
+"""
+
+from local_cluster import IS_CONTROL, LocalCluster, run_test
+
+
+def test_transfer():
+    with LocalCluster(gateway_count=3) as cluster:
+        source = cluster.start_qemu(0, "quickstart")
+        source.check_command("write -P 1 0 64k")
+        cluster.start_qemu(0, "quickstart").check_command("read 0 4k")
+        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        guest = cluster.start_qemu(1, "quickstart")
+        source.process.communicate(b"quit\n")
+        if not IS_CONTROL:
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-2")
+        error = guest.run_command("write -P 2 0 64k")
+        return error is not None, f"the running guest's write: {error or 'applied'}"
+
+
+run_test(test_transfer)
