@@ -192,3 +192,7 @@ On the fixed code they found that [readers preempt each other](bug-readers-preem
 
 A node that had read errors counts as damaged for the rest of its schedule, which relaxes the checks of copy counts, R15 and R16, but not those of the history or of healing.
 The fault harness for real processes still frees space before it checks healing.
+
+Of 8,000 such schedules on 090ae00, seed 2000107949 fails, and nothing was changed for it. A partition of 1 s loses the reply to a holder's poll. The holder does not poll again while it
+awaits that reply, and is fenced as silent 2.5 s after the faults have ended. One write of the check that follows the round then gets `Fenced`, which that check does not allow.
+TCP would probably have retransmitted the reply; the simulated network does not.
