@@ -23,6 +23,9 @@ Only the leader added up the nodes' usage, and gateways refused new blocks only 
 While the leader is silent or unconfirmed, and for 3 s afterwards, a client that holds a volume of a limited pool calls `GetPoolUsage` on every node. It scales
 the replies by their groups, as the leader does, and the result replaces the published one. A sample of the nodes was rejected, because its error would refuse writes below the quota.
 
+An independent model-run test of this fix showed that a gateway which was cut off only from the controllers kept enforcing a quota that had been raised. Each measurement
+now also fetches the state of one node (`cut_off_gateway_keeps_old_pool_quota.py`).
+
 ## Cost
 
 Up to 64 calls per second from each such gateway thread during an outage. Measuring starts after 3 s of silence, and takes 0.5 s for each 32 nodes, or 1.5 s if one is silent. A pool can

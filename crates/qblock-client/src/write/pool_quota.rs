@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::inspect::{GetPoolUsage, PoolUsage};
+use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{NodeMode, PageMask, Pool, RecordKind};
 use qblock_quorum::{Cluster, ReadTarget};
 use tokio::time::{Instant, sleep, timeout};
@@ -112,12 +113,13 @@ impl Session {
     }
 }
 
+/// Also merges the state of one node.
 async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> Vec<PoolUsage> {
     let node_ids: Vec<_> = (cluster.state().iter_nodes())
         .filter(|node| node.mode != NodeMode::Removed)
         .map(|node| node.node_id)
         .collect();
-    let mut reports = Vec::new();
+    let (mut reports, mut answered_ids) = (Vec::new(), Vec::new());
     for (index, node_ids) in node_ids.chunks(NODES_PER_INTERVAL).enumerate() {
         if index > 0 {
             sleep(MEASUREMENT_INTERVAL).await;
@@ -125,7 +127,19 @@ async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> Vec<PoolUsage> {
         let calls = node_ids.iter().map(|&node_id| {
             timeout(USAGE_REPLY_TIMEOUT, cluster.call_node(node_id, &GetPoolUsage))
         });
-        reports.extend(join_all(calls).await.into_iter().flatten().flatten());
+        for (&node_id, reply) in node_ids.iter().zip(join_all(calls).await) {
+            if let Ok(Ok(report)) = reply {
+                reports.push(report);
+                answered_ids.push(node_id);
+            }
+        }
+    }
+    // A leader that only this client cannot reach may have changed a quota or a volume's pool.
+    if let Some(index) = (cluster.generate_random() as usize).checked_rem(answered_ids.len()) {
+        let request = FetchState { known_revision: cluster.state().revision() };
+        if let Ok(update) = cluster.call_node(answered_ids[index], &request).await {
+            cluster.merge_signed_state(update);
+        }
     }
     reports
 }
