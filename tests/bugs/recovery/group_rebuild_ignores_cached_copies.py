@@ -24,6 +24,23 @@ MIB_COUNT = 8
 NODES = ["node-0", "node-1", "node-2"]
 
 
+def create_read_copies(cluster):
+    """Restarts the gateway first, because it offers no block again that it has in memory."""
+    cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
+    cluster.start_processes("gateway-0")
+    reader = cluster.open_volume("quickstart@golden")
+    for _ in range(40):
+        read_generations(reader, MIB_COUNT)
+        time.sleep(0.3)
+    reader.shutdown()
+    cached_indexes = []
+    for block_index in range(0, MIB_COUNT * 16, 8):
+        copies = cluster.query_json("block", "locate", "quickstart", block_index)["copies"]
+        if any(copy["class"] == "cached" for copy in copies):
+            cached_indexes.append(block_index)
+    return cached_indexes
+
+
 def run_test():
     with LocalCluster("--quota", "1GiB", "--nodes", 3, "--groups", 16) as cluster:
         handle = cluster.open_volume("quickstart")
@@ -32,19 +49,11 @@ def run_test():
         cluster.run_command("snapshot", "create", "quickstart@golden")
         wait_until(lambda: cluster.query_json("fsck")["under_replicated_count"] == 0, 30)
         cluster.run_command("cluster", "add-node", "--rack", "readers")
-        cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         path = cluster.directory / "gateway-0/config.toml"
         path.write_text(re.sub(r'rack = ".*"', 'rack = "readers"', path.read_text()))
-        cluster.start_processes("gateway-0")
-        reader = cluster.open_volume("quickstart@golden")
-        for _ in range(40):
-            read_generations(reader, MIB_COUNT)
-            time.sleep(0.3)
-        cached_indexes = []
-        for block_index in range(0, MIB_COUNT * 16, 8):
-            copies = cluster.query_json("block", "locate", "quickstart", block_index)["copies"]
-            if any(copy["class"] == "cached" for copy in copies):
-                cached_indexes.append(block_index)
+        cached_indexes, deadline = [], time.monotonic() + 120
+        while not cached_indexes and time.monotonic() < deadline:
+            cached_indexes = create_read_copies(cluster)
         if not cached_indexes:
             raise HarnessError("node-3 has no cached copy")
         lost_nodes = NODES[1:] if IS_CONTROL else NODES
