@@ -26,6 +26,9 @@ It sends heartbeats, so it was still never replaced. The leader now declares it 
 that it is up again when they succeed. Without a running gateway there is no such verdict. A new leader counts the node as up, and starts the period again.
 The script now also requires that its groups have moved, which failed before this change.
 
+An independent model-run test of that showed a node whose heartbeat replies were large too. It alternated between up and down, and each down period ended its probes.
+A node is now probed for 60 s after each return, whatever its liveness (`tests/bugs/history/unreachable_node_is_never_replaced.py`).
+
 Padded heartbeats were considered: they stall the connection, whose successor passes small messages again, so the node would alternate between up and down.
 
 ## Test

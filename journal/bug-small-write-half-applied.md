@@ -42,6 +42,12 @@ A member that is slow or silent, and not known to be full, counts as absent. The
 The simulator's history check took the request to persist for the first accept, and rejected a write that was repeated after a snapshot. It now counts from the first request for a vote.
 Two mutants of R15 needed other tests, because writes that a full member refuses no longer depend on its pending limit.
 
+## The approved stop
+
+`maintenance check` approved that stop, after which the overwrites got `ENOSPC`. It now fails if a remaining member of the host's groups has a repair backlog above its available space. It first waits
+up to 20 s for a restarted member to compare its copies. The backlog is not divided by group, so the check can also refuse a harmless stop. `clean_stop_fails_write_lacking_space.py`
+now requires the refusal, which failed before the change, and then stops the node anyway.
+
 ## Test
 
 `tests/bugs/history/small_write_half_applied.py` and `clean_stop_fails_write_lacking_space.py`. In the simulator, `partial_writes::refuses_patches_*` and

@@ -7,7 +7,7 @@ use qblock_protocol::message::control::OpenTarget;
 use qblock_protocol::message::link::{
     AssignmentId, CheckLinks, GetLinkStatus, LinkAssignment, LinkStatus, ProcessName, ReportLinks,
 };
-use qblock_protocol::{Liveness, NodeEntry, Role};
+use qblock_protocol::{Liveness, NodeEntry, NodeId, Role};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(4);
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(10);
 /// Time without a report after which a source's results are outdated.
 const SOURCE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Time without a heartbeat after which an unreachable node is no longer probed.
+/// Time without a heartbeat after which a node that is not up is no longer probed.
 const MAX_PROBED_SILENCE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -30,6 +30,8 @@ pub(super) struct LinkMonitor {
     assignment_count: u64,
     /// The time since which most sources have failed to reach each node, by name.
     unreachable_times: BTreeMap<String, Instant>,
+    /// When each node last became up again.
+    pub return_times: BTreeMap<NodeId, Instant>,
 }
 
 impl LinkMonitor {
@@ -108,10 +110,14 @@ impl Leader {
         let controllers = (controllers.iter())
             .filter(|it| it.is_reachable == Some(true))
             .map(|it| (Role::Controller, &it.name, &it.address));
-        // Only a successful probe makes such a node up again.
+        // Only a successful probe makes an unreachable node up again. One that loses large heartbeat
+        // replies is down again before any failure has lasted.
         let needs_probe = |node: &NodeEntry| {
-            self.links.borrow().is_node_unreachable(&node.name, Duration::ZERO)
-                && self.measure_node_silence(node.node_id) < MAX_PROBED_SILENCE
+            let links = self.links.borrow();
+            (links.return_times.get(&node.node_id))
+                .is_some_and(|time| time.elapsed() < MAX_PROBED_SILENCE)
+                || (links.is_node_unreachable(&node.name, Duration::ZERO)
+                    && self.measure_node_silence(node.node_id) < MAX_PROBED_SILENCE)
         };
         let nodes = (machine.cluster().iter_nodes())
             .filter(|node| node.liveness == Liveness::Up || needs_probe(node))

@@ -99,6 +99,9 @@ impl Leader {
             };
             (liveness != node.liveness).then(|| {
                 tracing::info!(node = ?node.name, ?liveness, "a node's liveness has changed");
+                if liveness == Liveness::Up {
+                    self.links.borrow_mut().return_times.insert(node.node_id, Instant::now());
+                }
                 (node.to_member(), liveness)
             })
         });
