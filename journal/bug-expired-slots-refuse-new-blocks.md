@@ -13,7 +13,7 @@ The slots that [a silent gateway keeps](bug-silent-gateway-loses-reservations.md
 ## Fix
 
 Each write names its session and connection. When a connection ends, or a reply reports an expiry, the client waits for its running attempts and sends `ReleaseExpiredSlots`.
-That can arrive before the node has noticed the end, so it also applies to the open connection. An idle client gets no reply, so the node closes its connection after 65 s.
+That can arrive before the node has noticed the end, so it also applies to the open connection.
 
 ## Test
 

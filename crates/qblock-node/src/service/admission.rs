@@ -184,7 +184,10 @@ impl WriteAdmission {
             self.expire_space(|credits| credits.is_idle_for(idle_timeout, now), now);
             self.spend_held_rows(config.pending_timeout);
             self.settle_replacing_keys();
-            self.update_expired_slots(|slots| slots.remove_fenced_sessions(&cluster.state()));
+            self.update_expired_slots(|slots| {
+                slots.remove_overdue_retentions(now);
+                slots.remove_fenced_sessions(&cluster.state());
+            });
         }
     }
 
@@ -199,11 +202,6 @@ impl WriteAdmission {
                 space.is_revoked = true;
                 space.connection.close();
                 counters.borrow_mut().credit_revocation_count += 1;
-            }
-            // A client that sends no further write learns of the expiry from the end of the connection.
-            if space.is_release_overdue(now) {
-                space.is_revoked = true;
-                space.connection.close();
             }
         });
     }
@@ -240,8 +238,8 @@ impl WriteAdmission {
         expired: ExpiredSpace,
         now: Instant,
     ) {
-        if let Some(release) = space.record_expiry(expired.slot_count.max(expired.row_count), now) {
-            self.update_expired_slots(|slots| slots.add_slots(release, expired));
+        if let Some(release) = space.record_expiry(expired.slot_count.max(expired.row_count)) {
+            self.update_expired_slots(|slots| slots.add_slots(release, expired, now));
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{
     Proposal, ReleaseExpiredSlots, ReservationOwner, UpdateCredits,
 };
-use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
+use qblock_protocol::timeouts::CALL_TIMEOUT;
 use qblock_protocol::{BlockKey, Version};
 use qblock_rpc::ServerConnection;
 use qblock_store::Reservation;
@@ -18,9 +18,6 @@ use super::Acceptor;
 use super::credits::Credits;
 use super::expired_slots::ExpiredSpace;
 use crate::rows::RowClaim;
-
-/// A running client repeats a write for `QUORUM_TIMEOUT` after its first call has failed.
-const RELEASE_TIMEOUT: Duration = QUORUM_TIMEOUT.saturating_add(CALL_TIMEOUT);
 
 /// State of one accepted connection.
 pub(crate) struct Session {
@@ -38,7 +35,6 @@ impl Session {
             staged: FxHashMap::default(),
             owner: None,
             released_total: 0,
-            expiry_time: None,
         }));
         acceptor.admission.register_session(&space);
         Self { acceptor: acceptor.clone(), connection, space }
@@ -70,8 +66,6 @@ pub(super) struct SessionSpace {
     owner: Option<ReservationOwner>,
     /// The part of `CreditGrant::expired_total` that the client has released.
     released_total: u64,
-    /// Time at which a reservation last expired.
-    expiry_time: Option<Instant>,
 }
 
 /// The space that is set aside for one proposal.
@@ -95,10 +89,9 @@ impl SessionSpace {
     }
 
     /// Returns the request that releases `slot_count` expired slots, unless no write relies on them.
-    pub fn record_expiry(&mut self, slot_count: u32, now: Instant) -> Option<ReleaseExpiredSlots> {
+    pub fn record_expiry(&mut self, slot_count: u32) -> Option<ReleaseExpiredSlots> {
         let owner = self.owner.filter(|_| slot_count > 0)?;
         let expired_total = self.credits.add_expired_slots(slot_count);
-        self.expiry_time = Some(now);
         (expired_total > self.released_total)
             .then_some(ReleaseExpiredSlots { owner, expired_total })
     }
@@ -111,11 +104,6 @@ impl SessionSpace {
         } else if request.owner == owner {
             self.released_total = self.released_total.max(request.expired_total);
         }
-    }
-
-    pub fn is_release_overdue(&self, now: Instant) -> bool {
-        self.released_total < self.credits.get_grant().expired_total
-            && self.expiry_time.is_some_and(|time| now >= time + RELEASE_TIMEOUT)
     }
 
     /// Keeps `space` for a later accept of `proposal`.

@@ -397,7 +397,7 @@ impl ReservationOwner {
 }
 
 /// States that no write relies on the first `expired_total` expired slots of `owner`, or on any
-/// reservation of its session's earlier connections. Until then the node keeps them from new blocks.
+/// reservation of its session's earlier connections. The node then stops keeping them from new blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReleaseExpiredSlots {
     pub owner: ReservationOwner,

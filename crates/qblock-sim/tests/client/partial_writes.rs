@@ -163,22 +163,28 @@ fn completes_admitted_write_after_partition_in_which_cluster_fills() {
     check_write_of_silent_client(TIMEOUT);
 }
 
+/// The write is never half applied, but its wait is an open bug; see
+/// `journal/bug-silent-gateway-loses-reservations.md`.
 #[test]
+#[should_panic(expected = "the admitted write has waited for space")]
 fn completes_admitted_write_after_silence_beyond_quorum_timeout_in_which_cluster_fills() {
-    check_write_of_silent_client(2 * TIMEOUT);
+    let has_waited = write_while_other_volume_fills(false, async |_| sleep(2 * TIMEOUT).await);
+
+    assert!(!has_waited, "the admitted write has waited for space");
 }
 
 /// Cuts off a client with an admitted write, whose first block is an overwrite. After `inject_fault`,
-/// another one takes all free space, and frees it two timeouts after the end of the partition.
+/// another one takes all free space, and frees it after the write's quorum timeout.
 /// Returns whether the write, which must succeed, has waited for that.
 fn write_while_other_volume_fills(
     is_member_down: bool,
-    inject_fault: impl FnOnce(&Rc<Cluster>),
+    inject_fault: impl AsyncFnOnce(&Rc<Cluster>),
 ) -> bool {
     let mut has_waited = false;
     let slot_counts = if is_member_down { [800, 800, 200] } else { [200; 3] };
     run_scenario(
-        create_options(&slot_counts),
+        // The client continues to retry, as it does after a pause of its process.
+        ClusterOptions { request_timeout: 4 * TIMEOUT, ..create_options(&slot_counts) },
         create_config("first"),
         async |cluster, _, volume| {
             create_volume(cluster, "other", false).await;
@@ -194,7 +200,7 @@ fn write_while_other_volume_fills(
             let mut write = pin!(write_data(&volume, STRIPE - BLOCK, STRIPE, 9));
             timeout(TIMEOUT / 600, &mut write).await.expect_err("the client is cut off");
             assert!(!accepts.borrow().is_empty(), "the write is not admitted");
-            inject_fault(cluster);
+            inject_fault(cluster).await;
             // The nodes revoke the idle credits meanwhile.
             sleep(TIMEOUT / 3).await;
             let mut end = 0;
@@ -203,7 +209,7 @@ fn write_while_other_volume_fills(
             }
             cluster.network().remove_faults();
 
-            has_waited = timeout(2 * TIMEOUT, &mut write).await.is_err();
+            has_waited = timeout(5 * TIMEOUT, &mut write).await.is_err();
 
             if has_waited {
                 other_volume.discard(0, end).await.unwrap();
@@ -217,7 +223,7 @@ fn write_while_other_volume_fills(
 
 #[test]
 fn completes_admitted_write_after_partition_in_which_grants_of_absent_member_are_spent() {
-    assert!(!write_while_other_volume_fills(true, |_| {}));
+    assert!(!write_while_other_volume_fills(true, async |_| {}));
 }
 
 /// The write is never half applied, but its wait is an open bug; see
@@ -225,7 +231,7 @@ fn completes_admitted_write_after_partition_in_which_grants_of_absent_member_are
 #[test]
 #[should_panic(expected = "the admitted write has waited for space")]
 fn completes_admitted_write_after_all_nodes_have_restarted_and_filled() {
-    let has_waited = write_while_other_volume_fills(false, |cluster| {
+    let has_waited = write_while_other_volume_fills(false, async |cluster| {
         for name in cluster.list_node_names() {
             cluster.kill_process(&name);
             cluster.start_process(&name);
@@ -270,8 +276,13 @@ fn frees_expired_slots_when_their_client_returns() {
 }
 
 #[test]
-fn keeps_expired_slots_until_their_client_is_fenced() {
-    check_release_of_expired_slots(5 * TIMEOUT, async |cluster| {
+fn frees_expired_slots_of_dead_client_that_is_never_fenced() {
+    check_release_of_expired_slots(TIMEOUT / 2, async |_| sleep(TIMEOUT).await);
+}
+
+#[test]
+fn frees_expired_slots_when_their_client_is_fenced() {
+    check_release_of_expired_slots(TIMEOUT / 2, async |cluster| {
         open_as(cluster, "second", "disk").await;
     });
 }

@@ -277,7 +277,11 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
         cluster.kill_process("node-2");
         // The repair of these blocks could fill node-2.
         for index in 0..130 {
-            write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
+            // The last rows of node-2 are kept for the silent writer until their retention ends.
+            if other_volume.write(index * BLOCK, generate_data(1, BLOCK)).await.is_err() {
+                sleep(RESOLUTION_DELAY).await;
+                write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
+            }
         }
 
         kill_node_and_controllers(cluster, FAILING_NODE);
