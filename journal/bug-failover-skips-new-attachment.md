@@ -34,3 +34,9 @@ Refusing that guest's writes would break the promise that attached volumes work 
 ## Test
 
 `tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer` and `--unwritten`, and `snapshot_cancels_reattachment.py`. `--kill-source` is an expected failure.
+
+## Review
+
+An independent model-run review refuted that the only alternative is to refuse the new guest's writes. The stale guest's takeover needs the controllers, which could
+cancel a transfer whenever its source's attachment ends uncleanly. That was not attempted; a migrated guest whose source crashes before the hand-over would then get
+`EPERM`.

@@ -31,3 +31,9 @@ The gateway sees the same events as in `tcp_migration_refused_after_restart.py`,
 ## Test
 
 `tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`, `--reader` and `--tcp`. `--tcp --tcp-reader` is an expected failure.
+
+## Review
+
+An independent model-run review refuted that the two scripts are indistinguishable: in the migration, a second `volume transfer` names the source before the guest
+returns, and the failover has none. Keeping the ended TCP session displaced until such a transfer should pass both, at the cost of `volume unlock` for a TCP guest
+that starts there without one. That was not attempted, and a stale guest that outlives a transfer back would remain ambiguous.

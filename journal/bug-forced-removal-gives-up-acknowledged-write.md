@@ -23,3 +23,9 @@ Without `--force`, the [removal is refused](bug-unforced-remove-loses-last-copy.
 ## Test
 
 `tests/bugs/recovery/unforced_remove_ignores_uncommitted_copy.py --force`, an expected failure.
+
+## Review
+
+An independent model-run review confirmed that B and C cannot distinguish the executions, but not that no fix exists or that it needs a second round trip. The
+gateway already syncs its [witness table](bug-restored-node-votes-despite-gateway.md#the-writers-witness-table) before it acknowledges a write with two votes; with
+that write's key and version in the same sync, R17 could give `EIO` whenever that gateway is reachable. This is reasoning only, and no fix was attempted.

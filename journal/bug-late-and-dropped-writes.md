@@ -42,3 +42,9 @@ Refusing only a connection that was silent meanwhile was not built: an idle conn
 
 `tests/bugs/clients/late_and_dropped_writes.py`, also with `--no-resend`, `late_disconnect_overwrites.py` and `disconnect_drops_live_tcp_writes.py`; `crates/qblock-nbd/tests/reconnection.rs`.
 `--no-resend --silent-host` is an expected failure.
+
+## Review
+
+An independent model-run review confirmed that probes cannot detect the silent host, but refuted that a server must apply or refuse both writes. It could close the
+older connection without applying the overlapping write: a live client reconnects and resends it, and a dead client's proxy does not. That was not attempted; it
+would cost errors for clients that do not reconnect, and reconnections for those with several TCP connections.

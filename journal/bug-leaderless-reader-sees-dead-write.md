@@ -59,3 +59,8 @@ changes and purges would all change. Each such read would also sync on two membe
 ## Test
 
 `tests/bugs/clients/leaderless_reader_sees_dead_write.py --all-members`, which failed before. Without the option it is an expected failure.
+
+## Review
+
+An independent model-run review found no error in the four steps, and no fix that is simpler than generations within an attachment. They show that a fix needs a
+protocol change, not that none exists.

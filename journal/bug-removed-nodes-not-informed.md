@@ -69,3 +69,8 @@ So promises 2 and 3 hold together only if no affected name is ever recovered. An
 `tests/bugs/recovery/removed_nodes_not_informed.py`, also with `--upgrade`; `removed_nodes_serve_old_data.py --isolated`, in
 which only a gateway knows; `tests/bugs/history/removed_nodes_behind_firewall.py`. All fail without the fix.
 `removed_nodes_serve_old_data.py --isolated --without-gateway` is execution 2, and an expected failure.
+
+## Review
+
+An independent model-run review could not refute the two executions: A, B and G have the same inputs in both, and promises 2 and 3 require different replies. Every
+alternative that it considered needs a message from a fourth process, a lease, or an export name that is never written again.

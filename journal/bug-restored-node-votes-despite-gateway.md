@@ -54,3 +54,9 @@ another round trip and sync. Neither is built: the old read would remain, a clie
 
 `tests/bugs/disks/restored_node_votes_despite_gateway.py`, also with `--case pause`. `--with-witness-file` failed before the table, and also runs with `--holder-first` and
 `--other-reader`. With `--without-writer` it is the expected failure. `rollback::keeps_*unwitnessed_write*` are in the simulator, whose gateways have no table.
+
+## Review
+
+An independent model-run review could not refute the argument for the case in which every process that saw A's later position is unreachable. But the product chooses
+those processes, so the argument does not cover a restarted Rust client, a gateway that continued without its table, or controllers that were reachable during both
+the write and the read, as in the expected failure. Another durable record before the acknowledgement would fix these at a cost in latency, and was not attempted.

@@ -19,3 +19,8 @@ pause of 4 s, which `refuses_other_gateway_while_fenced_writer_has_volume_open` 
 ## Test
 
 `tests/bugs/clients/stale_guest_returns_before_first_write.py`, an expected failure.
+
+## Review
+
+An independent model-run review could not refute this: an NBD client does not declare that it will write, so the replacement and a backup send the same requests.
+Only the operator can distinguish them, by a forced detach before the replacement starts.

@@ -45,3 +45,9 @@ a Rust client, and a gateway that has never reached these controllers.
 
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
 The script also runs with `--kill`; `--kill --rename` is an expected failure.
+
+## Review
+
+An independent model-run review refuted the argument for a rename: it could wait for stopped gateways as a deletion does, with `gateway remove` as the override,
+which costs only that command's availability. For a client that the controllers have never seen, the durable record on the nodes was rejected for its cost, not shown
+to be impossible. Neither was attempted.

@@ -33,3 +33,8 @@ for a destination that is not yet silent when the replacement writes on a gatewa
 
 `failover_after_election.py`, `unreported_destination_survives_failover.py` and `forced_detach_misses_destination.py` in `tests/bugs/clients`.
 The second is an expected failure with `--restart --stop`.
+
+## Review
+
+An independent model-run review found no argument that the open cases cannot be fixed. For the first, the gateway already writes [a file for each
+connection](clients-of-ended-sessions.md), so its successor could refuse a client whose open preceded another gateway's attachment. That was not attempted.

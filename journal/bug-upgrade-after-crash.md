@@ -43,3 +43,8 @@ Classifying the damage, such as a flipped bit against zeroed sectors, was reject
 
 `tests/bugs/recovery/upgrade_after_crash.py --frame` passes, also with `--holder-down` or `--zeroed`. The expected failures are the wait, without that option, and the old
 read, with all three. The review could not refute the argument for those two.
+
+## Review
+
+An independent model-run review checked the two executions again, and could not refute them. All evidence was written by 0.1.0, so no rule of a later release can
+keep both promises until B returns.

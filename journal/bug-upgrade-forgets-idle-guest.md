@@ -28,3 +28,8 @@ A forced deletion also ends it, so the guest can write to a new volume of that n
 
 `tests/bugs/recovery/rebuild_forgets_guest_of_restarted_gateway.py --upgrade`, and `counts_volume_of_format_version_1_as_open_until_unlock` in `qblock-controller`.
 `--upgrade --rebuild` is expected to fail.
+
+## Review
+
+An independent model-run review found no argument that this cannot be fixed. Nodes store each volume's entry, so the flag would survive a rebuild; the forced
+deletion also needs a record of the name.
