@@ -70,9 +70,6 @@ impl Cluster {
         }
         let state = self.state();
         let node = state.get_node(node_id).ok_or(CallError::UnknownNode(node_id))?;
-        if let Some(witness) = self.get_loaded_witness(node_id) {
-            peer.record_witness(witness);
-        }
         pool.last_connection_id += 1;
         let address = match &pool.own_addresses {
             Some((advertised, listening)) if *advertised == node.address => listening,
@@ -235,6 +232,7 @@ async fn monitor_connection(
 ) -> Option<()> {
     let node_id = connection.node_id();
     let call_timeout = cluster.upgrade()?.config.call_timeout;
+    cluster.upgrade()?.record_loaded_witness(node_id).await;
     let initial_witness = cluster.upgrade()?.get_witness(node_id);
     let history_id = cluster.upgrade()?.state().history_id();
     let hello = Hello { witness: initial_witness, history_id };

@@ -3,8 +3,9 @@
 //! If all processes stop directly after a write with two copies, only its writer has seen the
 //! positions of both votes. This file lets it detect a later rollback of either member.
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
@@ -13,12 +14,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, iter, thread};
 
-use qblock_protocol::message::session::Witness;
-use qblock_protocol::timeouts::MAX_RECONNECT_DELAY;
-use qblock_protocol::{HistoryId, NodeId};
-use tokio::sync::oneshot;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use qblock_protocol::message::session::{CheckStoredWitness, Witness};
+use qblock_protocol::timeouts::{MAX_RECONNECT_DELAY, SILENT_MEMBER_TIMEOUT};
+use qblock_protocol::{HistoryId, NodeId, QUORUM_SIZE};
+use tokio::sync::{OnceCell, oneshot};
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Cluster;
@@ -30,7 +33,9 @@ const CHECKSUM_BYTES: usize = size_of::<u64>();
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Row = (HistoryId, Witness);
-type Request = (Vec<Row>, oneshot::Sender<()>);
+/// `None` erases the node's row.
+type Update = (NodeId, Option<Row>);
+type Request = (Vec<Update>, oneshot::Sender<()>);
 
 /// One file for all threads of a process. A thread covers all waiting requests with one sync.
 pub struct WitnessTable {
@@ -39,15 +44,19 @@ pub struct WitnessTable {
     is_stalled: Arc<AtomicBool>,
     /// Whether a cluster has started to connect to the nodes of `loaded_rows`.
     is_presented: AtomicBool,
+    /// Whether `loaded_rows` predate a restore of the whole cluster.
+    is_obsolete: OnceCell<bool>,
 }
 
 impl WitnessTable {
-    /// Skips damaged rows. A missing file is created by the first write.
+    /// Skips damaged rows, and those after a read error. A missing file is created by the first write.
     pub fn open(path: PathBuf) -> io::Result<Arc<Self>> {
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => result?,
-        };
+        let mut bytes = Vec::new();
+        if let Err(error) = File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(?path, %error, "cannot read the witness table");
+        }
         let rows = bytes.chunks_exact(ROW_BYTES).filter_map(decode_row);
         let loaded_rows = BTreeMap::from_iter(rows.map(|row| (row.1.member.node_id, row)));
         let (requests, receiver) = mpsc::channel();
@@ -59,7 +68,13 @@ impl WitnessTable {
             is_stalled: Arc::clone(&is_stalled),
         };
         thread::Builder::new().name("witness".into()).spawn(|| writer.serve_requests(receiver))?;
-        Ok(Arc::new(Self { loaded_rows, requests, is_stalled, is_presented: false.into() }))
+        Ok(Arc::new(Self {
+            loaded_rows,
+            requests,
+            is_stalled,
+            is_presented: false.into(),
+            is_obsolete: OnceCell::new(),
+        }))
     }
 
     /// Returns when `rows` are durable, or the file has failed or stalled.
@@ -77,8 +92,12 @@ impl WitnessTable {
     }
 
     fn send_request(&self, rows: Vec<Row>) -> oneshot::Receiver<()> {
+        self.send_updates(rows.into_iter().map(|row| (row.1.member.node_id, Some(row))).collect())
+    }
+
+    fn send_updates(&self, updates: Vec<Update>) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.requests.send((rows, sender)).expect("the writer outlives its requests");
+        self.requests.send((updates, sender)).expect("the writer outlives its requests");
         receiver
     }
 }
@@ -94,16 +113,27 @@ impl TableWriter {
     fn serve_requests(mut self, requests: mpsc::Receiver<Request>) {
         let (mut dirty_rows, mut has_failed) = (BTreeMap::new(), false);
         while let Ok(first) = requests.recv() {
-            let (rows, senders): (Vec<_>, Vec<_>) =
+            let (updates, senders): (Vec<_>, Vec<_>) =
                 iter::once(first).chain(requests.try_iter()).unzip();
-            for row in rows.into_iter().flatten() {
-                let node_id = row.1.member.node_id;
+            for (node_id, row) in updates.into_iter().flatten() {
+                let Some(row) = row else {
+                    self.rows.remove(&node_id);
+                    dirty_rows.insert(node_id, None);
+                    continue;
+                };
                 if self.rows.get(&node_id).is_none_or(|&stored| is_superseded(stored, row)) {
                     self.rows.insert(node_id, row);
-                    dirty_rows.insert(node_id, row);
+                    dirty_rows.insert(node_id, Some(row));
                 }
             }
-            let result = self.write_rows(&dirty_rows);
+            // Only a sync within `SYNC_TIMEOUT` ends a stall, or each slow one would delay writes.
+            let result = loop {
+                let start_time = Instant::now();
+                let result = self.write_rows(&dirty_rows);
+                if start_time.elapsed() < SYNC_TIMEOUT {
+                    break result;
+                }
+            };
             match &result {
                 Ok(()) => dirty_rows.clear(),
                 Err(_) if has_failed => {}
@@ -117,13 +147,14 @@ impl TableWriter {
         }
     }
 
-    fn write_rows(&mut self, rows: &BTreeMap<NodeId, Row>) -> io::Result<()> {
+    fn write_rows(&mut self, rows: &BTreeMap<NodeId, Option<Row>>) -> io::Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
         let file = self.file.take().map_or_else(|| open_durably(&self.path), Ok)?;
         for (node_id, row) in rows {
-            file.write_all_at(&encode_row(row), u64::from(node_id.get()) * ROW_BYTES as u64)?;
+            let bytes = row.as_ref().map_or([0; ROW_BYTES], encode_row);
+            file.write_all_at(&bytes, u64::from(node_id.get()) * ROW_BYTES as u64)?;
         }
         self.file.insert(file).sync_data()
     }
@@ -175,8 +206,53 @@ impl Cluster {
         table.store_rows(witnesses.map(|witness| (history_id, witness)).collect()).await;
     }
 
+    /// Records the node's loaded witness for the next `Hello`, unless the table is obsolete.
+    pub(crate) async fn record_loaded_witness(&self, node_id: NodeId) {
+        let loaded = self.witness_table.get().zip(self.get_loaded_witness(node_id));
+        let Some((table, witness)) = loaded else { return };
+        if !*table.is_obsolete.get_or_init(|| self.erase_obsolete_rows(table)).await {
+            self.record_witness(witness);
+        }
+    }
+
+    /// Returns whether the loaded rows were obsolete.
+    async fn erase_obsolete_rows(&self, table: &WitnessTable) -> bool {
+        let is_obsolete = self.detect_cluster_restore(table).await;
+        if is_obsolete {
+            tracing::warn!("the witness table predates a restore of the cluster; erasing it");
+            drop(table.send_updates(table.loaded_rows.keys().map(|&id| (id, None)).collect()));
+        }
+        is_obsolete
+    }
+
+    /// Returns whether a majority of some group has lost its loaded positions, and no partner of
+    /// those nodes knows of a later state. Fewer restored members per group never satisfy this.
+    async fn detect_cluster_restore(&self, table: &WitnessTable) -> bool {
+        let mut calls: FuturesUnordered<_> = (table.loaded_rows.iter())
+            .map(async |(&node_id, &(history_id, witness))| {
+                let address = self.state().get_node(node_id)?.address.clone();
+                let request = CheckStoredWitness { witness, history_id };
+                Some((node_id, self.connect_node_address(&address).call(&request).await.ok()?))
+            })
+            .collect();
+        let mut deadline = Instant::now() + self.config.call_timeout;
+        let mut restored_node_ids = BTreeSet::new();
+        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
+            match reply {
+                Some((node_id, true)) => _ = restored_node_ids.insert(node_id),
+                Some((_, false)) => deadline = deadline.min(Instant::now() + SILENT_MEMBER_TIMEOUT),
+                None => {}
+            }
+        }
+        self.state().iter_groups().any(|(_, group)| {
+            let members = group.members.iter();
+            members.filter(|member| restored_node_ids.contains(&member.node_id)).count()
+                >= QUORUM_SIZE
+        })
+    }
+
     /// Returns the witness that an earlier process has stored in the current history.
-    pub(crate) fn get_loaded_witness(&self, node_id: NodeId) -> Option<Witness> {
+    fn get_loaded_witness(&self, node_id: NodeId) -> Option<Witness> {
         let &(history_id, witness) = self.witness_table.get()?.loaded_rows.get(&node_id)?;
         (self.state().history_id() == Some(history_id)).then_some(witness)
     }
@@ -198,10 +274,12 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use qblock_protocol::message::session::{LogPosition, Witness};
     use qblock_protocol::{HistoryId, Incarnation, Member, NodeId};
 
-    use super::{ROW_BYTES, Row, WitnessTable, fs};
+    use super::{ROW_BYTES, Row, WitnessTable};
 
     fn create_row(history: u64, node: u32, sequence: u64) -> Row {
         let member = Member { node_id: NodeId::new(node), incarnation: Incarnation::new(u32::MAX) };

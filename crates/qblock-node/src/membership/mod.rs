@@ -58,6 +58,7 @@ pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Rout
         })
         .route(bind_handler(replica, adoption::handle_list_recent_entries))
         .route(bind_handler(replica, witness::handle_compare_witnesses))
+        .route(bind_handler(replica, witness::handle_check_stored_witness))
 }
 
 /// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.

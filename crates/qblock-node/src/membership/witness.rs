@@ -8,7 +8,7 @@ use std::rc::Rc;
 use futures::future::{join_all, join3};
 use qblock_protocol::message::change::CompareWitnesses;
 use qblock_protocol::message::control::FetchWitnesses;
-use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::message::session::{CheckStoredWitness, LogPosition, Witness};
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use qblock_rpc::{Refusal, RpcError};
@@ -134,6 +134,22 @@ pub(crate) async fn handle_compare_witnesses(
 ) -> Option<CompareWitnesses> {
     apply_comparison(replica, request).await;
     create_comparison(replica, request.sender.node_id)
+}
+
+pub(crate) async fn handle_check_stored_witness(
+    replica: &Replica,
+    CheckStoredWitness { witness, history_id }: CheckStoredWitness,
+) -> bool {
+    let Some(member) = replica.identity.get_member() else { return false };
+    let durable_sequence = replica.store.get_durable_sequence().get();
+    let is_lost = if member == witness.member {
+        replica.journal.metadata().is_position_lost(witness.position, durable_sequence)
+    } else {
+        member.node_id == witness.member.node_id && member.incarnation < witness.member.incarnation
+    };
+    is_lost
+        && replica.cluster.state().history_id() == Some(history_id)
+        && list_uncompared_partners(replica).is_empty()
 }
 
 fn create_comparison(replica: &Replica, receiver_id: NodeId) -> Option<CompareWitnesses> {

@@ -15,6 +15,7 @@ define_methods! {
     4: ReportWitnesses => (), [Admin, Node, Gateway];
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
     6: PushSignedState => bool, [Admin, Gateway];
+    7: CheckStoredWitness => bool, [Gateway];
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
     9: ListAnnouncedClients => Vec<String>, [Admin];
 }
@@ -44,6 +45,14 @@ pub struct Hello {
     pub witness: Option<Witness>,
     /// The caller's history. A node of another one ignores `witness`.
     pub history_id: Option<HistoryId>,
+}
+
+/// Asks whether the node has lost `witness` although every partner has confirmed its log since its
+/// start. Unlike `Hello`, this does not end its incarnation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckStoredWitness {
+    pub witness: Witness,
+    pub history_id: HistoryId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -50,7 +50,7 @@ macro_rules! describe_methods {
 
 pub const METHODS: &[MethodInfo] = describe_methods! {
     session: Hello, FetchState, PushState, ReportWitnesses, FetchEntries, PushSignedState;
-    session: AnnounceOpenVolumes, ListAnnouncedClients;
+    session: CheckStoredWitness, AnnounceOpenVolumes, ListAnnouncedClients;
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;

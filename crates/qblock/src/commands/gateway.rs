@@ -114,9 +114,8 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
     };
     let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?);
     let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
-    let table_path = directory.path().join("witness-table");
-    let witness_table = WitnessTable::open(table_path.clone())
-        .with_context(|| format!("cannot read {}", table_path.display()))?;
+    let witness_table = WitnessTable::open(directory.path().join("witness-table"))
+        .context("cannot start the thread of the witness table")?;
     let create_client = move || {
         worker_directory.connect(rack).map(|cluster| {
             cluster.set_witness_table(witness_table);

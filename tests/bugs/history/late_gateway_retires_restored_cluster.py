@@ -1,0 +1,63 @@
+"""A stopped cluster returns to one consistent backup. One stopped gateway keeps its `witness-table`, and starts later.
+
+Expected: data written after the restore stays readable. --control deletes that table.
+--node-down leaves one node stopped after the restore.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import nbd
+from exports import MIB, open_export
+from isolated_cluster import IsolatedCluster, run_reproduction
+
+
+def stop_processes(cluster):
+    for role in ("gateway", "node", "controller"):
+        for name in cluster.list_names(role):
+            if name in cluster.processes:
+                cluster.stop_process(name, signal.SIGTERM)
+
+
+def start_processes(cluster, names):
+    for name in names:
+        cluster.start_process(name)
+    cluster.wait_until_healthy()
+
+
+def check_product(is_control):
+    with IsolatedCluster("--nodes", 3, "--quota", "64MiB", "--gateways", 2) as cluster:
+        restored_names = [name for name in cluster.names if name != "gateway-1"]
+        paths = [f"{cluster.directory}/{name}" for name in restored_names]
+        stop_processes(cluster)
+        for path in paths:
+            subprocess.run(["cp", "-a", path, f"{path}.backup"], check=True)
+        start_processes(cluster, cluster.names)
+        cluster.stop_process("node-1", signal.SIGTERM)
+        open_export("quickstart", 1).pwrite(b"a" * MIB, 0)
+        stop_processes(cluster)
+        for path in paths:
+            shutil.rmtree(path)
+            os.rename(f"{path}.backup", path)
+        if is_control:
+            os.remove(f"{cluster.directory}/gateway-1/witness-table")
+        if "--node-down" in sys.argv:
+            for name in set(restored_names) - {"node-1"}:
+                cluster.start_process(name)
+        else:
+            start_processes(cluster, restored_names)
+        open_export("quickstart").pwrite(b"b" * MIB, 0)
+        cluster.start_process("gateway-1")
+        try:
+            # This read follows the gateway's `Hello` to at least two nodes.
+            assert open_export("quickstart", 1).pread(MIB, 0) == b"b" * MIB
+        except nbd.Error as error:
+            return False, f"the read failed: {error}"
+        retired_names = [name for name in cluster.list_names("node") if "rolled back" in cluster.read_log(name)]
+        return not retired_names, f"retired_names={retired_names}"
+
+
+run_reproduction(check_product)

@@ -1,0 +1,32 @@
+"""One node is stopped, and the syncs of a gateway's system disk take 0.7 s. Expected: writes do not wait for them.
+
+--stalled makes them take 3 s, and expects only the first one to stall writes.
+"""
+
+import signal
+import sys
+import time
+
+from disk_faults import delay_calls
+from exports import open_export
+from isolated_cluster import IsolatedCluster, run_reproduction
+
+
+def check_product(_):
+    is_stalled = "--stalled" in sys.argv
+    with IsolatedCluster("--nodes", 3, "--quota", "64MiB") as cluster:
+        cluster.stop_process("node-1", signal.SIGTERM)
+        guest, slow_count = open_export("quickstart"), 0
+        with delay_calls(cluster.processes["gateway-0"], "fdatasync", 3000 if is_stalled else 700):
+            for _ in range(20):
+                start_time = time.monotonic()
+                guest.pwrite(b"a" * 4096, 0)
+                slow_count += time.monotonic() - start_time > 0.6
+                time.sleep(0.4)
+            stall_count = cluster.read_log("gateway-0").count("the witness table has stalled")
+    if is_stalled:
+        return stall_count == 1, f"stall_count={stall_count}"
+    return slow_count < 3, f"{slow_count} of 20 writes waited for the gateway's disk"
+
+
+run_reproduction(check_product)
