@@ -48,6 +48,13 @@ impl Reader<'_> {
         max_count: usize,
         last_list: &Cell<Option<ChangeList>>,
     ) -> Result<Vec<ChangeExtent>, QuorumError> {
+        // A group rebuild leaves no record of the blocks of the base snapshot that it has changed.
+        if base_layer_id < self.context.get_volume(self.volume_id)?.rebuilt_layer_id {
+            return Ok(vec![ChangeExtent {
+                length_bytes: range.end - range.start,
+                is_changed: true,
+            }]);
+        }
         let list = match last_list.take() {
             Some(list)
                 if list.base_layer_id == base_layer_id

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qblock_protocol::message::control::{ChangeRefusal, ChangeRequest, DecidedChange};
 use qblock_protocol::{
     FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, Member, NodeId, NodeMode,
-    REPLICA_COUNT, ReplicaSetChange, Revision,
+    REPLICA_COUNT, ReplicaSetChange, Revision, VolumeEntry,
 };
 
 use super::StateMachine;
@@ -58,8 +58,25 @@ impl StateMachine {
                 Ok(())
             });
         let results = results.collect();
+        if self.is_version_3 && changed.values().any(|group| self.is_rebuild(sender, group)) {
+            self.mark_rebuilt_layers();
+        }
         self.state.publish_groups(changed);
         results
+    }
+
+    /// Records that a backup of any existing snapshot can differ from that snapshot's later content.
+    fn mark_rebuilt_layers(&mut self) {
+        let volumes: Vec<_> = (self.cluster().iter_volumes())
+            .filter(|volume| {
+                volume.snapshots.last().is_some_and(|last| last.layer_id >= volume.rebuilt_layer_id)
+            })
+            .map(|volume| VolumeEntry {
+                rebuilt_layer_id: volume.head_layer_id,
+                ..(**volume).clone()
+            })
+            .collect();
+        self.state.publish_volumes(volumes);
     }
 
     pub(super) fn record_outcomes(&mut self, sender: Option<NodeId>, changes: Vec<DecidedChange>) {

@@ -90,6 +90,8 @@ pub struct VolumeEntry {
     /// The head layer at the latest unlock under the present name. The clients that had another volume
     /// open under that name, or another snapshot under the name of a lower layer, were then stopped.
     pub unlocked_layer_id: Option<LayerId>,
+    /// The head layer at the latest group rebuild, which can have changed the blocks of lower layers.
+    pub rebuilt_layer_id: LayerId,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
