@@ -1,6 +1,7 @@
 //! A write from its plan to its result, and the one loop that repeats it.
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::task::Poll;
@@ -23,6 +24,7 @@ use super::space_wait::{Prospect, SpaceRefusal, SpaceWait};
 use super::third_member::CommittedWrite;
 use super::voter_call::StageRequest;
 use crate::attachment::Attachment;
+use crate::block_range::get_block_offset;
 use crate::context::ClientContext;
 use crate::volume_state::VolumeState;
 use crate::{VolumeError, WritePath};
@@ -52,6 +54,7 @@ struct Write<'a> {
 }
 
 struct Retries {
+    start_time: Instant,
     backoff: Backoff,
     /// The first failure since the latest refusal for space, plus the quorum timeout.
     deadline: Option<RetryDeadline>,
@@ -67,8 +70,8 @@ struct Retries {
 enum Failure {
     /// The rounds are kept, so that the calls in flight can still complete them.
     Rounds(Health),
-    /// With the write's first key.
-    Space(SpaceRefusal, BlockKey),
+    /// With the write's first key, and a byte range that touches each of its stripes.
+    Space(SpaceRefusal, BlockKey, Range<u64>),
     NoQuorum(QuorumError),
     /// The group epoch or the attach epoch has changed.
     Outdated(VolumeError),
@@ -218,7 +221,9 @@ impl<'a> Write<'a> {
                 if refusal.prospect == Prospect::None {
                     self.volume.admission.discount_writes(key.block_index.to_stripe_index());
                 }
-                Failure::Space(refusal, key)
+                let last_key = self.rounds[self.rounds.len() - 1].blocks[0].proposal.key;
+                let get_offset = |key: BlockKey| get_block_offset(key.block_index);
+                Failure::Space(refusal, key, get_offset(key)..get_offset(last_key) + 1)
             }
             (Some(_), None) => Failure::NoQuorum(self.report_error()),
         };
@@ -273,8 +278,14 @@ impl<'a> Write<'a> {
         let retries =
             self.retries.get_or_insert_with(|| Box::new(Retries::new(context, self.space_timeout)));
         retries.has_stalled = matches!(failure, Failure::Rounds(_));
-        if let Failure::Space(refusal, first_key) = failure {
-            return retries.wait_for_space(context, refusal, first_key).await;
+        if let Failure::Space(refusal, first_key, range) = failure {
+            retries.wait_for_space(context, refusal, first_key).await?;
+            // The next plan reads, which would hold `poll_lock` for a quorum timeout of its own.
+            if self.volume.is_range_unavailable(&range) {
+                retries.poll_lock = None;
+                self.volume.wait_for_quorums(&range, retries.start_time).await?;
+            }
+            return Ok(());
         }
         retries.poll_lock = None;
         let create_deadline = || RetryDeadline::new(context.compute_deadline());
@@ -386,6 +397,7 @@ async fn wait_for_other_discards(context: &ClientContext, node_id: NodeId, first
 impl Retries {
     fn new(context: &ClientContext, space_timeout: Duration) -> Self {
         Self {
+            start_time: Instant::now(),
             backoff: context.create_backoff(context.compute_deadline()),
             deadline: None,
             space_wait: SpaceWait::new(space_timeout),

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use qblock_client::{ErrorKind, Volume};
-use qblock_protocol::message::block::Commit;
+use qblock_protocol::message::block::{Commit, Release};
 use qblock_protocol::message::repair::ReadEntries;
 use qblock_protocol::timeouts::MIN_SPACE_TIMEOUT;
-use qblock_sim::{Cluster, ClusterOptions, RuleAction};
+use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::space::fill_volume;
@@ -141,6 +141,27 @@ fn applies_waiting_writes_in_order_when_quorum_returns() {
         let (data, ()) = join(later_writes, restart).await;
 
         assert_content(&volume, offset, data.last().unwrap()).await;
+    });
+}
+
+#[test]
+fn fails_writes_after_one_timeout_although_last_member_briefly_lacks_space() {
+    run_scenario(create_options(&[1200; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, PAGE, 1).await;
+        FAILED_NODES.iter().for_each(|name| cluster.kill_process(name));
+
+        let write = async |index: u64| {
+            let result = volume.write(index * 2 * STRIPE, generate_data(index, 2 * STRIPE)).await;
+            assert_eq!(get_error_kind(result), Some(ErrorKind::Io), "index={index}");
+            false
+        };
+        let delay_releases = async {
+            sleep(TIMEOUT / 2).await;
+            let rule = cluster.network().add_rule(RuleAction::Hold, Message::is_request::<Release>);
+            sleep(TIMEOUT / 4).await;
+            cluster.network().remove_rule(rule);
+        };
+        join(assert_timeouts((1..=16).map(write)), delay_releases).await;
     });
 }
 
