@@ -87,3 +87,9 @@ prevent this race, so the gateway is unchanged, and the cause of the one failure
 At 1c94b33, `replaces_lost_rack_without_losing_another_copy` failed once with `lowest_count=1`, at a load average of about 200 on 32 cores.
 No block of an idle volume lacked a copy, and the final `fsck` was clean. Writes had stalled for 2 s just before the kill, so the probable cause
 is a write with two copies, one of them in the lost rack, which promise 1 permits. That is not confirmed, and the test is unchanged.
+
+## Power losses that lost no sector
+
+At 0e1506b, `loses_no_write_when_disks_forget_unsynced_sectors` failed its check that some sector was lost. The machine was busy, so 45 s covered
+only four fault steps and 974 writes, and each power loss found every sector synced. The history was correct. The harness now adds steps, for
+up to 180 s, until a sector has been lost. The seed, the earlier steps and the assertions are unchanged.

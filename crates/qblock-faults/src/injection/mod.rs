@@ -31,6 +31,8 @@ const ROLLBACK_AGE: Duration = Duration::from_secs(3);
 const STATUS_LAG: Duration = Duration::from_secs(6);
 /// Time for which syncs are ignored before a power loss in [`FaultMix::IgnoredSyncs`].
 const IGNORED_SYNC_DURATION: Duration = Duration::from_secs(1);
+/// Time after the requested duration for which steps continue until a power loss discards a sector.
+const MAX_EXTENSION: Duration = Duration::from_secs(180);
 const FLIPPED_BIT_COUNT: usize = 400;
 const INTERRUPTED_START_COUNT: usize = 4;
 /// Covers the migration of a small data directory.
@@ -64,7 +66,11 @@ impl<'a> Injector<'a> {
             let step = Step::generate(&mut self.rng.borrow_mut(), self.node_count, mix);
             self.run_step(&step, mix).await.with_context(|| format!("in the step with {step}"))?;
             self.check_processes()?;
-            if Instant::now() >= deadline {
+            // A power loss tests nothing if it finds every sector synced.
+            let is_untested =
+                self.workload.recorder.get_event_counts().get("lost_sectors") == Some(&0);
+            let extension = if is_untested { MAX_EXTENSION } else { Duration::ZERO };
+            if Instant::now() >= deadline + extension {
                 return Ok(());
             }
         }
