@@ -20,6 +20,14 @@ The reserve starts with the first snapshot and is at least one row, and a refuse
 
 `tests/bugs/pressure/trim_hangs_after_snapshot_deletion.py`, and `layer_space::completes_large_discard_that_lacks_rows_until_its_concurrent_snapshot_is_deleted`.
 
+The simulator test first ordered its steps by a disk latency of 600 ms, and passed with 9 of 24 seeds. With 9 others the snapshot timed out (in the one that was traced, two members
+answered no accept for 6 s), and with 6 the trim lacked no rows. It now holds messages until the row forecast has passed, and passes with 32 of 32 seeds.
+
 ## Cost
 
 On a node that stores a volume with a snapshot, new keys leave a sixteenth of each grant, up to 64 rows.
+
+## Open
+
+In 2 of about 350 simulated runs with other seeds and setups, the trim still had no reply 3 minutes after the deletion. In the one that was traced, both running members refused
+its `Stage` for the absent member's grant. The cause is unknown, and no test reproduces it reliably.

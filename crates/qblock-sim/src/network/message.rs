@@ -86,7 +86,7 @@ impl fmt::Display for Message {
                 ReportOpenVolumes;
             repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
             pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
-            rows: GrantRows, RequestRows;
+            rows: GrantRows, RequestRows, CountFreeRows;
             change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
                 ConfirmPurge, PurgeRecords;
         }

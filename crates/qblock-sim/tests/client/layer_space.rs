@@ -8,8 +8,8 @@ use futures::FutureExt;
 use futures::future::{join, join_all, select};
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, Commit};
-use qblock_protocol::message::control::NodeCommand;
-use qblock_protocol::message::rows::RequestRows;
+use qblock_protocol::message::control::{NodeCommand, RenewAttachment};
+use qblock_protocol::message::rows::{CountFreeRows, GrantRows, RequestRows};
 use qblock_sim::{Cluster, ClusterOptions, Message, NetworkConditions, RuleAction};
 use qblock_store::SpaceClass;
 use tokio::time::{sleep, timeout};
@@ -340,10 +340,6 @@ fn measure_discard_during_backup(
                 write_data(&volume, index * STRIPE, BLOCK, index).await;
             }
             prepare(cluster, client).await;
-            let latency = TIMEOUT / 100;
-            for name in cluster.list_node_names() {
-                cluster.get_disk(&name).set_latency(latency..=latency);
-            }
             let first_part = cluster.network().wait_for_message(Message::is_request::<Accept>);
             let discard = timeout(4 * TIMEOUT, volume.discard(0, STRIPE_COUNT * STRIPE))
                 .map(|result| result.expect("the discard has no reply").unwrap());
@@ -366,6 +362,10 @@ fn delays_snapshot_that_would_make_large_discard_lack_rows() {
             create_volume(cluster, "filler", false).await;
             fill_slots_and_rows(cluster, &client.open_volume("filler").await.unwrap()).await;
             set_slot_counts(cluster, 100).await;
+            let latency = TIMEOUT / 100;
+            for name in cluster.list_node_names() {
+                cluster.get_disk(&name).set_latency(latency..=latency);
+            }
         },
         async |cluster| create_snapshot(cluster, "disk", "backup").await,
     );
@@ -384,9 +384,33 @@ async fn shrink_grants(cluster: &Rc<Cluster>, client: &Client) {
 }
 
 /// Stops a member after a snapshot, which it deletes after `TIMEOUT`.
+///
+/// Holds the discard's accepts until its row forecast has passed, so that more stripes than the
+/// member has granted rows follow the snapshot.
 async fn stop_member_during_backup(cluster: &Rc<Cluster>) {
-    create_snapshot(cluster, "disk", "backup").await;
-    cluster.kill_process("node-2");
+    let network = cluster.network();
+    let rule_id = network.add_rule(RuleAction::Hold, |message| {
+        message.decode_request::<Accept>().is_some_and(|accept| {
+            let stripe_index = accept.proposals[0].key.block_index.to_stripe_index();
+            u64::from(stripe_index.get()) >= STRIPE_COUNT / 3
+        })
+    });
+    // The purge of the first tombstones would raise the grants.
+    network.add_rule(RuleAction::Hold, |message| {
+        message.is_from("node-2") && message.is_request::<GrantRows>()
+    });
+    let has_free_rows = |message: &Message| {
+        (message.decode_reply::<CountFreeRows>())
+            .is_some_and(|reply| u64::from(reply.table_count) > STRIPE_COUNT)
+    };
+    let stop_member = async {
+        network.wait_for_message(has_free_rows).await;
+        network.wait_for_message(Message::is_request::<CountFreeRows>).await;
+        network.remove_rule(rule_id);
+        network.wait_for_message(Message::is_reply::<RenewAttachment>).await;
+        cluster.kill_process("node-2");
+    };
+    join(create_snapshot(cluster, "disk", "backup"), stop_member).await;
     sleep(TIMEOUT).await;
     delete_snapshot(cluster, "backup").await;
 }
