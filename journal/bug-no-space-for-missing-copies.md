@@ -18,16 +18,17 @@ The first version remembered that decision per rack. An independent model-run te
 without the test, and a cluster that was 75% full refused every new block. The controllers now decide again whenever any node stops or returns
 (`tests/bugs/history/second_stop_in_rack_keeps_all_space.py`, and `limited_space::accepts_new_blocks_after_second_node_of_rack_stops_later_than_first`).
 
-That version also required a quarter more space, so that restarts would cause no `ENOSPC`. An independent model-run review objected that this trades third copies
-for availability, and the margin is gone.
+The others must have a quarter more space, so that restarts cause no `ENOSPC`. An independent model-run review objected that this trades third copies
+for availability. The margin was removed, which [made rolling restarts fail](bug-rolling-restart-refuses-new-blocks.md), and is restored.
+The bug remains open where the copies fit with less than that margin.
 
 Where the copies do not fit at all, nothing is kept: no refusal would let the replacement finish, and every restart would refuse all new blocks. Such a cluster ends like one that
 filled just before the node failed. A new leader decides again from the free space that is left.
 
 ## Test
 
-`tests/bugs/pressure/no_space_for_missing_copies.py`, and `planner::keeps_space_*_for_copies_of_node_within_grace_period` and `*_without_spare_quarter`.
+`tests/bugs/pressure/no_space_for_missing_copies.py`, and `planner::keeps_space_*_for_copies_of_node_within_grace_period`. `*_without_spare_quarter` is the expected failure.
 
 ## Cost
 
-In a cluster that barely has the space for a node's copies, new blocks can get `ENOSPC` during its restart. A maintenance hold prevents that.
+New blocks get `ENOSPC` during a node's restart once they have used the margin, which is at least a quarter of its copies. A maintenance hold prevents that.

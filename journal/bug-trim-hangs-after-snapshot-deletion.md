@@ -29,5 +29,5 @@ On a node that stores a volume with a snapshot, new keys leave a sixteenth of ea
 
 ## Open
 
-In 2 of about 350 simulated runs with other seeds and setups, the trim still had no reply 3 minutes after the deletion. In the one that was traced, both running members refused
+In 2 of about 330 simulated runs with other seeds and setups, the trim still had no reply 3 minutes after the deletion. In the one that was traced, both running members refused
 its `Stage` for the absent member's grant. The cause is unknown, and no test reproduces it reliably.

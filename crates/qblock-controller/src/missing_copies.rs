@@ -8,6 +8,9 @@ use qblock_protocol::{
     ClusterState, FailureDomains, Liveness, Member, NodeEntry, NodeId, NodeMode, REPLICA_COUNT,
 };
 
+/// The other nodes start to keep space for a node that is down only if they have this fraction more.
+const HEADROOM_DIVISOR: u128 = 4;
+
 /// The failure domains for whose nodes, which are down, the others keep space.
 #[derive(Default)]
 pub(crate) struct Coverage {
@@ -22,8 +25,8 @@ pub(crate) struct Coverage {
 /// The rest is divided among the nodes that can replace it, in proportion to their free space.
 ///
 /// A node that is down without a hold may never return. Its failure domain is added to `coverage`
-/// if its copies fit elsewhere, and they keep that space until any node stops or returns. If they do
-/// not fit, no refusal of new blocks would let their replacement finish.
+/// if its copies fit elsewhere with headroom, and they keep that space until any node stops or
+/// returns. Without the headroom, that would refuse the new blocks of a cluster at every restart.
 pub(crate) fn assign_missing_copies<'a>(
     state: &ClusterState,
     coverage: &mut Coverage,
@@ -98,8 +101,9 @@ pub(crate) fn assign_missing_copies<'a>(
             })
             .collect();
         let total_bytes: u128 = free_bytes.iter().map(|&(_, free)| u128::from(free)).sum();
+        let needed_bytes = u128::from(covered_bytes) + u128::from(covered_bytes) / HEADROOM_DIVISOR;
         if covered_bytes > size_bytes
-            && (previous_domains.contains(&domain) || u128::from(covered_bytes) <= total_bytes)
+            && (previous_domains.contains(&domain) || needed_bytes <= total_bytes)
         {
             size_bytes = covered_bytes;
             coverage.domains.insert(domain);

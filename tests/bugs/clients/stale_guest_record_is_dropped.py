@@ -45,8 +45,10 @@ def test_stale_guest():
             if not IS_CONTROL:
                 run_guest(cluster, 0)
         deletion = cluster.run_qblock("volume", "delete", "quickstart", "--yes", check=False)
-        if deletion.returncode:
-            assert has_rebuild or "--tcp" not in sys.argv, deletion.stderr
+        needs_force = has_rebuild or "--tcp" not in sys.argv
+        assert deletion.returncode == (1 if needs_force else 0), f"{needs_force=}, {deletion=}"
+        if needs_force:
+            assert "open on" in deletion.stderr and "gateway-0" in deletion.stderr, deletion.stderr
             cluster.run_qblock("volume", "delete", "quickstart", "--yes", "--force")
         if "--late-create" in sys.argv:
             rebuild_controllers(cluster)
