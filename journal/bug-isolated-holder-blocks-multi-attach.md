@@ -15,10 +15,14 @@ A hand-over waits for the holder's writes, which never ended. The controllers fe
 If the drain for a hand-over times out while the holder lacks a quorum that the cluster map shows as up, it detaches uncleanly. That is the fence of a
 silent holder, so its waiting writes fail. A fence after every failed drain would also fail writes that wait for space or for stopped nodes.
 
+The first fix also fenced a holder while the syncs of two nodes hung, as an independent model-run test of failover found. The holder now probes the members on
+new connections, and detaches only if no majority replies and the map still shows one as up 5 s later. Neither the probe alone nor a count of failed connections
+was enough, because a node whose disk hangs refuses connections before the map shows it as down.
+
 ## Cost
 
-The isolated gateway attaches again for its next write, so each hand-over can take the 10 s of the drain until the partition ends.
+The isolated gateway attaches again for its next write, so each hand-over can take 15 s, for the drain and the probe, until the partition ends.
 
 ## Test
 
-`tests/bugs/clients/isolated_holder_blocks_multi_attach.py`.
+`tests/bugs/clients/isolated_holder_blocks_multi_attach.py` and `slow_disks_fence_multi_attach_writer.py`.

@@ -18,10 +18,25 @@ and a transfer's destination. The writer is the holder, or the sender of the las
 Two simpler designs were rejected. Recording the writer while the old log is replayed makes the controllers differ, because their snapshots are at different
 positions; the command therefore carries the leader's evidence. Making every record a writer refuses the running guest too, and protects no idle one.
 
+An independent model-run test of failover found two more paths to the same overwrite:
+
+- A write that waited for the first leader had passed the gateway's check before the displacement, and `writer_epoch` does not change.
+  A stamp now also fails if a session of the client's name was displaced after its arrival. Raising `writer_epoch` would refuse the right guest's waiting write too.
+- 0.2.0 drops a dead gateway's record at a failover and records no clients, so nothing kept the volume open for an idle writer. Its converted record now refuses
+  other gateways while its own gateway runs, until that gateway attaches or closes the volume. `Unobservable` was rejected, because no report would ever end it.
+
 ## Cost
 
 If the writer was fenced, or its `Detach` precedes the leader's snapshot, every guest of such a volume needs a restart or `volume unlock`.
 
+If the writer stops without reconnecting after the upgrade, a guest on another gateway needs `volume unlock` or `volume transfer`.
+
+## Limit
+
+By the code, an idle writer that is unknown excludes no other guest until its next write. That is every writer of 0.1.0, for which the test saw it once.
+
 ## Test
 
-`displaces_every_gateway_of_format_version_2_except_known_writer` in `qblock-controller`. CI has no binary of 0.2.0.
+`displaces_every_gateway_of_format_version_2_except_known_writer` and `excludes_other_writers_after_upgrade_until_gateway_attaches_again` in `qblock-controller`;
+`refuses_write_that_arrived_before_displacement_of_earlier_session` in `qblock-sim`. `tests/bugs/clients/upgrade_exposes_idle_writer.py` shows the limit and is expected to fail.
+CI has no binary of 0.2.0.

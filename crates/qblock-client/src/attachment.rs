@@ -263,7 +263,7 @@ impl VolumeState {
             return Ok(());
         }
         let _guard = match self.drain_writes().await {
-            Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers() => {
+            Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers().await => {
                 return self.fence_attachment(attach_epoch).await;
             }
             result => result?,
@@ -298,9 +298,9 @@ impl VolumeState {
     }
 
     /// Returns whether the volume is multi-attach, and its other writers can have a quorum that this client lacks.
-    fn is_blocking_other_writers(&self) -> bool {
+    async fn is_blocking_other_writers(&self) -> bool {
         self.context.get_volume(self.volume_id).is_ok_and(|entry| entry.is_multi_attach)
-            && self.context.cluster.has_local_outage()
+            && Box::pin(self.context.cluster.has_local_outage()).await
     }
 
     /// Ends the attachment uncleanly despite its running writes, as the controllers do for a silent holder.

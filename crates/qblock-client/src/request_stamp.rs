@@ -76,6 +76,13 @@ impl RequestStamp {
     pub(crate) fn is_abandoned(&self) -> bool {
         self.handle.is_abandoned.get()
     }
+
+    /// Returns whether a session of `client_name` was displaced after `arrival_epoch`. The sender can
+    /// be that session's guest, which a gateway has admitted with an older entry.
+    fn precedes_displacement(&self, entry: &VolumeEntry, client_name: &str) -> bool {
+        (entry.displaced_sessions.iter())
+            .any(|(session, &epoch)| self.arrival_epoch < epoch && session.name == client_name)
+    }
 }
 
 /// The changes of writer that this client has seen, which the catalog entry does not retain.
@@ -240,6 +247,7 @@ impl VolumeState {
             return Err(VolumeError::StaleHandle);
         }
         if stamp.arrival_epoch < history.get_change_epoch(&entry)
+            || stamp.precedes_displacement(&entry, &own.name)
             || stamp.sequence <= history.refused_sequence.get()
             || stamp.is_abandoned()
         {

@@ -1,6 +1,7 @@
 //! A volume as an NBD block device.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +32,8 @@ pub struct VolumeDevice<'a> {
     client_start_ticks: Option<BootTicks>,
     /// No takeover up to this epoch has made the client stale.
     pub admitted_epoch: AttachEpoch,
+    /// Like `admitted_epoch`, for the takeovers from one earlier session. The key is its `session_id`.
+    pub admitted_epochs_by_session: BTreeMap<u64, AttachEpoch>,
     counters: &'a RefCell<NbdCounters>,
     poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
@@ -55,6 +58,7 @@ impl<'a> VolumeDevice<'a> {
             is_target_replaced: false,
             client_start_ticks: None,
             admitted_epoch: AttachEpoch::ZERO,
+            admitted_epochs_by_session: BTreeMap::new(),
             counters,
             poller,
             last_error_log_time: Cell::new(None),
@@ -119,7 +123,10 @@ impl<'a> VolumeDevice<'a> {
                 entry,
                 self.client.holder(),
                 self.client_start_ticks,
-                self.admitted_epoch,
+                |session| {
+                    let epoch = self.admitted_epochs_by_session.get(&session.session_id);
+                    self.admitted_epoch.max(epoch.copied().unwrap_or_default())
+                },
             )
         })
     }

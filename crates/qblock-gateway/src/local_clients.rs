@@ -205,6 +205,22 @@ impl LocalClients {
             .min()?
     }
 
+    /// For a TCP `client`, maps each session whose clients all have files to the lowest `admitted_epoch`
+    /// of the target's unidentified earlier clients, any of which it can be.
+    pub fn list_tcp_admitted_epochs(&self, client: &LocalClient) -> BTreeMap<u64, AttachEpoch> {
+        let min_epoch = (self.lock_clients().iter().map(|earlier| &earlier.client))
+            .filter(|other| !other.is_identified() && other.target == client.target)
+            .map(|other| other.admitted_epoch)
+            .min();
+        let (Peer::Address(Some(_)), Some(epoch)) = (client.peer, min_epoch) else {
+            return BTreeMap::new();
+        };
+        (self.processes.iter().filter(|process| process.is_complete))
+            .flat_map(|process| &process.session_ids)
+            .map(|&session_id| (session_id, epoch))
+            .collect()
+    }
+
     /// Records a connection to `volume`. Unless it `is_stale`, it counts as the reconnection of the
     /// earlier clients that it can be. With `is_unlocked`, an operator has stopped the unidentified
     /// clients of this name's former targets.

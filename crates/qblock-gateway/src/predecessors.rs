@@ -58,16 +58,17 @@ impl Predecessors {
 
     /// Returns whether a client whose process started at `client_start_ticks` can have been connected
     /// to an earlier process's displaced session that has the name of `own`, and was displaced after
-    /// `admitted_epoch`.
+    /// the result of `get_admitted_epoch` for that session.
     pub fn may_be_stale(
         &self,
         entry: &VolumeEntry,
         own: &Holder,
         client_start_ticks: Option<BootTicks>,
-        admitted_epoch: AttachEpoch,
+        get_admitted_epoch: impl Fn(&Holder) -> AttachEpoch,
     ) -> bool {
-        let sessions = (entry.displaced_sessions.iter())
-            .filter_map(|(session, &epoch)| (epoch > admitted_epoch).then_some(session));
+        let sessions = (entry.displaced_sessions.iter()).filter_map(|(session, &epoch)| {
+            (epoch > get_admitted_epoch(session)).then_some(session)
+        });
         let end_ticks = (sessions
             .filter(|&session| session.name == own.name && !self.is_own_session(session)))
         .map(|session| self.record_end(session.session_id))
@@ -141,7 +142,7 @@ mod tests {
                 Predecessors { start_time, ..Predecessors::load(directory.path().join("file")) };
             predecessors.add_own_session(&own);
             predecessors.add_own_session(&create_session("gateway-0", 4));
-            predecessors.may_be_stale(&entry, &own, client_start_ticks, AttachEpoch::ZERO)
+            predecessors.may_be_stale(&entry, &own, client_start_ticks, |_| AttachEpoch::ZERO)
         };
 
         assert!(!may_be_stale(&sessions[1..], "first", 50, None));

@@ -311,6 +311,7 @@ impl Worker {
         let mut device = self.create_device(export, volume);
         let mut client = LocalClient::from_session(&mut session, export_name, volume);
         device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
+        device.admitted_epochs_by_session = self.local_clients.list_tcp_admitted_epochs(&client);
         device.set_client_start(client.get_start_ticks());
         client.admitted_epoch = device.admitted_epoch;
         let registration = self

@@ -34,7 +34,7 @@ impl Cluster {
     }
 
     /// Uses a connection of its own, because a lost packet stalls every later message.
-    async fn probe_link(&self, (role, name): &ProcessName, address: &str) -> bool {
+    pub(crate) async fn probe_link(&self, (role, name): &ProcessName, address: &str) -> bool {
         let connection = Connection::connect(&self.network, address, *role);
         connection.wait_until_connected().await.is_ok_and(|peer| peer.name == *name)
             && connection.call(&ProbeLink { padding: vec![0; PROBE_BYTES] }).await.is_ok()

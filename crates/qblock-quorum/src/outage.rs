@@ -7,13 +7,14 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use futures::future::join_all;
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{
-    GroupEntry, GroupId, Liveness, PageMask, QUORUM_SIZE, StripeIndex, VolumeId,
+    GroupEntry, GroupId, Liveness, PageMask, QUORUM_SIZE, Role, StripeIndex, VolumeId,
 };
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{CallError, Cluster, FailurePeriod, QuorumError};
 
@@ -76,17 +77,39 @@ impl Cluster {
         !groups.is_empty()
     }
 
-    /// Returns whether this process lacks the quorum of a group that has one according to the cached map.
-    pub fn has_local_outage(&self) -> bool {
+    /// Returns whether this process is cut off from a majority that is up according to the cached map.
+    /// A node that answers the probe is only slow, and is so for other processes too.
+    pub async fn has_local_outage(&self) -> bool {
+        let Some(group) = self.find_suspected_group() else { return false };
+        let deadline = Instant::now() + self.config.call_timeout;
+        let probes = group.iter_voters().map(async |voter| {
+            let Some(node) = self.state().get_node(voter.node_id).cloned() else { return false };
+            let target = (Role::Node, node.name.clone());
+            timeout_at(deadline, self.probe_link(&target, &node.address)).await == Ok(true)
+        });
+        let reply_count = join_all(probes).await.into_iter().filter(|&has_reply| has_reply).count();
+        if reply_count >= QUORUM_SIZE {
+            return false;
+        }
+        // A node that has crashed, or whose disk hangs, refuses connections before the map shows it as down.
+        sleep_until(deadline).await;
+        self.find_suspected_group().is_some()
+    }
+
+    /// Returns a group whose quorum this process lacks, although it has one according to the cached map.
+    fn find_suspected_group(&self) -> Option<GroupEntry> {
         let state = self.state();
         let is_group_up = |group: &GroupEntry| {
             let nodes = group.iter_voters().filter_map(|voter| state.get_node(voter.node_id));
             nodes.filter(|node| node.liveness == Liveness::Up).count() >= QUORUM_SIZE
         };
-        self.has_outage()
-            && (self.outages.groups.borrow().keys())
-                .filter_map(|&group_id| state.get_group(group_id))
-                .any(|group| self.is_majority_suspected(group) && is_group_up(group))
+        if !self.has_outage() {
+            return None;
+        }
+        (self.outages.groups.borrow().keys())
+            .filter_map(|&group_id| state.get_group(group_id))
+            .find(|group| self.is_majority_suspected(group) && is_group_up(group))
+            .copied()
     }
 
     /// Completes when a group next loses its quorum, even if it is polled later.

@@ -43,6 +43,8 @@ pub(crate) struct OpenRecord {
     /// Whether a later session of the gateway has attached, so that only a remaining client keeps
     /// the record.
     pub has_successor_attached: bool,
+    /// Whether this is a writer of format version 2, whose clients no later process can observe.
+    pub is_upgraded_writer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +69,7 @@ impl OpenRecord {
             is_superseded: false,
             client_state: ClientState::Disconnected,
             has_successor_attached: false,
+            is_upgraded_writer: false,
         }
     }
 
@@ -82,6 +85,11 @@ impl OpenRecord {
     /// Returns whether an idle guest can be running, for which no later session has the volume open.
     pub fn has_unobservable_guest(&self) -> bool {
         self.client_state == ClientState::Unobservable && self.may_have_guest()
+    }
+
+    /// Returns whether an ended writer's record refuses other writers while its gateway runs.
+    pub fn excludes_other_writers(&self) -> bool {
+        self.has_unobservable_guest() || (self.is_upgraded_writer && self.may_have_guest())
     }
 
     pub fn get_target(&self) -> OpenTarget {

@@ -230,6 +230,27 @@ fn displaces_every_gateway_of_format_version_2_except_known_writer() {
 }
 
 #[test]
+fn excludes_other_writers_after_upgrade_until_gateway_attaches_again() {
+    let (mut machine, volume_id) = (create_stopped_machine_v2(true), VolumeId::new(1));
+    let list_excluding_names = |machine: &StateMachine| {
+        Vec::from_iter(machine.list_names(volume_id, |record| record.excludes_other_writers()))
+    };
+
+    machine.apply_command(Command::Version3(Box::new(machine.plan_upgrade().unwrap()))).unwrap();
+    assert_eq!(list_excluding_names(&machine), ["g"]);
+
+    let holder = Holder { name: "g".into(), session_id: 4 };
+    let expected_epoch = machine.get_volume(volume_id).unwrap().attach_epoch;
+    let attach = Command::AttachWriter {
+        request: Attach { volume_id, holder, expected_epoch },
+        is_gateway: true,
+        silent_sessions: BTreeSet::new(),
+    };
+    machine.apply_command(Command::Version3(Box::new(attach))).unwrap();
+    assert!(list_excluding_names(&machine).is_empty());
+}
+
+#[test]
 fn counts_volume_of_format_version_1_as_open_until_unlock() {
     for (text, is_open_expected) in [
         (include_str!("../../tests/golden/machine-v1.hex"), true),

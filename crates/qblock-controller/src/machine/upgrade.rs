@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Command, StateMachine};
+use super::{Command, StateMachine, Usage};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct UpgradeState {
@@ -115,6 +115,10 @@ impl StateMachine {
                 volume.displaced_sessions.insert(session, volume.attach_epoch);
             }
         }
+        self.open_volumes.retain_records(volume_id, |_, record| {
+            record.is_upgraded_writer = record.is_gateway && record.usage == Usage::Writer;
+            true
+        });
         volume.is_open_after_detach = self.is_open_after_detach(&volume);
         Some(volume)
     }

@@ -235,7 +235,7 @@ impl Leader {
     ) -> HandlerResult<()> {
         let Attach { volume_id, ref holder, expected_epoch } = *request;
         let unobservable_sessions = (self.borrow_machine())
-            .list_sessions(volume_id, |record| record.has_unobservable_guest());
+            .list_sessions(volume_id, |record| record.excludes_other_writers());
         for session in self.list_writer_sessions(request)? {
             if unobservable_sessions.contains(&session)
                 && session.name != holder.name

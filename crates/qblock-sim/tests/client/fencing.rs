@@ -1,6 +1,7 @@
 //! Seals, reverts and forced detaches in a partition, locks, and the writes of a dead holder.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -9,7 +10,7 @@ use qblock_protocol::message::block::{Accept, Prepare, Read};
 use qblock_protocol::message::control::{
     ControlError, Heartbeat, PollSession, RenewAttachment, VolumeCommand,
 };
-use qblock_protocol::{GroupId, RecordKind};
+use qblock_protocol::{GroupId, Holder, RecordKind};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
@@ -390,6 +391,25 @@ fn refuses_write_that_arrives_during_lock_and_starts_after_unlock() {
         write_data(&volume, 0, BLOCK, 2).await;
 
         volume.write_stamped(stamp, BLOCK, generate_data(3, BLOCK)).await.unwrap_err();
+
+        assert_zeros(&volume, BLOCK, BLOCK).await;
+    });
+}
+
+#[test]
+fn refuses_write_that_arrived_before_displacement_of_earlier_session() {
+    run_on_three_nodes(async |_, client, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        let stamp = volume.create_stamp();
+        // Like `FinishUpgrade`, this displaces a session and leaves `writer_epoch` unchanged.
+        let mut update = client.cluster().state().select_entries([], [volume.volume_id()]);
+        let entry = Arc::make_mut(&mut update.volumes[0]);
+        let session = Holder { session_id: !client.holder().session_id, ..client.holder().clone() };
+        entry.displaced_sessions.insert(session, entry.attach_epoch.next());
+        entry.revision = entry.revision.next();
+        assert!(client.cluster().merge_state(update));
+
+        volume.write_stamped(stamp, BLOCK, generate_data(2, BLOCK)).await.unwrap_err();
 
         assert_zeros(&volume, BLOCK, BLOCK).await;
     });
