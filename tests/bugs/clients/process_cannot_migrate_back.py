@@ -22,7 +22,9 @@ def test_migration():
         daemon.check_command("close")
         time.sleep(2)
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
-        daemon.check_command(f"open driver=nbd,server.type=unix,server.path={cluster.get_socket_path(0)},export=quickstart")
+        daemon.check_command(
+            f"open driver=nbd,server.type=unix,server.path={cluster.get_socket_path(0)},export=quickstart"
+        )
         guest.process.communicate(b"quit\n")
         daemon.check_command("read -P 2 0 4k")
         error = daemon.run_command("write -P 3 0 4k")
