@@ -25,11 +25,7 @@ impl Cluster {
             let result = Admin::new(gateway.view.clone()).run_command(command.clone()).await;
             tracing::info!(?command, ?result, "command ends");
             drop(token);
-            Ok(match result {
-                // The change is committed, and the simulated controllers keep their log.
-                Err(AdminError::ChangeNotStored { .. }) => Ok(()),
-                result => result.map(drop),
-            })
+            Ok(result.map(drop))
         });
         task.await.expect("the operator's process does not fail")
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join3;
+use qblock_client::admin::AdminError;
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_protocol::{Parent, VolumeEntry};
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -40,12 +41,17 @@ impl Driver {
         format!("{prefix}-{}", self.name_count.get())
     }
 
+    /// Checks that the schedule's faults allow `result`, and returns `Some` if the command has taken effect.
+    fn check_committed(&self, result: Result<(), AdminError>) -> Option<()> {
+        let result = result.inspect_err(|error| self.error_checker.check_command_error(error));
+        matches!(result, Ok(()) | Err(AdminError::ChangeNotStored { .. })).then_some(())
+    }
+
     /// Runs the command of `kind` on a random volume, after a snapshot if it needs one.
     pub(super) async fn change_catalog(&self, kind: FaultKind) -> Option<()> {
         let volume = self.pick_volume()?;
         let run_command = async |command| {
-            let result = self.cluster.administer_volume(&volume.name, command).await;
-            result.inspect_err(|error| self.error_checker.check_command_error(error)).ok()
+            self.check_committed(self.cluster.administer_volume(&volume.name, command).await)
         };
         let is_forced = self.draw_bool(0.8);
         if kind == FaultKind::VolumeDeletion {

@@ -92,7 +92,8 @@ fn reuses_no_name_while_client_is_cut_off_with_majority() {
             create_snapshot(cluster, "disk", "base").await;
             volume.close().await;
             isolate_first_client(cluster, &["node-0", "node-1"]);
-            cluster.administer_volume("disk", release).await.unwrap();
+            let result = cluster.administer_volume("disk", release).await;
+            assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
 
             let result = cluster.administer(reuse.clone()).await;
 
@@ -119,7 +120,9 @@ fn reuses_name_without_majority_once_every_member_has_stored_its_release() {
         sleep(Duration::from_secs(10)).await;
         isolate_first_client(cluster, &["node-0", "node-1"]);
 
-        create_volume(cluster, "disk", false).await;
+        let result = cluster.create_volume("disk", false).await;
+
+        assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
     });
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qblock_client::Volume;
+use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::message::block::{Accept, AcceptMode, Commit, Prepare};
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::pending_limit::{SetPendingLimit, SuspendPendingLimit};
@@ -278,7 +278,8 @@ fn reads_blocks_missed_by_member_that_lost_their_credits_in_restart() {
         // The repair of these blocks could fill node-2.
         for index in 0..130 {
             // The last rows of node-2 are kept for the silent writer until their retention ends.
-            if other_volume.write(index * BLOCK, generate_data(1, BLOCK)).await.is_err() {
+            if let Err(error) = other_volume.write(index * BLOCK, generate_data(1, BLOCK)).await {
+                assert_eq!(error.kind(), ErrorKind::OutOfSpace, "error={error}");
                 sleep(RESOLUTION_DELAY).await;
                 write_data(&other_volume, index * BLOCK, BLOCK, 1).await;
             }

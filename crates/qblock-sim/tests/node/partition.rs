@@ -132,7 +132,8 @@ fn reads_and_writes_after_snapshot_deletion_that_no_node_has_received() {
         sleep(Duration::from_secs(5)).await;
         separate_nodes_from_controllers(&cluster);
         let command = VolumeCommand::DeleteSnapshot { snapshot_name: "base".into() };
-        cluster.administer_volume(VOLUME, command).await.unwrap();
+        let result = cluster.administer_volume(VOLUME, command).await;
+        assert!(matches!(result, Err(AdminError::ChangeNotStored { .. })), "result={result:?}");
         cluster.kill_process(WRITER);
         cluster.start_process(WRITER);
 
