@@ -11,7 +11,7 @@ use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, Setting, VolumeCommand};
 use qblock_protocol::timeouts::{MAX_RETRY_DELAY, MIN_SPACE_TIMEOUT};
 use qblock_sim::{Cluster, RuleAction};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, TIMEOUT, assert_content, assert_zeros, count_required_slots,
@@ -23,9 +23,9 @@ use crate::support::{
 /// Writes blocks from offset 0 until one is refused, and returns the offset of that block.
 pub async fn fill_volume(cluster: &Cluster, volume: &Volume) -> u64 {
     let mut offset = 0;
-    while volume
-        .write(offset, generate_data(offset, BLOCK))
+    while timeout(2 * TIMEOUT, volume.write(offset, generate_data(offset, BLOCK)))
         .await
+        .expect("each write must complete or be refused within 2 * TIMEOUT")
         .map_err(|error| {
             assert_eq!(error.kind(), ErrorKind::OutOfSpace, "error={error}");
         })
@@ -68,11 +68,13 @@ fn sends_no_accept_for_request_whose_last_stripe_does_not_fit() {
     run_on_full_cluster(async |cluster, _, volume, end| {
         let offset = STRIPE - PAGE;
         let old_data = volume.read_bytes(offset, PAGE as usize).await.unwrap();
-        volume.discard(STRIPE, end - STRIPE).await.unwrap();
+        let discard = timeout(TIMEOUT, volume.discard(STRIPE, end - STRIPE));
+        discard.await.expect("the discard must not wait for a free slot").unwrap();
         cluster.wait_until_healed().await;
         let accepts = record_requests::<Accept>(cluster);
 
-        let result = volume.write(offset, generate_data(1, end + BLOCK - offset)).await;
+        let write = timeout(TIMEOUT, volume.write(offset, generate_data(1, end + BLOCK - offset)));
+        let result = write.await.expect("the write must be refused within TIMEOUT");
 
         assert_eq!(get_error_kind(result), Some(ErrorKind::OutOfSpace));
         assert_eq!(accepts.borrow().len(), 0);

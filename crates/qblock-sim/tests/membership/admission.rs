@@ -2,6 +2,7 @@
 
 use qblock_protocol::ReplicaSetChange;
 use qblock_protocol::message::change::{ChangeReason, Offer, OfferGroups, OfferStatus};
+use qblock_protocol::message::inspect::FindDiscardedBlocks;
 use qblock_protocol::message::repair::FindSettledGroups;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::sleep;
@@ -92,6 +93,8 @@ fn keeps_group_whose_move_would_leave_receiver_fuller_than_source() {
 #[test]
 fn admits_group_whose_outdated_surplus_copies_exceed_fill_of_offer() {
     Cluster::run(ClusterOptions::default(), async |cluster| {
+        // Keeps the surplus copies of the discarded blocks until the second offer.
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<FindDiscardedBlocks>);
         let roles = create_volume_and_assign_roles(&cluster).await;
         for block_index in 0..20 {
             write_block(&cluster, block_index).await;

@@ -6,10 +6,10 @@ use qblock_client::ErrorKind;
 use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::VolumeCommand;
 use qblock_sim::{Cluster, ClusterOptions};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    OBSERVATION_PERIOD, READER, VOLUME, WRITER, discard_block, get_first_page, get_usage,
+    OBSERVATION_PERIOD, READER, TIMEOUT, VOLUME, WRITER, discard_block, get_first_page, get_usage,
     kill_controllers, read_block, sum_counters, wait_until_true, write_block,
 };
 
@@ -31,7 +31,8 @@ async fn fill_table_during_outage(cluster: &Rc<Cluster>) -> Vec<u64> {
             assert_eq!(get_usage(cluster, "node-0").required_slots as usize, values.len());
             return values;
         }
-        discard_block(cluster, VOLUME, block_index).await;
+        let discard = timeout(TIMEOUT, discard_block(cluster, VOLUME, block_index));
+        discard.await.expect("the discard must not wait for a free row");
     }
     panic!("the record table never filled");
 }
@@ -55,8 +56,10 @@ fn reads_overwrites_discards_and_restarts_until_returning_member_permits_purge()
         let discarded = cluster.read(READER, VOLUME, 0..200 * PAGES_PER_BLOCK as u64).await;
         assert!(discarded.unwrap().iter().all(|&value| value == 0));
         for block_index in LIVE_BLOCK_INDEXES {
-            write_block(&cluster, block_index).await;
-            discard_block(&cluster, VOLUME, block_index).await;
+            let overwrite = timeout(TIMEOUT, write_block(&cluster, block_index));
+            overwrite.await.expect("the overwrite must not wait for a free row");
+            let discard = timeout(TIMEOUT, discard_block(&cluster, VOLUME, block_index));
+            discard.await.expect("the discard must not wait for a free row");
         }
 
         wait_until_true(|| get_usage(&cluster, "node-0").required_slots == 0).await;

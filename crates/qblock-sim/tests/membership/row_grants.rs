@@ -18,7 +18,7 @@ use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, VOLUME, WRITER, create_volume_and_assign_roles,
+    GROUP_ID, OBSERVATION_PERIOD, READER, TIMEOUT, VOLUME, WRITER, create_volume_and_assign_roles,
     discard_block, drain_node, drop_requests, get_first_page, get_usage, kill_controllers,
     read_block, set_slot_count, sum_counters, wait_for_reason, wait_until_member, wait_until_true,
     write_block,
@@ -91,7 +91,8 @@ fn changes_nothing_for_request_that_exceeds_rows_of_absent_member() {
         // This also obtains credits for the next request.
         cluster.write(WRITER, VOLUME, pages(0..12)).await.unwrap();
 
-        let error = cluster.write(WRITER, VOLUME, pages(12..36)).await.unwrap_err();
+        let write = timeout(TIMEOUT, cluster.write(WRITER, VOLUME, pages(12..36)));
+        let error = write.await.expect("the write must be refused within TIMEOUT").unwrap_err();
 
         assert_eq!(error.get_kind(), Some(ErrorKind::OutOfSpace));
         let values = cluster.read(READER, VOLUME, pages(12..36)).await.unwrap();
