@@ -25,3 +25,4 @@ Two options were rejected, because each lets a stale guest overwrite data.
 ## Test
 
 `tests/bugs/clients/closed_volume_is_locked_after_crash.py`, also with `--move`.
+`tests/bugs/clients/closed_volume_is_locked_after_reboot.py` is an expected failure for the reboot.

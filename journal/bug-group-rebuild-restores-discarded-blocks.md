@@ -44,3 +44,4 @@ restored member had missed at its image is not taken from a surplus copy.
 `group_rebuild_keeps_blocks_written_after_purge.py` guards against the opposite error. Only the load runs covered the attach epochs.
 With `--erased`, the first script failed before the second fix. The simulator's
 `former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down` covers a restart.
+`tests/bugs/recovery/group_rebuild_undoes_unpurged_discard.py` is an expected failure for a discard that only the lost disks knew.

@@ -36,3 +36,4 @@ After each change of a group's entry, a scan of the node's cached copies, and th
 
 `tests/bugs/recovery/group_rebuild_with_survivor_ignores_cached_copies.py` failed before the fix. `group_rebuild_restores_discarded_blocks.py --survivor` guards against
 the opposite error.
+`tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` is an expected failure for a restored node's cached copies.

@@ -45,3 +45,4 @@ address has come and gone, or a QEMU on the Unix socket waits between two attemp
 `tests/bugs/clients/idle_guest_loses_volume_after_restart.py` and `other_client_closes_idle_guest.py`, also with `--tcp`, and `reconnecting_guest_volume_deleted.py`.
 
 `tests/bugs/clients/unrecorded_idle_guest_loses_volume.py`, from an independent model-run test of failover, shows the full directory and is expected to fail.
+`tests/bugs/clients/reconnecting_guest_loses_volume.py` is an expected failure for a QEMU that waits to reconnect.

@@ -42,6 +42,8 @@ Refusing only a connection that was silent meanwhile was not built: an idle conn
 
 `tests/bugs/clients/late_and_dropped_writes.py`, also with `--no-resend`, `late_disconnect_overwrites.py` and `disconnect_drops_live_tcp_writes.py`; `crates/qblock-nbd/tests/reconnection.rs`.
 `--no-resend --silent-host` is an expected failure.
+`tests/bugs/clients/disconnect_drops_overlapping_write.py` is an expected failure for an overlapping write before `NBD_CMD_DISC`.
+`tests/bugs/clients/repeated_tcp_write_gets_eio.py` is an expected failure for a live connection's repeated write.
 
 ## Review
 

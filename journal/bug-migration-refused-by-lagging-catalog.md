@@ -23,3 +23,4 @@ One round trip to the nodes before an attachment. The write is still refused, on
 ## Test
 
 `tests/bugs/clients/migration_refused_by_lagging_catalog.py`.
+`tests/bugs/clients/migration_refused_by_lagging_members.py` is an expected failure for members that lack the source's attachment.

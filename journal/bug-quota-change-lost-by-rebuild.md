@@ -24,3 +24,4 @@ which can undo a raise by `node set-quota`.
 
 `tests/bugs/recovery/quota_change_lost_by_rebuild.py`, which failed before the fix.
 With `--erased`, it failed before the second fix.
+`tests/bugs/recovery/rebuild_undoes_quota_raise.py` is an expected failure for the undone raise.

@@ -29,3 +29,4 @@ returning node's copy until repair, so those that only one other member has are 
 
 `tests/bugs/recovery/returning_node_deletes_rebuilt_volume.py`, which failed before the fix, and
 `prefers_rebuilt_state_in_any_merge_order`.
+`tests/bugs/recovery/rebuild_undoes_deletion.py` is an expected failure for a deletion that no node has stored.

@@ -23,3 +23,4 @@ After a failover and a move back, a revert or the reuse of the name locks that g
 ## Test
 
 `tests/bugs/clients/stale_guest_record_is_dropped.py` on both kinds of socket, also with `--rebuild`.
+`tests/bugs/clients/lost_client_files_admit_stale_guest.py` is an expected failure for the loss of both.

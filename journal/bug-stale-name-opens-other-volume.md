@@ -24,3 +24,4 @@ The first read of such a handle takes one more round trip. While a group has no 
 ## Test
 
 `tests/bugs/backup/stale_name_opens_other_volume.py`, also with `--with-node`; `tests/bugs/clients/stale_name_with_two_nodes.py`; `crates/qblock-sim/tests/client/names.rs`.
+`tests/bugs/recovery/name_reuse_needs_every_group.py` is an expected failure for the refused reuse of a name.

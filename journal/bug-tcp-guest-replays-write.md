@@ -23,3 +23,4 @@ A reset still counts as a close, also one from a firewall or proxy.
 ## Test
 
 `tests/bugs/clients/tcp_guest_replays_write.py` and `tcp_guest_survives_command.py`.
+`tests/bugs/clients/tcp_reset_admits_stale_guest.py` is an expected failure for the reset.

@@ -45,6 +45,7 @@ a Rust client, and a gateway that has never reached these controllers.
 
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
 The script also runs with `--kill`; `--kill --rename` is an expected failure.
+`tests/bugs/clients/unknown_rust_client_volume_deleted.py` is an expected failure for a deletion under a Rust client.
 
 ## Review
 

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""A Rust client opens a volume while it reaches no controller, and is then partitioned from the nodes too.
+
+`volume delete` without --force must be refused. --control: the client still reaches the nodes. Requires root.
+"""
+
+import os
+
+from local_cluster import (
+    FIRST_GATEWAY_GID,
+    IS_CONTROL,
+    ClientShell,
+    LocalCluster,
+    enter_network_namespace,
+    run_test,
+    wait_until,
+)
+
+
+def test_deletion():
+    with LocalCluster(gateway_count=1, quota="64MiB") as cluster:
+        cluster.run_qblock("volume", "create", "desktop", "--size", "8M")
+        # partition_gateway selects packets by group ID, so the client gets that of the unused index 1.
+        group_id = os.getgid()
+        os.setgid(FIRST_GATEWAY_GID + 1)
+        client = ClientShell(cluster)
+        os.setgid(group_id)
+        client.check_command("open first client quickstart")
+        cluster.partition_gateway(1, [f"controller-{index}" for index in range(3)])
+        client.check_command("open volume client desktop")
+        client.check_command("await read volume 0 4096 0")
+        if not IS_CONTROL:
+            cluster.partition_gateway(1)
+        # The nodes keep the client's announcement until its connections time out.
+        try:
+            wait_until(lambda: not cluster.run_qblock("volume", "delete", "desktop", "--yes", check=False).returncode, 70)
+        except TimeoutError:
+            return False, "every deletion was refused"
+        return True, "the open volume was deleted without --force"
+
+
+enter_network_namespace()
+run_test(test_deletion)
