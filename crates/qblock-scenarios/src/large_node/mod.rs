@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
-use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Workload};
+use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
 use qblock_client::admin::NodeSummary;
 use qblock_console::output::{OutputFormat, start_spinner};
 use qblock_console::units::{parse_duration, parse_size};
@@ -121,9 +121,8 @@ struct Scenario<'a> {
 impl Scenario<'_> {
     fn run(&self) -> Result<Report> {
         let Self { arguments, contents, cluster, testbed, nodes, .. } = self;
-        self.create_synthetic_copies()?;
         let targets = list_targets("foreground", FOREGROUND_VOLUME_COUNT, &list_gateways(cluster)?);
-        testbed.create_volumes(&targets, to_bytes(arguments.count_volume_blocks()))?;
+        self.create_synthetic_copies(&targets)?;
         let mut generator = LoadGenerator::connect(&targets, 1, rand::random())?;
         testbed.block_on(cluster.start_process(&nodes[1]))?;
         let restart = self.restart_node(&mut generator)?;
@@ -201,8 +200,8 @@ impl Scenario<'_> {
         Ok((result, counters))
     }
 
-    /// Leaves the large nodes stopped.
-    fn create_synthetic_copies(&self) -> Result<()> {
+    /// Leaves the large nodes stopped, so it first creates the volumes of `targets` too.
+    fn create_synthetic_copies(&self, targets: &[Target]) -> Result<()> {
         let Self { contents, testbed, nodes, .. } = self;
         let names: Vec<_> = (0..contents.volume_count).map(format_volume_name).collect();
         let size_bytes = contents.compute_volume_bytes();
@@ -211,6 +210,7 @@ impl Scenario<'_> {
         )?;
         let command = VolumeCommand::CreateSnapshot { snapshot_name: SNAPSHOT_NAME.into() };
         self.change_volumes(0..contents.volume_count, &command)?;
+        testbed.create_volumes(targets, to_bytes(self.arguments.count_volume_blocks()))?;
         let state = testbed.block_on(testbed.admin.fetch_state())?;
         let volume_ids: Option<Vec<VolumeId>> =
             names.iter().map(|name| Some(state.find_volume(name)?.volume_id)).collect();
