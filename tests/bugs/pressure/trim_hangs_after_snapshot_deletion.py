@@ -50,7 +50,15 @@ def test_trim():
         time.sleep(1)
         trim = executor.submit(writer.trim_bytes, 0, TRIM_BYTES)
         time.sleep(0.1)
-        cluster.run_command("snapshot", "create", "guest@backup")
+        try:
+            cluster.run_command("snapshot", "create", "guest@backup")
+        except RuntimeError as error:
+            # The snapshot waits at most 10 s for a trim that would lack rows, and the tracer slows that trim.
+            if 'writes on "gateway-0" do not end' not in str(error):
+                raise
+            tracer.terminate()
+            check_request("large trim after the refused snapshot", trim, 70)
+            cluster.run_command("snapshot", "create", "guest@backup")
         tracer.terminate()
         wait([trim], 8)
         print(f"is_trim_done={trim.done()}")
