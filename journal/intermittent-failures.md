@@ -93,3 +93,9 @@ is a write with two copies, one of them in the lost rack, which promise 1 permit
 At 0e1506b, `loses_no_write_when_disks_forget_unsynced_sectors` failed its check that some sector was lost. The machine was busy, so 45 s covered
 only four fault steps and 974 writes, and each power loss found every sector synced. The history was correct. The harness now adds steps, for
 up to 180 s, until a sector has been lost. The seed, the earlier steps and the assertions are unchanged.
+
+## Three bug scripts on a saturated machine
+
+At ef20b09, with a load average of 150 to 200, `reader_misses_new_holder.py` rejected its own pause of 2.4 s, 22 of the 60 trims of `concurrent_clone_trims_refused.py`
+exceeded their client's timeout, and [a snapshot timed out](bug-trim-hangs-after-snapshot-deletion.md). Contending large trims run one at a time, so slowness is
+the probable cause of the second; a hang was not ruled out. The three now run after the other scripts, with unchanged limits.

@@ -30,6 +30,7 @@ class Case:
     command: str
     symptom: str | None = None
     is_intermittent: bool = False
+    needs_low_load: bool = False
 
 
 def classify_result(case: Case, exit_code: int, verdict: str) -> str:
@@ -72,7 +73,8 @@ def main() -> int:
     if not cases:
         parser.error(f"no command matches pattern={options.pattern!r}")
     with ThreadPoolExecutor(options.jobs) as executor:
-        results = list(executor.map(run_case, cases))
+        results = list(executor.map(run_case, [case for case in cases if not case.needs_low_load]))
+        results += executor.map(run_case, [case for case in cases if case.needs_low_load])
     print(*(output for outcome, output in results if outcome == "FAILED"), sep="\n")
     outcomes = [outcome for outcome, _ in results]
     print(", ".join(f"{outcomes.count(outcome)} {outcome}" for outcome in sorted(set(outcomes))))
