@@ -130,7 +130,8 @@ fn create_directory(path: &Path) -> io::Result<File> {
 /// Returns `None` if the directory's process is running.
 fn read_directory(path: PathBuf, boot_id: &str) -> Option<EndedProcess> {
     let directory = File::open(&path).ok()?;
-    if matches!(directory.try_lock(), Err(TryLockError::WouldBlock)) {
+    // A shared lock, so that two readers do not mistake each other for the directory's process.
+    if matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock)) {
         return None;
     }
     let is_same_boot = !boot_id.is_empty() && path.to_string_lossy().ends_with(boot_id);
@@ -173,7 +174,6 @@ mod tests {
         };
         assert_eq!(is_complete(&boot_id), None);
 
-        // A child process of another test can have inherited the descriptor.
         running._directory_lock.unwrap().unlock().unwrap();
 
         assert_eq!((is_complete(&boot_id), is_complete("other")), (Some(true), Some(false)));
@@ -182,5 +182,14 @@ mod tests {
         fs::remove_file(path.join("0")).unwrap();
         fs::write(path.join(COMPLETE_FILE), "0").unwrap();
         assert_eq!(is_complete(&boot_id), Some(false));
+    }
+
+    #[test]
+    fn finds_ended_process_while_another_gateway_reads_its_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let reader = fs::File::open(root.path()).unwrap();
+        reader.lock_shared().unwrap();
+
+        assert!(super::read_directory(root.path().into(), "boot").is_some());
     }
 }

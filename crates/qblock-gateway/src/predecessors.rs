@@ -156,12 +156,15 @@ mod tests {
     #[test]
     fn reads_process_start_in_unit_of_current_time() {
         let (_, earliest_ticks) = read_current_time().unwrap();
-        let mut child = std::process::Command::new("true").spawn().unwrap();
+
+        // A thread has its own start time. A child process would inherit other tests' descriptors.
+        let thread = std::thread::spawn(|| {
+            let path = std::fs::read_link("/proc/thread-self").unwrap();
+            read_process_start(path.file_name()?.to_str()?.parse().ok()?)
+        });
+        let ticks = thread.join().unwrap().unwrap();
+
         let (_, latest_ticks) = read_current_time().unwrap();
-
-        let ticks = read_process_start(child.id() as i32).unwrap();
-
-        child.wait().unwrap();
         assert!((earliest_ticks..=latest_ticks).contains(&ticks), "ticks={ticks}");
     }
 }
