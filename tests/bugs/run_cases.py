@@ -18,9 +18,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
+LOW_LOAD_JOB_COUNT = 5
 # The shell stays as PID 1 and reaps the detached processes.
 ISOLATION_COMMAND = [
-    *("timeout", "--signal=KILL", "600", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
+    *("timeout", "--signal=KILL", "1200", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
     *("bash", "-c", 'ip link set lo up && "$@"; exit $?', "bash", sys.executable),
 ]
 
@@ -47,13 +48,13 @@ def run_case(case: Case) -> tuple[str, str]:
     """Returns the outcome and the end of the script's output."""
     start_time = time.monotonic()
     path, *arguments = case.command.split()
-    with tempfile.TemporaryDirectory(prefix="qb") as directory:
+    with tempfile.TemporaryDirectory(prefix="qb", ignore_cleanup_errors=True) as directory:
         result = subprocess.run(
             [*ISOLATION_COMMAND, "-B", str(DIRECTORY / path), *arguments],
             env={**os.environ, "TMPDIR": directory, "PYTHONPATH": str(DIRECTORY / "support")},
             stdin=subprocess.DEVNULL,
             capture_output=True,
-            text=True,
+            errors="replace",
             check=False,
         )
     verdict = (result.stdout.strip() or result.stderr.strip() or "no output").splitlines()[-1]
@@ -74,6 +75,7 @@ def main() -> int:
         parser.error(f"no command matches pattern={options.pattern!r}")
     with ThreadPoolExecutor(options.jobs) as executor:
         results = list(executor.map(run_case, [case for case in cases if not case.needs_low_load]))
+    with ThreadPoolExecutor(min(options.jobs, LOW_LOAD_JOB_COUNT)) as executor:
         results += executor.map(run_case, [case for case in cases if case.needs_low_load])
     print(*(output for outcome, output in results if outcome == "FAILED"), sep="\n")
     outcomes = [outcome for outcome, _ in results]

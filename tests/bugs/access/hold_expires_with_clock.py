@@ -9,8 +9,10 @@ import os
 import time
 
 from installed_cluster import IS_CONTROL, InstalledCluster, run_test, wait_until
+from preconditions import PreconditionError, repeat_setup
 
 
+@repeat_setup
 def test_hold():
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
     environment = os.environ | {
@@ -25,7 +27,8 @@ def test_hold():
             cluster.stop_process(name)
             cluster.start_process(name, env=environment)
             time.sleep(2)
-        assert cluster.get_leader_name() == leader_name, "the leader changed before the hold"
+        if cluster.get_leader_name() != leader_name:
+            raise PreconditionError("the leader changed before the hold")
         cluster.run_qblock("config", "set", "replacement_grace_period", "6s")
         cluster.run_qblock("maintenance", "hold", "--host", "store-3", "--duration", "1h")
         cluster.stop_process("node-3")

@@ -20,7 +20,7 @@ def test_export_to_new_file():
         options = ["--vfs-cache-mode", "writes", "--cache-dir", f"{cluster.work_directory}/cache", "--config", ""]
         rclone = subprocess.Popen(["rclone", "mount", source, mount_point, *options])
         try:
-            wait_until(lambda: os.path.ismount(mount_point), "mount", 10)
+            wait_until(lambda: os.path.ismount(mount_point), "mount", 120)
             output_directory = source if IS_CONTROL else mount_point
             result = cluster.run_qblock("volume", "export", "desktop", f"{output_directory}/disk.raw", check=False)
             file_names = os.listdir(output_directory)

@@ -9,6 +9,7 @@
 --control does not pause the proxy, and reads the replies.
 """
 
+import contextlib
 import signal
 import socket
 import struct
@@ -16,7 +17,7 @@ import subprocess
 import sys
 import time
 
-from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from local_cluster import BLOCK_BYTES, IS_CONTROL, LocalCluster, enter_network_namespace, run_test, wait_until
 
 PROXY_PORT = 24200
 WRITE_COUNT = 1500
@@ -41,7 +42,7 @@ def test_proxy(cluster):
         stderr=subprocess.DEVNULL,
     )
     cluster.clients.append(proxy)
-    time.sleep(0.5)
+    wait_until(lambda: subprocess.check_output(["ss", "-Hltn", f"sport = {PROXY_PORT}"]))
     connection = connect_tcp(f"127.0.0.1:{PROXY_PORT}", "proxy")
     if not IS_CONTROL:
         proxy.send_signal(signal.SIGSTOP)
@@ -75,7 +76,10 @@ def test_disconnect(cluster):
         pass
     connection.close()
     time.sleep(2)
-    applied_count = cluster.open_export(0, "disconnect").pread(WRITE_COUNT * 512, 0).count(1) // 512
+    reader = cluster.open_export(0, "disconnect")
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: all(reader.pread(WRITE_COUNT * 512, 0)))
+    applied_count = reader.pread(WRITE_COUNT * 512, 0).count(1) // 512
     if applied_count < WRITE_COUNT:
         return f"25: {applied_count} of {WRITE_COUNT} writes were applied"
 

@@ -13,6 +13,7 @@ import time
 import traceback
 
 import nbd
+from processes import stop_processes
 
 KIB, MIB = 1 << 10, 1 << 20
 BLOCK_BYTES = 64 * KIB
@@ -77,9 +78,7 @@ class LocalCluster:
                 str(gateway_count),
             )
             for index in range(gateway_count):
-                process_id = self.get_process_id(f"gateway-{index}")
-                os.kill(process_id, signal.SIGTERM)
-                wait_until(lambda: not self.is_cluster_process(process_id))
+                self.send_signal(f"gateway-{index}", signal.SIGTERM)
                 self.start_gateway(index)
         except BaseException:
             self.__exit__()
@@ -94,7 +93,6 @@ class LocalCluster:
             process.wait()
         for path in glob.glob(f"{self.directory}/*/pid"):
             self.send_signal(os.path.basename(os.path.dirname(path)), signal.SIGKILL)
-        time.sleep(0.3)
         shutil.rmtree(self.directory, ignore_errors=True)
 
     def run_qblock(self, *arguments, check=True):
@@ -125,9 +123,13 @@ class LocalCluster:
             return False
 
     def send_signal(self, name, signal_number):
-        """Signals a node or controller."""
+        """Signals a process that the launcher has started. After SIGKILL or SIGTERM, waits for its exit."""
         process_id = self.get_process_id(name)
-        if self.is_cluster_process(process_id):
+        if not self.is_cluster_process(process_id):
+            return
+        if signal_number in (signal.SIGKILL, signal.SIGTERM):
+            stop_processes([process_id], signal_number)
+        else:
             os.kill(process_id, signal_number)
 
     def get_socket_path(self, index):

@@ -13,6 +13,7 @@ import time
 
 from async_nbd import Connection
 from isolated_cluster import NBD_PORT, IsolatedCluster, run_reproduction
+from preconditions import PreconditionError, repeat_setup
 
 
 def list_links(name, peers):
@@ -39,7 +40,8 @@ async def read_twice(cluster, is_control):
     await asyncio.sleep(0.05)
     cluster.send_signal("gateway-1", signal.SIGCONT)
     pause_seconds = time.monotonic() - pause_time
-    assert pause_seconds < 1.8, f"pause_seconds={pause_seconds} can make the leader count as silent"
+    if pause_seconds >= 1.8:
+        raise PreconditionError(f"{pause_seconds=} can make the leader count as silent")
     first = await asyncio.wait_for(first_read, 90)
     cluster.set_link_rules(writer_links + list_links("node-0", ["node-1", "node-2", "gateway-1"]))
     await asyncio.sleep(4)
@@ -52,6 +54,7 @@ async def read_twice(cluster, is_control):
     )
 
 
+@repeat_setup
 def check_product(is_control):
     with IsolatedCluster("--nodes", 3, "--racks", 3, "--gateways", 2, "--quota", "256MiB") as cluster:
         cluster.run_qblock("volume", "create", "disk", "--size", "64MiB")

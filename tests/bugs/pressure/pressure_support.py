@@ -14,6 +14,8 @@ import time
 import traceback
 from pathlib import Path
 
+from processes import stop_processes
+
 BINARY = os.path.realpath(os.environ["QBLOCK"])
 PAGE_BYTES, BLOCK_BYTES, MIB = 1 << 12, 1 << 16, 1 << 20
 ERROR_NAMES = {1: "EPERM", 5: "EIO", 22: "EINVAL", 28: "ENOSPC"}
@@ -111,10 +113,7 @@ class LocalCluster:
 
     def __exit__(self, *_):
         names = [path.parent.name for path in self.directory.glob("*/pid")]
-        for name in names:
-            self.send_signal(name, signal.SIGKILL)
-        for name in names:
-            self.kill_process(name)
+        stop_processes(list(filter(None, map(self.get_pid, names))))
         for mount_point in self.mount_points:
             subprocess.run(["umount", "--lazy", mount_point])
         shutil.rmtree(self.directory)
@@ -154,19 +153,11 @@ class LocalCluster:
                 os.kill(pid, signal_number)
 
     def kill_process(self, name, signal_number=signal.SIGKILL):
-        self.send_signal(name, signal_number)
-        while self.get_pid(name):
-            time.sleep(0.02)
+        if pid := self.get_pid(name):
+            stop_processes([pid], signal_number)
 
     def start_process(self, name, check=True):
-        for _ in range(20):
-            result = self.run_command("cluster", "start-process", name, check=False)
-            if "already running" not in result.stderr:
-                break
-            time.sleep(0.1)
-        if check and result.returncode:
-            raise RuntimeError(f"{name} did not start: {result.stderr}")
-        return result
+        return self.run_command("cluster", "start-process", name, check=check)
 
     def mount_tmpfs(self, name, size_bytes):
         """Restart node `name` with its data directory on a tmpfs of `size_bytes`. Requires root."""

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from pressure_support import IS_CONTROL, MIB, LocalCluster, NbdError, fill_volume, run_test
+from preconditions import PreconditionError, repeat_setup
 
 TRIM_BYTES = 96 * MIB
 os.environ["QBLOCK_DISK_BACKEND"] = "thread_pool"
@@ -28,6 +29,7 @@ def fill_cluster(cluster):
     raise RuntimeError("the trims of 200 clones have not filled the record table")
 
 
+@repeat_setup
 def test_trim():
     executor, failures = ThreadPoolExecutor(8), []
 
@@ -50,16 +52,19 @@ def test_trim():
         time.sleep(1)
         trim = executor.submit(writer.trim_bytes, 0, TRIM_BYTES)
         time.sleep(0.1)
+        snapshot = executor.submit(cluster.run_command, "snapshot", "create", "guest@backup")
+        # The snapshot waits at most 10 s for a trim that would lack rows, and the tracer slows that trim.
+        wait([snapshot], 5)
+        tracer.terminate()
         try:
-            cluster.run_command("snapshot", "create", "guest@backup")
+            snapshot.result()
         except RuntimeError as error:
-            # The snapshot waits at most 10 s for a trim that would lack rows, and the tracer slows that trim.
             if 'writes on "gateway-0" do not end' not in str(error):
                 raise
-            tracer.terminate()
             check_request("large trim after the refused snapshot", trim, 70)
-            cluster.run_command("snapshot", "create", "guest@backup")
-        tracer.terminate()
+            if failures:
+                return False, str(failures)
+            raise PreconditionError("the snapshot timed out behind the trim") from error
         wait([trim], 8)
         print(f"is_trim_done={trim.done()}")
         check_request("4 KiB read outside the trim", executor.submit(reader.read_bytes, TRIM_BYTES, 4096))

@@ -18,10 +18,12 @@ from local_cluster import (
     wait_until,
     write_generation,
 )
+from preconditions import PreconditionError, repeat_setup
 
 MIB_COUNT = 96
 
 
+@repeat_setup
 def run_test():
     with LocalCluster("--quota", "256MiB", "--nodes", 3, "--groups", 1) as cluster:
         handle = cluster.open_volume("quickstart")
@@ -44,12 +46,12 @@ def run_test():
         cluster.erase_disks("node-1", "node-2", *(["node-0"] if IS_CONTROL else []))
         cluster.start_processes("node-0", "node-1", "node-2")
         if not wait_until(lambda: cluster.query_json("group", "rebuild")["groups"], 30):
-            raise HarnessError("the group did not lose its majority")
+            raise PreconditionError("the group did not lose its majority")
         time.sleep(5)
         node = cluster.get_node("node-3")
         print_progress(f"node-3: group_count={node['group_count']} surplus_bytes={node['surplus_bytes']}")
         if node["group_count"] or node["used_bytes"] < 8 * MIB:
-            raise HarnessError("the replacement has ended, or node-3 has kept no copies")
+            raise PreconditionError("the replacement has ended, or node-3 has kept no copies")
         print_progress("group rebuild:", cluster.run_command("group", "rebuild", "--yes").summary)
         intact_bytes = sum(read_generations(cluster.open_volume("quickstart"), MIB_COUNT)) << 16
         print_progress(f"intact_bytes={intact_bytes}")

@@ -15,6 +15,7 @@ import traceback
 from pathlib import Path
 
 import nbd
+from processes import stop_processes
 
 BLOCK_BYTES = 1 << 16
 MIB = 1 << 20
@@ -84,7 +85,7 @@ class LocalCluster:
             os.makedirs(log_directory, exist_ok=True)
             for path in self.directory.glob("*/log"):
                 shutil.copy(path, f"{log_directory}/{path.parent.name}.log")
-        shutil.rmtree(self.directory.parent)
+        shutil.rmtree(self.directory.parent, ignore_errors=True)
 
     def format_command(self, *arguments):
         return [self.binary, "--cluster", str(self.directory), *map(str, arguments)]
@@ -133,9 +134,7 @@ class LocalCluster:
                 os.kill(pid, signal_number)
 
     def kill_processes(self, *names, signal_number=signal.SIGKILL):
-        for name in names:
-            self.send_signal(name, signal_number)
-        wait_until(lambda: not any(map(self.get_pid, names)), 20, 0.02)
+        stop_processes(list(filter(None, map(self.get_pid, names))), signal_number)
         time.sleep(0.2)
 
     def start_processes(self, *names):

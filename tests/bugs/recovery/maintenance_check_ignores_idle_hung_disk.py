@@ -32,7 +32,8 @@ def run_test():
         run_program("truncate", "-s", "128M", image)
         run_program("mkfs.ext4", "-q", image)
         run_program("mount", "-o", "loop", image, data)
-        cleanup.callback(run_program, "umount", data)
+        # The io_uring of a killed node can keep its files open after its exit.
+        cleanup.callback(run_program, "umount", "--lazy", data)
         cleanup.callback(cluster.kill_processes, "node-2")
         cluster.start_processes("node-2")
         time.sleep(2)

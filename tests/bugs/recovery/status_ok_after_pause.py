@@ -33,8 +33,9 @@ def run_test():
                 cluster.send_signal("node-0", signal.SIGCONT)
             cluster.wait_until_healthy()
             time.sleep(2.5)
-            missing_count = cluster.query_json("fsck")["under_replicated_count"]
+            # In the other order, a repair that ends between the two commands would count as the bug.
             health = cluster.get_status()["health"]
+            missing_count = cluster.query_json("fsck")["under_replicated_count"]
             print_progress(f"health={health} missing_count={missing_count}")
             if missing_count and health == "ok":
                 return f"health has been ok for 2.5 s, and fsck finds {missing_count} under-replicated blocks"

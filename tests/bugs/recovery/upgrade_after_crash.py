@@ -9,7 +9,6 @@ Expected (promise 1): the new content.
 --control leaves out the damage.
 """
 
-import contextlib
 import os
 import signal
 import sys
@@ -20,12 +19,12 @@ from local_cluster import (
     BLOCK_BYTES,
     CONTROLLERS,
     IS_CONTROL,
-    HarnessError,
     LocalCluster,
     print_progress,
     run_scenario,
     wait_until,
 )
+from preconditions import PreconditionError, repeat_setup
 
 IS_FRAME = "--frame" in sys.argv
 NODES = ["node-0", "node-1", "node-2"]
@@ -68,18 +67,8 @@ def damage_last_write(path, earlier_content):
             file.write(bytes(BLOCK_BYTES // 2))
 
 
-class OverwriteNotStored(HarnessError):
-    """0.1.0 did not reach the state from which the upgrade starts."""
-
-
+@repeat_setup
 def run_test():
-    for _ in range(2):
-        with contextlib.suppress(OverwriteNotStored):
-            return crash_and_upgrade()
-    return crash_and_upgrade()
-
-
-def crash_and_upgrade():
     with LocalCluster(
         "--quota", "256MiB", "--nodes", 3, "--groups", 16, binary=os.environ["QBLOCK_PREVIOUS"]
     ) as cluster:
@@ -97,7 +86,7 @@ def crash_and_upgrade():
             cluster.send_signal("node-1", signal.SIGSTOP)
             handle.aio_pwrite(NEW, 0)
             if not wait_until(lambda: handle.poll(300) is not None and NEW in path.read_bytes(), 20, 0):
-                raise OverwriteNotStored("node-0 has not stored the overwrite after 20 s")
+                raise PreconditionError("node-0 has not stored the overwrite after 20 s")
             time.sleep(0.5)
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
