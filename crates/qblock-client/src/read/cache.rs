@@ -1,13 +1,15 @@
 //! The history and payload of recently read blocks, and the payload source that follows.
 //!
 //! Payload is keyed by block key and version, so it is never stale. Whether that version is still
-//! the current one is confirmed by a quorum on every read, except in a snapshot.
+//! the current one is confirmed by a quorum on every read, except in a snapshot. There, one
+//! confirmation holds for the epoch of the block's group, since a group rebuild can change a record.
 
 use std::rc::Rc;
 
 use hashlink::LruCache;
 use qblock_protocol::{
-    BlockIndex, BlockKey, NodeId, PageCache, PageMask, Pages, Record, RecordKind, VolumeId,
+    BlockIndex, BlockKey, GroupEpoch, NodeId, PageCache, PageMask, Pages, Record, RecordKind,
+    VolumeId,
 };
 use qblock_quorum::ReadTarget;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -42,6 +44,8 @@ pub(crate) struct ReadCache {
 
 struct BlockHistory {
     located_record: LocatedRecord,
+    /// The epoch of the block's group before the read that returned `located_record`.
+    group_epoch: Option<GroupEpoch>,
     /// Reads of this version in the current period. Beyond `hot_read_count`, only misses count.
     read_count: u32,
     copy_status: CopyStatus,
@@ -112,11 +116,15 @@ impl ReadCache {
         &mut self,
         key: HistoryKey,
         mask: PageMask,
+        group_epoch: Option<GroupEpoch>,
         select_copy_node: impl Fn(BlockKey) -> Option<NodeId>,
     ) -> ReadPlan {
         let has_memory = self.has_memory();
         let mut plan = ReadPlan { mask, ..ReadPlan::default() };
         let Some(history) = self.history.get_mut(&key) else { return plan };
+        if key.1 != ReadTarget::Head && history.group_epoch != group_epoch {
+            return plan;
+        }
         let (block_key, record) = *plan.expected_record.insert(history.located_record);
         if record.kind != RecordKind::Payload || mask.is_empty() {
             return plan;
@@ -164,11 +172,19 @@ impl ReadCache {
     }
 
     /// Records that a read found another record than the expected one.
-    pub(super) fn replace_record(&mut self, key: HistoryKey, located_record: LocatedRecord) {
+    pub(super) fn replace_record(
+        &mut self,
+        key: HistoryKey,
+        located_record: LocatedRecord,
+        group_epoch: Option<GroupEpoch>,
+    ) {
         self.remove_block(key);
         if located_record.1.kind == RecordKind::Payload || key.1 != ReadTarget::Head {
             let copy_status = CopyStatus::Unknown;
-            self.history.insert(key, BlockHistory { located_record, read_count: 1, copy_status });
+            self.history.insert(
+                key,
+                BlockHistory { located_record, group_epoch, read_count: 1, copy_status },
+            );
         }
     }
 

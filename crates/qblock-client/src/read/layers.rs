@@ -2,7 +2,9 @@
 
 use futures::future::{join, join_all};
 use qblock_protocol::message::block::BlockQuery;
-use qblock_protocol::{BlockIndex, NodeId, PAGE_BYTES, PageMask, RecordKind};
+use qblock_protocol::{
+    BlockIndex, GroupEpoch, NodeId, PAGE_BYTES, PageMask, RecordKind, compute_group_id,
+};
 use qblock_quorum::{BlockValue, QuorumError, ReadTarget};
 use smallvec::SmallVec;
 
@@ -63,13 +65,16 @@ impl Reader<'_> {
         if is_coalesced {
             self.wait_for_running_reads(requests).await;
         }
+        let group_epoch = self.get_group_epoch(requests);
         let hot_keys = self.predict_hot_blocks(requests);
         if !hot_keys.is_empty() {
             // Boxed to keep the future of the common case small.
-            Box::pin(self.locate_hot_blocks(requests, hot_keys)).await?;
+            Box::pin(self.locate_hot_blocks(requests, hot_keys, group_epoch)).await?;
         }
-        let mut reads: SmallVec<[BlockRead; 1]> =
-            requests.iter().map(|&(block_index, mask)| self.plan_read(block_index, mask)).collect();
+        let mut reads: SmallVec<[BlockRead; 1]> = requests
+            .iter()
+            .map(|&(block_index, mask)| self.plan_read(block_index, mask, group_epoch))
+            .collect();
         let _running_read = (is_coalesced && !reads.iter().all(|read| read.plan.pages.is_some()))
             .then(|| self.register_running_read(requests));
         let mut needs_copies = reads.iter().any(|read| read.source == PayloadSource::RackCopy);
@@ -88,7 +93,14 @@ impl Reader<'_> {
                 reads[index].apply_value(query, value);
             }
         }
-        Ok(reads.into_iter().map(|read| self.finish_read(read)).collect())
+        Ok(reads.into_iter().map(|read| self.finish_read(read, group_epoch)).collect())
+    }
+
+    fn get_group_epoch(self, requests: &[BlockRequest]) -> Option<GroupEpoch> {
+        let state = self.context.cluster.state();
+        let group_count = Some(state.group_count()).filter(|&count| count > 0)?;
+        let stripe_index = requests.first()?.0.to_stripe_index();
+        Some(state.get_group(compute_group_id(self.volume_id, stripe_index, group_count))?.epoch)
     }
 
     fn predict_hot_blocks(self, requests: &[BlockRequest]) -> Vec<HistoryKey> {
@@ -108,6 +120,7 @@ impl Reader<'_> {
         self,
         requests: &[BlockRequest],
         keys: Vec<HistoryKey>,
+        group_epoch: Option<GroupEpoch>,
     ) -> Result<(), QuorumError> {
         let queries: Vec<_> = (keys.iter())
             .map(|&(_, _, block_index)| BlockQuery {
@@ -119,16 +132,22 @@ impl Reader<'_> {
         let _running_read = self.register_running_read(requests);
         for (key, value) in keys.into_iter().zip(self.read_members(&queries).await?) {
             let mut cache = self.context.read_cache.borrow_mut();
-            cache.replace_record(key, (value.key, value.record));
+            cache.replace_record(key, (value.key, value.record), group_epoch);
             cache.mark_hot(key);
         }
         Ok(())
     }
 
-    fn plan_read(self, block_index: BlockIndex, mask: PageMask) -> BlockRead {
+    fn plan_read(
+        self,
+        block_index: BlockIndex,
+        mask: PageMask,
+        group_epoch: Option<GroupEpoch>,
+    ) -> BlockRead {
         let history_key = (self.volume_id, self.target, block_index);
         let mut cache = self.context.read_cache.borrow_mut();
-        let plan = cache.plan_read(history_key, mask, |key| self.select_copy_node(key));
+        let plan =
+            cache.plan_read(history_key, mask, group_epoch, |key| self.select_copy_node(key));
         let source = match plan.copy_node_id.zip(plan.expected_record) {
             _ if plan.pages.is_some() => PayloadSource::Memory,
             Some((node_id, (key, _))) if self.is_copy_node_usable(node_id, key) => {
@@ -169,7 +188,7 @@ impl Reader<'_> {
     }
 
     /// Updates the counters and caches, and returns the result of a complete read.
-    fn finish_read(self, read: BlockRead) -> BlockData {
+    fn finish_read(self, read: BlockRead, group_epoch: Option<GroupEpoch>) -> BlockData {
         let BlockRead { block_index, plan, confirmed_record, source } = read;
         let located_record = confirmed_record.expect("a complete read has a record");
         if let Some(pages) = &plan.pages {
@@ -179,7 +198,11 @@ impl Reader<'_> {
             // A scan of the records must not evict the history of the blocks that are in use.
             if !plan.mask.is_empty() {
                 let history_key = (self.volume_id, self.target, block_index);
-                self.context.read_cache.borrow_mut().replace_record(history_key, located_record);
+                self.context.read_cache.borrow_mut().replace_record(
+                    history_key,
+                    located_record,
+                    group_epoch,
+                );
             }
         } else if let Some(pages) = &plan.pages {
             if let Some(node_id) = plan.offer_node_id.filter(|_| source != PayloadSource::RackCopy)
