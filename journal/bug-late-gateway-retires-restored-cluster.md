@@ -9,22 +9,26 @@ Two of three nodes ended their incarnations, every group lost its majority, and 
 
 ## Fix
 
-Before it presents a loaded row, a gateway sends `CheckStoredWitness` to the nodes of all rows, once per start. A node confirms only if it has lost
-that position and has compared its log with every current partner. If two members of one group confirm, the gateway erases the loaded rows.
-One restored member per group never satisfies this, nor do two whose third member has not compared with them.
+Once a node has [reported a lost position](bug-silent-node-delays-stored-witness.md), a gateway sends `CheckStoredWitness` to the nodes of all rows. A node confirms only if it has lost
+its position, and either has compared its log with every current partner, or finds that a majority of the controllers lacks a position that they had stored. If two members of one group confirm, the gateway erases the loaded rows.
+One restored member per group never satisfies this.
+
+The first version asked once, at the gateway's start, and accepted only the partners' evidence. It failed if the gateway started first, or while a node was down.
+The gateway now repeats the question for 60 s, or for 5 s after a node has shown an intact position.
 
 Rejected: an age limit for rows, which would miss a single node's rollback; and a new history per restore, since no process can tell that it was restored.
 
 ## Cost
 
-- If a node of the table is silent, a restarted gateway's first requests wait 1 s, or up to 5 s if no other node denies the loss.
+- The restored nodes abstain until the gateway has decided.
 - The table no longer detects two restored members of one group if no partner or controller saw their later state. That has the same bytes as an intended restore.
 
 ## What remains
 
-A gateway that starts with its old table before the restored nodes are reachable, or while a partner of each is down, still retires them.
-It cannot tell that from a rollback of single nodes. [Recover](../docs/recover.md) therefore still says to delete the tables.
+The gateway still retires the nodes if no two members confirm in that time, or if it fails while they wait. With a partner down, that happens if the controllers are
+down too, or had not confirmed its last rows. It cannot tell that from a rollback of single nodes. [Recover](../docs/recover.md) therefore still says to delete the tables.
 
 ## Test
 
-`tests/bugs/history/late_gateway_retires_restored_cluster.py`, which failed before. `--node-down` is the expected failure.
+`tests/bugs/history/late_gateway_retires_restored_cluster.py`, also with `--node-down` and `--gateway-first`; all failed before.
+`--node-down --without-controllers` is the expected failure.

@@ -34,16 +34,26 @@ A restarted gateway presents these in each `Hello`, and connects to those nodes 
 Cost: a write waits for its third vote, for up to 1 ms and one timer tick unless that member is silent, and then for that vote or a local sync. That latency was not measured.
 A restore of the whole cluster must also restore or delete the gateways' tables.
 
+## The controllers' witness tables
+
+With the writing gateway down, running controllers knew nothing of the write. A writer now also sends `StoreWitnesses` to all controllers, and awaits a majority.
+Each syncs the positions to a table of the same format, and includes them in `FetchWitnesses`. This covers Rust clients, which have no table.
+
+- A Raft entry was rejected: each election would stall writes, and the log would grow with the write rate.
+- Each thread has one batch in flight per destination. If the third member is responsive, the controllers are asked only after 10 ms more.
+- After a failure or 2 s without a majority, writes continue without the controllers, as C9 requires. The batch is repeated every 250 ms.
+- If one destination has the record, the other is awaited until its consecutive batches of over 100 ms add up to 1 s.
+
+Cost: a write with two votes takes a second synced round trip. In one run of debug builds on a busy machine, the median 4 KiB write with a node down went
+from 5.1 to 6.1 ms, and stayed at 3.2 ms with all nodes up. Pausing two controllers then stalled one write for 1.0 s.
+
 ## What remains
 
 Let B, the writing gateway and every other process that saw A's later position be unreachable. A and C then hold exactly the bytes of an execution in which
-A crashed before the write was sent, and there promise 3 requires an answer. A Rust client has no table, so its restart equals its absence.
+A crashed before the write was sent, and there promise 3 requires an answer. Controllers that were down during the write never saw that position, and C9 forbids waiting for them.
 
 Recognizing the restored file by its inode number or change time does not help. A block-level image preserves both. A restore from files
 equals a move of the current files to a new machine, after which promise 3 requires the same answer.
-
-A fourth record, on the controllers, would cover the case in which they return before the gateway. It is not built: it puts them on the write path, and
-heartbeats already give them A's position within about a second.
 
 If the block is read before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
 write, a read of any unwritten block of its group does that. Without a commit mark, B holds exactly the bytes of an execution in which the write reached only B,
@@ -53,10 +63,10 @@ another round trip and sync. Neither is built: the old read would remain, a clie
 ## Test
 
 `tests/bugs/disks/restored_node_votes_despite_gateway.py`, also with `--case pause`. `--with-witness-file` failed before the table, and also runs with `--holder-first` and
-`--other-reader`. With `--without-writer` it is the expected failure. `rollback::keeps_*unwitnessed_write*` are in the simulator, whose gateways have no table.
+`--other-reader`. `--without-writer` failed before the controllers' tables; with `--without-controllers` too, it is the expected failure. `rollback::keeps_*unwitnessed_write*` are in the simulator, whose gateways have no table.
 
 ## Review
 
 An independent model-run review could not refute the argument for the case in which every process that saw A's later position is unreachable. But the product chooses
 those processes, so the argument does not cover a restarted Rust client, a gateway that continued without its table, or controllers that were reachable during both
-the write and the read, as in the expected failure. Another durable record before the acknowledgement would fix these at a cost in latency, and was not attempted.
+the write and the read, as with `--without-writer`. The controllers' tables were added for these.

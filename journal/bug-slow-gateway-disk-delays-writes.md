@@ -11,11 +11,17 @@ With syncs of 3 s, the 2 s timeout recurred for every sync, because each one tha
 
 The table's thread repeats a sync that took over 2 s, and only a faster one ends the stall. Cost: the table gets no later position until then.
 
+## A second destination
+
+Syncs below 2 s still delayed writes. The positions now also go to the [controllers](bug-restored-node-votes-despite-gateway.md#the-controllers-witness-tables),
+whose record suffices once the local disk has been slow for 1 s. With syncs of 0.7 s, 1 of 20 writes waited.
+
+Cost: until such a slow sync ends, only the controllers witness the write.
+
 ## What remains
 
-Syncs below 2 s still delay writes. No fix was built. A shorter timeout would acknowledge a write without its third durable record whenever the
-system disk is busy, and a restored node could then lose that write. Storing the positions on another node or the controllers would avoid both, but needs a new protocol step.
+Without a majority of the controllers, the table is the only third record, so writes wait for it. Skipping it would let a restored node lose them.
 
 ## Test
 
-`tests/bugs/history/slow_gateway_disk_delays_writes.py --stalled`, which failed before. Without the option it is an expected failure.
+`tests/bugs/history/slow_gateway_disk_delays_writes.py`, also with `--stalled`; both failed before. `--without-controllers` is an expected failure.

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 
 use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::{GroupEntry, Member, NodeId, REPLICA_COUNT, Revision};
+use qblock_rpc::ServerConnection;
 use qblock_store::Store;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -84,6 +85,8 @@ pub(crate) struct Identity {
     /// The latest witness that arrived while the node had no incarnation.
     pub early_witness: Cell<Option<Witness>>,
     pub early_callers: EarlyCallers,
+    /// The connections that have named a lost position before their `Hello`. Each suspends voting.
+    awaited_hellos: RefCell<Vec<ServerConnection>>,
 }
 
 impl Identity {
@@ -97,6 +100,7 @@ impl Identity {
             boot_revision: Cell::default(),
             early_witness: Cell::default(),
             early_callers: EarlyCallers::default(),
+            awaited_hellos: RefCell::default(),
         }
     }
 
@@ -105,6 +109,18 @@ impl Identity {
             self.member_lost.notify_waiters();
         }
         self.eligibility.borrow_mut().handle_event(event);
+    }
+
+    /// Returns whether `connection` was not awaited yet.
+    pub fn add_awaited_hello(&self, connection: &ServerConnection) -> bool {
+        let is_new = !self.remove_awaited_hello(connection);
+        self.awaited_hellos.borrow_mut().push(connection.clone());
+        is_new
+    }
+
+    /// Returns whether `connection` was awaited.
+    pub fn remove_awaited_hello(&self, connection: &ServerConnection) -> bool {
+        self.awaited_hellos.borrow_mut().extract_if(.., |other| other == connection).count() > 0
     }
 
     pub fn needs_rollback_check(&self) -> bool {
@@ -145,7 +161,8 @@ impl Identity {
 
     /// Returns whether this node is one of `members` and has compared its log with another one.
     pub fn is_trusted_member(&self, members: &[Member; REPLICA_COUNT]) -> bool {
-        self.eligibility.borrow().is_trusted_member(members)
+        self.awaited_hellos.borrow().is_empty()
+            && self.eligibility.borrow().is_trusted_member(members)
     }
 
     pub fn is_compared(&self, partner: Member) -> bool {

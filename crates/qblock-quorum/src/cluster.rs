@@ -23,6 +23,7 @@ use crate::outage::Outages;
 use crate::proofs::Proofs;
 use crate::relay::Relay;
 use crate::slow_history::SlowHistory;
+use crate::witness_queue::WitnessQueues;
 use crate::{Backoff, WitnessTable};
 
 #[derive(Clone, Debug)]
@@ -46,6 +47,8 @@ pub struct ClusterConfig {
     pub commit_delay: Duration,
     /// Whether this process carries signed packets and entries to nodes. Nodes do not.
     pub is_relay: bool,
+    /// Whether a write with two votes waits for [`Cluster::persist_witnesses`].
+    pub persists_witnesses: bool,
 }
 
 impl Default for ClusterConfig {
@@ -61,6 +64,7 @@ impl Default for ClusterConfig {
             min_hedge_delay: Duration::from_millis(3),
             commit_delay: Duration::from_millis(20),
             is_relay: true,
+            persists_witnesses: false,
         }
     }
 }
@@ -87,6 +91,7 @@ pub struct Cluster {
     /// The attach epoch of each volume whose holder may have died without being fenced.
     pub(crate) unchecked_holders: RefCell<BTreeMap<VolumeId, AttachEpoch>>,
     pub(crate) witness_table: OnceCell<Arc<WitnessTable>>,
+    pub(crate) witness_queues: WitnessQueues,
     state: RefCell<ClusterState>,
     state_observers: RefCell<Vec<StateObserver>>,
     state_changed: Notify,
@@ -110,6 +115,7 @@ impl Cluster {
             relay: RefCell::default(),
             unchecked_holders: RefCell::default(),
             witness_table: OnceCell::new(),
+            witness_queues: WitnessQueues::default(),
             config,
             state: RefCell::default(),
             state_observers: RefCell::default(),

@@ -210,7 +210,9 @@ impl Peer {
 async fn reconnect_as_witness(cluster: Weak<Cluster>, node_id: NodeId) -> Option<NodeConnection> {
     sleep(MAX_RECONNECT_DELAY).await;
     let cluster = cluster.upgrade()?;
-    cluster.get_witness(node_id)?;
+    if cluster.get_witness(node_id).is_none() && !cluster.has_loaded_witness(node_id) {
+        return None;
+    }
     // A rolled-back node does not know that it was removed, and can vote until it is replaced.
     let is_gone = |state: &ClusterState| {
         state.get_node(node_id).is_some_and(|node| node.mode == NodeMode::Removed)
@@ -232,7 +234,9 @@ async fn monitor_connection(
 ) -> Option<()> {
     let node_id = connection.node_id();
     let call_timeout = cluster.upgrade()?.config.call_timeout;
-    cluster.upgrade()?.record_loaded_witness(node_id).await;
+    if cluster.upgrade()?.record_loaded_witness(&connection).await.is_none() {
+        connection.rpc().close();
+    }
     let initial_witness = cluster.upgrade()?.get_witness(node_id);
     let history_id = cluster.upgrade()?.state().history_id();
     let hello = Hello { witness: initial_witness, history_id };

@@ -1,51 +1,44 @@
-//! A writer's durable witnesses of the nodes (R9).
-//!
-//! If all processes stop directly after a write with two copies, only its writer has seen the
-//! positions of both votes. This file lets it detect a later rollback of either member.
+//! The file in which a gateway or controller keeps its witnesses of the nodes (R9).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{io, iter, thread};
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use qblock_protocol::message::session::{CheckStoredWitness, Witness};
-use qblock_protocol::timeouts::{MAX_RECONNECT_DELAY, SILENT_MEMBER_TIMEOUT};
-use qblock_protocol::{HistoryId, NodeId, QUORUM_SIZE};
+use qblock_protocol::message::session::Witness;
+use qblock_protocol::{HistoryId, NodeId};
 use tokio::sync::{OnceCell, oneshot};
-use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::Cluster;
 
 /// A node's row is at the index of its identifier. No row crosses a sector, so each is written atomically.
 const ROW_BYTES: usize = 64;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 /// Time after which writes are acknowledged without the file, until its sync returns.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
-type Row = (HistoryId, Witness);
+/// The flag is `CheckStoredWitness::is_redundant`.
+pub(crate) type Row = (HistoryId, Witness, bool);
 /// `None` erases the node's row.
 type Update = (NodeId, Option<Row>);
-type Request = (Vec<Update>, oneshot::Sender<()>);
+/// A request without a sender needs no sync.
+type Request = (Vec<Update>, Option<oneshot::Sender<bool>>);
 
 /// One file for all threads of a process. A thread covers all waiting requests with one sync.
+#[derive(Debug)]
 pub struct WitnessTable {
-    loaded_rows: BTreeMap<NodeId, Row>,
+    pub(crate) loaded_rows: BTreeMap<NodeId, Row>,
     requests: mpsc::Sender<Request>,
     is_stalled: Arc<AtomicBool>,
     /// Whether a cluster has started to connect to the nodes of `loaded_rows`.
-    is_presented: AtomicBool,
+    pub(crate) is_presented: AtomicBool,
     /// Whether `loaded_rows` predate a restore of the whole cluster.
-    is_obsolete: OnceCell<bool>,
+    pub(crate) is_obsolete: OnceCell<bool>,
 }
 
 impl WitnessTable {
@@ -77,28 +70,61 @@ impl WitnessTable {
         }))
     }
 
-    /// Returns when `rows` are durable, or the file has failed or stalled.
-    async fn store_rows(&self, rows: Vec<Row>) {
+    /// Returns the witness that an earlier process has stored in `history_id`.
+    pub fn get_loaded_witness(
+        &self,
+        node_id: NodeId,
+        history_id: Option<HistoryId>,
+    ) -> Option<Witness> {
+        self.get_loaded_row(node_id, history_id).map(|(_, witness, _)| witness)
+    }
+
+    pub(crate) fn get_loaded_row(
+        &self,
+        node_id: NodeId,
+        history_id: Option<HistoryId>,
+    ) -> Option<Row> {
+        self.loaded_rows.get(&node_id).copied().filter(|row| Some(row.0) == history_id)
+    }
+
+    /// Returns `true` once `witnesses` are durable, or `false` if the file has failed or stalled.
+    pub async fn store_witnesses(&self, history_id: HistoryId, witnesses: &[Witness]) -> bool {
         if self.is_stalled.load(Ordering::Relaxed) {
-            return;
+            return false;
         }
-        if timeout(SYNC_TIMEOUT, self.send_request(rows)).await.is_err()
-            && !self.is_stalled.swap(true, Ordering::Relaxed)
-        {
+        let rows = witnesses.iter().map(|&witness| (history_id, witness, false)).collect();
+        let result = timeout(SYNC_TIMEOUT, self.send_request(rows)).await;
+        if result.is_err() && !self.is_stalled.swap(true, Ordering::Relaxed) {
             tracing::warn!(timeout = ?SYNC_TIMEOUT, "the sync of the witness table has stalled");
             // The end of this request clears `is_stalled`, even if the sync has just returned.
             drop(self.send_request(Vec::new()));
         }
+        result == Ok(Ok(true))
     }
 
-    fn send_request(&self, rows: Vec<Row>) -> oneshot::Receiver<()> {
-        self.send_updates(rows.into_iter().map(|row| (row.1.member.node_id, Some(row))).collect())
+    /// Records, without a sync, that no write depends on the rows of `witnesses` alone.
+    pub(crate) fn mark_redundant(&self, history_id: HistoryId, witnesses: &[Witness]) {
+        if !self.is_stalled.load(Ordering::Relaxed) {
+            let updates =
+                witnesses.iter().map(|&it| (it.member.node_id, Some((history_id, it, true))));
+            self.send_updates(updates.collect(), None);
+        }
     }
 
-    fn send_updates(&self, updates: Vec<Update>) -> oneshot::Receiver<()> {
+    pub(crate) fn erase_loaded_rows(&self) {
+        self.send_updates(self.loaded_rows.keys().map(|&node_id| (node_id, None)).collect(), None);
+        drop(self.send_request(Vec::new()));
+    }
+
+    fn send_request(&self, rows: Vec<Row>) -> oneshot::Receiver<bool> {
         let (sender, receiver) = oneshot::channel();
-        self.requests.send((updates, sender)).expect("the writer outlives its requests");
+        let updates = rows.into_iter().map(|row| (row.1.member.node_id, Some(row)));
+        self.send_updates(updates.collect(), Some(sender));
         receiver
+    }
+
+    fn send_updates(&self, updates: Vec<Update>, sender: Option<oneshot::Sender<bool>>) {
+        self.requests.send((updates, sender)).expect("the writer outlives its requests");
     }
 }
 
@@ -126,10 +152,15 @@ impl TableWriter {
                     dirty_rows.insert(node_id, Some(row));
                 }
             }
+            if senders.iter().all(Option::is_none) {
+                // The rows stay dirty, so the next sync reports an error.
+                self.write_rows(&dirty_rows).ok();
+                continue;
+            }
             // Only a sync within `SYNC_TIMEOUT` ends a stall, or each slow one would delay writes.
             let result = loop {
                 let start_time = Instant::now();
-                let result = self.write_rows(&dirty_rows);
+                let result = self.sync_rows(&dirty_rows);
                 if start_time.elapsed() < SYNC_TIMEOUT {
                     break result;
                 }
@@ -143,20 +174,24 @@ impl TableWriter {
             }
             has_failed = result.is_err();
             self.is_stalled.store(false, Ordering::Relaxed);
-            senders.into_iter().for_each(|sender| _ = sender.send(()));
+            senders.into_iter().flatten().for_each(|sender| _ = sender.send(!has_failed));
         }
     }
 
-    fn write_rows(&mut self, rows: &BTreeMap<NodeId, Option<Row>>) -> io::Result<()> {
+    fn sync_rows(&mut self, rows: &BTreeMap<NodeId, Option<Row>>) -> io::Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
+        self.write_rows(rows)?.sync_data()
+    }
+
+    fn write_rows(&mut self, rows: &BTreeMap<NodeId, Option<Row>>) -> io::Result<&File> {
         let file = self.file.take().map_or_else(|| open_durably(&self.path), Ok)?;
         for (node_id, row) in rows {
             let bytes = row.as_ref().map_or([0; ROW_BYTES], encode_row);
             file.write_all_at(&bytes, u64::from(node_id.get()) * ROW_BYTES as u64)?;
         }
-        self.file.insert(file).sync_data()
+        Ok(self.file.insert(file))
     }
 }
 
@@ -166,8 +201,10 @@ fn open_durably(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn is_superseded((stored_id, stored): Row, (history_id, witness): Row) -> bool {
-    stored_id != history_id || (stored.member, stored.position) < (witness.member, witness.position)
+fn is_superseded(stored: Row, row: Row) -> bool {
+    let get_order =
+        |(_, witness, is_redundant): Row| (witness.member, witness.position, is_redundant);
+    stored.0 != row.0 || get_order(stored) < get_order(row)
 }
 
 fn encode_row(row: &Row) -> [u8; ROW_BYTES] {
@@ -183,95 +220,6 @@ fn decode_row(bytes: &[u8]) -> Option<Row> {
     (*checksum == xxh3_64(body).to_le_bytes()).then(|| postcard::from_bytes(body).ok())?
 }
 
-impl Cluster {
-    /// Makes this process present the witnesses in `table`, and store later ones there. Call it once,
-    /// before the first connection.
-    pub fn set_witness_table(self: &Rc<Self>, table: Arc<WitnessTable>) {
-        if !table.loaded_rows.is_empty() && !table.is_presented.swap(true, Ordering::Relaxed) {
-            let node_ids = table.loaded_rows.keys().copied().collect();
-            spawn_local(Rc::clone(self).present_loaded_witnesses(node_ids));
-        }
-        self.witness_table.get_or_init(|| table);
-    }
-
-    pub fn has_witness_table(&self) -> bool {
-        self.witness_table.get().is_some()
-    }
-
-    /// Syncs the latest witnesses of `node_ids` to the witness table, if there is one.
-    pub async fn persist_witnesses(&self, node_ids: &[NodeId]) {
-        let history_id = self.state().history_id();
-        let Some((table, history_id)) = self.witness_table.get().zip(history_id) else { return };
-        let witnesses = node_ids.iter().filter_map(|&node_id| self.get_witness(node_id));
-        table.store_rows(witnesses.map(|witness| (history_id, witness)).collect()).await;
-    }
-
-    /// Records the node's loaded witness for the next `Hello`, unless the table is obsolete.
-    pub(crate) async fn record_loaded_witness(&self, node_id: NodeId) {
-        let loaded = self.witness_table.get().zip(self.get_loaded_witness(node_id));
-        let Some((table, witness)) = loaded else { return };
-        if !*table.is_obsolete.get_or_init(|| self.erase_obsolete_rows(table)).await {
-            self.record_witness(witness);
-        }
-    }
-
-    /// Returns whether the loaded rows were obsolete.
-    async fn erase_obsolete_rows(&self, table: &WitnessTable) -> bool {
-        let is_obsolete = self.detect_cluster_restore(table).await;
-        if is_obsolete {
-            tracing::warn!("the witness table predates a restore of the cluster; erasing it");
-            drop(table.send_updates(table.loaded_rows.keys().map(|&id| (id, None)).collect()));
-        }
-        is_obsolete
-    }
-
-    /// Returns whether a majority of some group has lost its loaded positions, and no partner of
-    /// those nodes knows of a later state. Fewer restored members per group never satisfy this.
-    async fn detect_cluster_restore(&self, table: &WitnessTable) -> bool {
-        let mut calls: FuturesUnordered<_> = (table.loaded_rows.iter())
-            .map(async |(&node_id, &(history_id, witness))| {
-                let address = self.state().get_node(node_id)?.address.clone();
-                let request = CheckStoredWitness { witness, history_id };
-                Some((node_id, self.connect_node_address(&address).call(&request).await.ok()?))
-            })
-            .collect();
-        let mut deadline = Instant::now() + self.config.call_timeout;
-        let mut restored_node_ids = BTreeSet::new();
-        while let Ok(Some(reply)) = timeout_at(deadline, calls.next()).await {
-            match reply {
-                Some((node_id, true)) => _ = restored_node_ids.insert(node_id),
-                Some((_, false)) => deadline = deadline.min(Instant::now() + SILENT_MEMBER_TIMEOUT),
-                None => {}
-            }
-        }
-        self.state().iter_groups().any(|(_, group)| {
-            let members = group.members.iter();
-            members.filter(|member| restored_node_ids.contains(&member.node_id)).count()
-                >= QUORUM_SIZE
-        })
-    }
-
-    /// Returns the witness that an earlier process has stored in the current history.
-    fn get_loaded_witness(&self, node_id: NodeId) -> Option<Witness> {
-        let &(history_id, witness) = self.witness_table.get()?.loaded_rows.get(&node_id)?;
-        (self.state().history_id() == Some(history_id)).then_some(witness)
-    }
-
-    /// Connects without waiting for a request, because other clients may read from these nodes.
-    async fn present_loaded_witnesses(self: Rc<Self>, node_ids: Vec<NodeId>) {
-        while self.state().group_count() == 0 {
-            // A client's session receives the state only from a leader.
-            if timeout(MAX_RECONNECT_DELAY, self.wait_for_state_change()).await.is_err() {
-                self.refresh_state_from_all().await.ok();
-            }
-        }
-        for node_id in node_ids.into_iter().filter(|&id| self.get_loaded_witness(id).is_some()) {
-            // A failed attempt is repeated in the background.
-            self.connect_node(node_id).ok();
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs;
@@ -284,7 +232,7 @@ mod tests {
     fn create_row(history: u64, node: u32, sequence: u64) -> Row {
         let member = Member { node_id: NodeId::new(node), incarnation: Incarnation::new(u32::MAX) };
         let position = LogPosition { boot_count: u32::MAX, sequence, boot_id: u32::MAX };
-        (HistoryId::new(history), Witness { member, position })
+        (HistoryId::new(history), Witness { member, position }, false)
     }
 
     #[tokio::test]

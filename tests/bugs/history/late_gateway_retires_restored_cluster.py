@@ -2,6 +2,8 @@
 
 Expected: data written after the restore stays readable. --control deletes that table.
 --node-down leaves one node stopped after the restore.
+--gateway-first starts that gateway before the nodes.
+--without-controllers stops the controllers before that gateway starts.
 """
 
 import os
@@ -9,6 +11,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import nbd
 from exports import MIB, open_export
@@ -44,13 +47,29 @@ def check_product(is_control):
             os.rename(f"{path}.backup", path)
         if is_control:
             os.remove(f"{cluster.directory}/gateway-1/witness-table")
-        if "--node-down" in sys.argv:
+        if "--gateway-first" in sys.argv:
+            for name in [*cluster.list_names("controller"), "gateway-1"]:
+                cluster.start_process(name)
+            # Its first attempts to reach the nodes fail in this time.
+            time.sleep(2)
+            for name in [*cluster.list_names("node"), "gateway-0"]:
+                cluster.start_process(name)
+        elif "--node-down" in sys.argv:
             for name in set(restored_names) - {"node-1"}:
                 cluster.start_process(name)
         else:
             start_processes(cluster, restored_names)
         open_export("quickstart").pwrite(b"b" * MIB, 0)
-        cluster.start_process("gateway-1")
+        for name in cluster.list_names("controller") if "--without-controllers" in sys.argv else []:
+            cluster.stop_process(name)
+        if "gateway-1" not in cluster.processes:
+            cluster.start_process("gateway-1")
+        # The gateway polls the nodes for 60 s before it presents its table.
+        deadline = time.monotonic() + 120 * ("--without-controllers" in sys.argv)
+        while time.monotonic() < deadline and "erasing it" not in cluster.read_log("gateway-1"):
+            if "rolled back" in cluster.read_log("node-0"):
+                return False, "the gateway has retired node-0"
+            time.sleep(0.5)
         try:
             # This read follows the gateway's `Hello` to at least two nodes.
             assert open_export("quickstart", 1).pread(MIB, 0) == b"b" * MIB

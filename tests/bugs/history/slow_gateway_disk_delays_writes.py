@@ -1,6 +1,7 @@
 """One node is stopped, and the syncs of a gateway's system disk take 0.7 s. Expected: writes do not wait for them.
 
 --stalled makes them take 3 s, and expects only the first one to stall writes.
+--without-controllers stops the controllers after the first write.
 """
 
 import signal
@@ -17,6 +18,10 @@ def check_product(_):
     with IsolatedCluster("--nodes", 3, "--quota", "64MiB") as cluster:
         cluster.stop_process("node-1", signal.SIGTERM)
         guest, slow_count = open_export("quickstart"), 0
+        if "--without-controllers" in sys.argv:
+            guest.pwrite(b"a" * 4096, 0)
+            for name in cluster.list_names("controller"):
+                cluster.stop_process(name)
         with delay_calls(cluster.processes["gateway-0"], "fdatasync", 3000 if is_stalled else 700):
             for _ in range(20):
                 start_time = time.monotonic()

@@ -4,10 +4,12 @@ node-1 stays down. The writing gateway starts before the nodes. Its table also l
 
 Expected (B1, C8): the gateway presents its witness before node-0 votes, so no read returns the old content.
 With --control, node-3 is killed instead of paused.
+With --without-controllers, the controllers miss the overwrite, so that the gateway is its only witness.
 """
 
 import shutil
 import signal
+import sys
 import time
 
 from local_cluster import (
@@ -25,6 +27,7 @@ from local_cluster import (
 )
 
 OLD_GENERATION, NEW_GENERATION = 1, 2
+IS_GATEWAY_ONLY_WITNESS = "--without-controllers" in sys.argv
 
 
 def start_concurrently(cluster, *names):
@@ -55,13 +58,15 @@ def run_test():
             handle.pwrite(create_block(0, OLD_GENERATION), 0)
             time.sleep(1)
         time.sleep(1.5)
+        if IS_GATEWAY_ONLY_WITNESS:
+            cluster.kill_processes(*CONTROLLERS)
         witness_path = cluster.directory / "node-0" / "witness"
         cluster.send_signal("node-0", signal.SIGSTOP)
         cluster.save_image("node-0", "image")
         shutil.copy(witness_path, f"{witness_path}.image")
         cluster.send_signal("node-0", signal.SIGCONT)
         handle.pwrite(create_block(0, NEW_GENERATION), 0)
-        cluster.kill_processes(*CONTROLLERS, "gateway-0", "node-0", "node-1")
+        cluster.kill_processes(*[] if IS_GATEWAY_ONLY_WITNESS else CONTROLLERS, "gateway-0", "node-0", "node-1")
         cluster.send_signal("node-3", signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         cluster.restore_image("node-0", "image")
         shutil.copy(f"{witness_path}.image", witness_path)
@@ -70,8 +75,11 @@ def run_test():
             process.communicate()
         time.sleep(3)
         cluster.start_processes("gateway-0")
-        time.sleep(1)
+        time.sleep(0 if IS_GATEWAY_ONLY_WITNESS else 1)
         start_concurrently(cluster, "node-0", "node-2")
+        if IS_GATEWAY_ONLY_WITNESS:
+            # The gateway has 500 ms for this, and node-3 delays its `Hello` by 5 s.
+            wait_until(lambda: "lacks a stored witness" in (cluster.directory / "node-0/log").read_text(), 1)
         if read_first_block(cluster.open_volume("quickstart", 1), 12) != OLD_GENERATION:
             return None
         cluster.send_signal("node-3", signal.SIGCONT)

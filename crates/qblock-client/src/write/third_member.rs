@@ -15,6 +15,8 @@ use crate::volume_state::VolumeState;
 
 /// Time for which a write waits for a prompt third member before it syncs the witness table instead.
 const THIRD_VOTE_DELAY: Duration = Duration::from_millis(1);
+/// Further time before it also asks the controllers, so that a healthy cluster rarely does.
+const CONTROLLER_DELAY: Duration = Duration::from_millis(10);
 
 /// A write whose blocks all have their quorum. Their next versions can start.
 #[must_use]
@@ -31,7 +33,7 @@ impl VolumeState {
             // Boxed to keep the future of the common case small.
             rounds => _ = Box::pin(join_all(rounds.iter().map(Round::limit_replica_lag))).await,
         }
-        if self.context.cluster.has_witness_table() {
+        if self.context.cluster.config().persists_witnesses {
             Box::pin(join_all(write.rounds.iter_mut().map(Round::wait_for_third_record))).await;
         }
         write.rounds.into_iter().for_each(|round| self.add_late_round(round));
@@ -55,7 +57,7 @@ impl VolumeState {
 }
 
 impl Round {
-    /// Waits until the third member has voted or the witness table covers the other two votes, so that
+    /// Waits until the third member has voted or the witness tables cover the other two votes, so that
     /// evidence of the write outlives the failure of one voter and the rollback of the other (R9).
     async fn wait_for_third_record(&mut self) {
         let cluster = Rc::clone(&self.context.cluster);
@@ -73,16 +75,23 @@ impl Round {
             self.poll_calls(context);
             if self.is_unanimous() { Poll::Ready(()) } else { Poll::Pending }
         });
+        let mut is_sync_running = false;
         let sync = async {
             if is_vote_expected {
                 sleep(THIRD_VOTE_DELAY).await;
             }
-            cluster.persist_witnesses(&node_ids).await;
+            let controller_delay = CONTROLLER_DELAY * u32::from(is_vote_expected);
+            is_sync_running = true;
+            cluster.persist_witnesses(&node_ids, controller_delay).await;
+            is_sync_running = false;
         };
         tokio::select! {
             biased;
             () = third_vote => {}
             () = sync => {}
+        }
+        if is_sync_running {
+            cluster.mark_witnesses_redundant(&node_ids);
         }
     }
 

@@ -28,6 +28,7 @@ use std::{fmt, io};
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
 use qblock_protocol::HistoryId;
+use qblock_quorum::WitnessTable;
 use qblock_rpc::{Link, Listener, Network, Router};
 use serde::{Deserialize, Serialize};
 use tokio::select;
@@ -153,6 +154,10 @@ async fn run_until_rollback(
     config: &ControllerConfig,
     state_store: StateStore,
 ) -> Result<DatabaseError, ControllerError> {
+    let witness_table =
+        WitnessTable::open(config.data_directory.join("witness-table")).map_err(|source| {
+            ControllerError::Storage { data_directory: config.data_directory.clone(), source }
+        })?;
     let storage = state_store.storage().clone();
     let peers =
         Rc::new(Peers::new(network.clone(), storage.clone(), config.advertised_address.clone()));
@@ -172,6 +177,7 @@ async fn run_until_rollback(
         read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
         new_history_id: HistoryId::new(rand::random()),
         node_addresses: config.node_addresses.clone(),
+        witness_table: Some(witness_table),
         ..ServiceConfig::new(config.expected_node_count, config.group_count)
     };
     let service = Service::new(service_config, log, network.clone());

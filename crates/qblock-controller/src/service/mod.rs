@@ -112,8 +112,9 @@ impl Service {
                 if replica.borrow_machine().cluster().is_other_history(request.history_id) {
                     return Vec::new();
                 }
-                replica.list_witnesses(request.member)
+                replica.list_history_witnesses(request.member, request.history_id)
             })
+            .add_replica_route(Replica::handle_store_witnesses)
             .add_replica_route(async |replica, request: ReportWitnesses| {
                 if !replica.borrow_machine().cluster().is_other_history(request.history_id) {
                     request

@@ -4,7 +4,7 @@ use std::cell::{Ref, RefCell, RefMut};
 use std::rc::Rc;
 
 use bytes::Bytes;
-use qblock_protocol::message::session::{LogPosition, Witness};
+use qblock_protocol::message::session::{LogPosition, StoreWitnesses, Witness};
 use qblock_protocol::{HistoryId, Member, Revision, SignedUpdate, StateUpdate};
 use qblock_rpc::Network;
 use tokio::sync::{Mutex, Notify};
@@ -115,7 +115,34 @@ impl Replica {
         }
     }
 
+    pub async fn handle_store_witnesses(&self, request: StoreWitnesses) -> bool {
+        let StoreWitnesses { witnesses, history_id } = request;
+        let is_node_known = |witness: &Witness| {
+            self.borrow_machine().cluster().get_node(witness.member.node_id).is_some()
+        };
+        let Some(table) = &self.config.witness_table else { return false };
+        if self.borrow_machine().cluster().is_other_history(Some(history_id))
+            || !witnesses.iter().all(is_node_known)
+        {
+            return false;
+        }
+        witnesses.iter().for_each(|&witness| self.record_witness(witness));
+        table.store_witnesses(history_id, &witnesses).await
+    }
+
     pub fn list_witnesses(&self, member: Member) -> Vec<Witness> {
+        self.list_history_witnesses(member, self.borrow_machine().cluster().history_id())
+    }
+
+    /// `history_id` selects the rows of the table, which is loaded before the log is applied.
+    pub fn list_history_witnesses(
+        &self,
+        member: Member,
+        history_id: Option<HistoryId>,
+    ) -> Vec<Witness> {
+        let loaded = (self.config.witness_table.as_ref())
+            .and_then(|table| table.get_loaded_witness(member.node_id, history_id))
+            .filter(|witness| witness.member == member);
         let (machine, received) = (self.borrow_machine(), self.borrow_witnesses());
         let committed = machine.witnesses().iter_member(member);
         // A disk can be rolled back to an incarnation that has since been replaced.
@@ -123,6 +150,7 @@ impl Replica {
             .map(|node| node.to_member())
             .filter(|&current| current > member);
         committed
+            .chain(loaded)
             .filter(|&witness| !received.covers(witness))
             .chain(received.iter_member(member))
             .chain(successor.map(|member| Witness { member, position: LogPosition::default() }))

@@ -177,6 +177,8 @@ pub(crate) async fn handle_hello(
     if let Some(history_id) = request.history_id.filter(|_| replica.cluster.state().is_unused()) {
         replica.identity.early_callers.insert(history_id, connection);
     }
+    // No other task runs before `request.witness` is checked.
+    replica.identity.remove_awaited_hello(connection);
     if !replica.cluster.state().is_other_history(request.history_id) {
         check_witness_durably(replica, request.witness).await;
     }

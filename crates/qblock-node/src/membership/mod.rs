@@ -7,6 +7,7 @@ mod identity;
 mod metadata;
 mod probe;
 mod removal;
+mod stored_witness;
 mod unverified_copies;
 mod witness;
 mod witness_file;
@@ -51,14 +52,17 @@ pub(crate) fn spawn_tasks(replica: &Rc<Replica>, tasks: &mut JoinSet<()>) {
 }
 
 pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
-    let owner = Rc::clone(replica);
+    let (owner, check_owner) = (Rc::clone(replica), Rc::clone(replica));
     router
         .route(async move |session: Rc<Session>, request| {
             identity::handle_hello(&owner, &session.connection, request).await
         })
         .route(bind_handler(replica, adoption::handle_list_recent_entries))
         .route(bind_handler(replica, witness::handle_compare_witnesses))
-        .route(bind_handler(replica, witness::handle_check_stored_witness))
+        .route(async move |session: Rc<Session>, request| {
+            stored_witness::handle_check_stored_witness(&check_owner, &session.connection, request)
+                .await
+        })
 }
 
 /// Repeats a call whose request or reply may have been lost. Returns `None` if the call fails.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use futures::future::{join_all, join3};
 use qblock_protocol::message::change::CompareWitnesses;
 use qblock_protocol::message::control::FetchWitnesses;
-use qblock_protocol::message::session::{CheckStoredWitness, LogPosition, Witness};
+use qblock_protocol::message::session::{LogPosition, Witness};
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_protocol::{Member, NodeId};
 use qblock_rpc::{Refusal, RpcError};
@@ -80,19 +80,22 @@ async fn wait_for_witnesses(replica: &Replica, member: Member) {
     }
 }
 
-async fn compare_with_controllers(replica: &Replica, member: Member) {
+/// Returns whether a majority has replied.
+pub(super) async fn compare_with_controllers(replica: &Replica, member: Member) -> bool {
     let controllers = replica.cluster.connect_controllers();
     let request = FetchWitnesses { member, history_id: replica.cluster.state().history_id() };
-    join_all(controllers.iter().map(async |controller| {
+    let results = join_all(controllers.iter().map(async |controller| {
         let call = async || Ok::<_, Infallible>(controller.call(&request).await);
         match retry_on_timeout(replica, call).await {
             Some(Ok(witnesses)) => witnesses.into_iter().for_each(|it| check_witness(replica, it)),
             // The node was removed. It abstains until the refusal of a heartbeat stops it.
             Some(Err(RpcError::Refused(Refusal::CertificateRevoked { .. }))) => pending().await,
-            _ => {}
+            _ => return false,
         }
+        true
     }))
     .await;
+    results.into_iter().filter(|&has_replied| has_replied).count() > controllers.len() / 2
 }
 
 async fn compare_with_partners(replica: &Replica, partners: Vec<Member>) {
@@ -114,7 +117,7 @@ fn list_current_partners(replica: &Replica) -> Vec<Member> {
         .collect()
 }
 
-fn list_uncompared_partners(replica: &Replica) -> Vec<Member> {
+pub(super) fn list_uncompared_partners(replica: &Replica) -> Vec<Member> {
     let partners = list_current_partners(replica).into_iter();
     partners.filter(|&partner| !replica.identity.is_compared(partner)).collect()
 }
@@ -134,22 +137,6 @@ pub(crate) async fn handle_compare_witnesses(
 ) -> Option<CompareWitnesses> {
     apply_comparison(replica, request).await;
     create_comparison(replica, request.sender.node_id)
-}
-
-pub(crate) async fn handle_check_stored_witness(
-    replica: &Replica,
-    CheckStoredWitness { witness, history_id }: CheckStoredWitness,
-) -> bool {
-    let Some(member) = replica.identity.get_member() else { return false };
-    let durable_sequence = replica.store.get_durable_sequence().get();
-    let is_lost = if member == witness.member {
-        replica.journal.metadata().is_position_lost(witness.position, durable_sequence)
-    } else {
-        member.node_id == witness.member.node_id && member.incarnation < witness.member.incarnation
-    };
-    is_lost
-        && replica.cluster.state().history_id() == Some(history_id)
-        && list_uncompared_partners(replica).is_empty()
 }
 
 fn create_comparison(replica: &Replica, receiver_id: NodeId) -> Option<CompareWitnesses> {

@@ -15,9 +15,10 @@ define_methods! {
     4: ReportWitnesses => (), [Admin, Node, Gateway];
     5: FetchEntries => SignedUpdate, [Admin, Node, Gateway];
     6: PushSignedState => bool, [Admin, Gateway];
-    7: CheckStoredWitness => bool, [Gateway];
+    7: CheckStoredWitness => PositionStatus, [Gateway];
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
     9: ListAnnouncedClients => Vec<String>, [Admin];
+    113: StoreWitnesses => bool, [Admin, Gateway];
 }
 
 /// A durable position of a node's log. Positions of one disk history only increase.
@@ -47,12 +48,25 @@ pub struct Hello {
     pub history_id: Option<HistoryId>,
 }
 
-/// Asks whether the node has lost `witness` although every partner has confirmed its log since its
-/// start. Unlike `Hello`, this does not end its incarnation.
+/// Asks whether the node has lost `witness`, which can predate a restore of the whole cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckStoredWitness {
     pub witness: Witness,
     pub history_id: HistoryId,
+    /// Whether a majority of the controllers had also stored `witness`, or its write got three votes.
+    pub is_redundant: bool,
+    /// If set, a node that has lost `witness` abstains until this connection's `Hello`, and ends its
+    /// incarnation if the connection closes first.
+    pub precedes_hello: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PositionStatus {
+    /// The position is in the node's log, or does not apply to its incarnation or history.
+    Consistent,
+    Lost,
+    /// Every partner lacks it too or, if `is_redundant`, a majority of the controllers.
+    LostByWitnesses,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,6 +130,14 @@ pub struct ListAnnouncedClients {
 pub struct ReportWitnesses {
     pub witnesses: Vec<Witness>,
     pub history_id: Option<HistoryId>,
+}
+
+/// Asks a controller, leader or not, to sync the positions of a write with two votes to its witness
+/// table. The reply is `false` if they are not durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreWitnesses {
+    pub witnesses: Vec<Witness>,
+    pub history_id: HistoryId,
 }
 
 /// Reply of a method that only the controllers' leader serves.

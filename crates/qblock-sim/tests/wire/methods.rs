@@ -58,7 +58,9 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
-        RegisterNode, Heartbeat, FetchWitnesses, FenceHolder,
+        RegisterNode, Heartbeat, FetchWitnesses;
+    session: StoreWitnesses;
+    control: FenceHolder,
         ListCandidates, BeginChanges, RecordOutcomes,
         RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,
         PollSession, Attach, Detach, RenewAttachment, DeclineRelease,

@@ -1,4 +1,5 @@
-//! Messages served by the controllers. They also serve `FetchState` and `ReportWitnesses`.
+//! Messages served by the controllers. They also serve `FetchState`, `ReportWitnesses` and
+//! `StoreWitnesses`.
 //!
 //! Every request is safe to repeat, and a delayed duplicate has no further effect.
 
