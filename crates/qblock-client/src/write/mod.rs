@@ -8,6 +8,7 @@ mod credits;
 mod discard;
 mod discard_parts;
 mod edit;
+mod exclusive_blocks;
 mod flatten;
 mod flow;
 mod indeterminate;

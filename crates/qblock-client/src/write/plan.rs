@@ -90,6 +90,9 @@ impl VolumeState {
             let entry = Box::pin(self.read_bases(attachment, stripe_key, edits)).await?;
             plans = self.create_plans(edits, &entry);
         }
+        if needs_all_bases {
+            Box::pin(self.mark_exclusive_blocks(&mut plans)).await?;
+        }
         let requests: Vec<_> = (plans.iter())
             .filter_map(|plan| Some((plan.edit.block_index, plan.get_required_pages()?)))
             .collect();
@@ -124,6 +127,22 @@ impl VolumeState {
             BlockPlan { edit, base, patched_version, is_overwrite }
         };
         edits.iter().map(create_plan).collect()
+    }
+
+    /// Recognizes the overwrites that the catalog alone does not prove.
+    async fn mark_exclusive_blocks(&self, plans: &mut [BlockPlan<'_>]) -> Result<(), QuorumError> {
+        let keys = plans.iter().filter_map(|plan| match plan.base? {
+            Base::Inherited { layer_id: Some(layer_id) } if !plan.is_overwrite => {
+                let block_index = plan.edit.block_index;
+                Some(BlockKey { volume_id: self.volume_id, block_index, layer_id })
+            }
+            _ => None,
+        });
+        let keys = self.list_exclusive_keys(keys.collect()).await?;
+        for plan in plans {
+            plan.is_overwrite |= keys.iter().any(|key| key.block_index == plan.edit.block_index);
+        }
+        Ok(())
     }
 
     /// The result is not cached, because deleting a snapshot keeps the attach epoch.

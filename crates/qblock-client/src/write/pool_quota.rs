@@ -8,10 +8,11 @@ use futures::future::{join_all, try_join_all};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::inspect::{GetPoolUsage, PoolUsage};
 use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{NodeMode, PageMask, Pool, RecordKind};
+use qblock_protocol::{NodeMode, PageMask, Pool};
 use qblock_quorum::{Cluster, ReadTarget};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::exclusive_blocks::list_payload_keys;
 use super::plan::StripeWrite;
 use crate::VolumeError;
 use crate::session::Session;
@@ -41,16 +42,13 @@ impl VolumeState {
             .chunk_by(|left, right| {
                 left.block_index.to_stripe_index() == right.block_index.to_stripe_index()
             })
-            .map(|queries| {
-                self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, queries)
+            .map(async |queries| {
+                let cluster = &self.context.cluster;
+                let stripe = cluster.read_blocks(self.volume_id, ReadTarget::Head, queries).await?;
+                self.list_exclusive_keys(list_payload_keys(&stripe.blocks)).await
             });
-        let stripes = Box::pin(try_join_all(reads)).await?;
-        let is_overwrite = stripes.iter().all(|stripe| {
-            stripe.blocks.iter().all(|block| {
-                block.record.kind == RecordKind::Payload
-                    && stripe.volume.is_freed_by_overwrite(block.key.layer_id)
-            })
-        });
+        let exclusive_keys = Box::pin(try_join_all(reads)).await?;
+        let is_overwrite = exclusive_keys.iter().flatten().count() == queries.len();
         if is_overwrite { Ok(()) } else { Err(error) }
     }
 

@@ -7,6 +7,7 @@ use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::{BlockIndex, MAX_WRITE_STRIPES, PageMask, RecordKind, STRIPE_BYTES};
 use qblock_quorum::{QuorumError, ReadTarget};
 
+use super::exclusive_blocks::list_payload_keys;
 use super::row_forecast::RowForecast;
 use crate::VolumeError;
 use crate::block_range::{get_block_offset, get_touched_indexes};
@@ -70,10 +71,11 @@ impl VolumeState {
         let queries = Vec::from_iter(block_indexes.iter().map(create_query));
         let read = self.context.cluster.read_blocks(self.volume_id, ReadTarget::Head, &queries);
         let (values, entry) = (read.await?.blocks, self.context.get_volume(self.volume_id)?);
+        let exclusive_keys = self.list_exclusive_keys(list_payload_keys(&values)).await?;
         let (mut shared_count, mut requests) = (0, Vec::new());
         for value in values {
             match value.record.kind {
-                RecordKind::Payload if !entry.is_freed_by_overwrite(value.key.layer_id) => {
+                RecordKind::Payload if !exclusive_keys.contains(&value.key) => {
                     shared_count += 1;
                 }
                 RecordKind::Absent if entry.parent.is_some() => {

@@ -73,8 +73,17 @@ impl Entries {
         let mut layers = self.iter_layers(key, volume.iter_merged_chain(key.layer_id));
         layers.find_map(|(layer_id, state)| {
             let lower_key = BlockKey { layer_id, ..key };
-            (is_selected(lower_key, state) && volume.is_freed_by_overwrite(layer_id))
+            (is_selected(lower_key, state) && !self.is_in_snapshot(volume, lower_key))
                 .then_some(lower_key)
+        })
+    }
+
+    fn is_in_snapshot(&self, volume: &VolumeEntry, key: BlockKey) -> bool {
+        volume.iter_nearest_snapshots(key.layer_id).any(|top_layer_id| {
+            (volume.iter_chain(top_layer_id))
+                .map(|range| key.layer_id.next().max(*range.start())..=*range.end())
+                .take_while(|range| !range.is_empty())
+                .all(|range| self.store.find_hiding_layer(key, range).is_none())
         })
     }
 

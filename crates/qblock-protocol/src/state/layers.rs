@@ -55,13 +55,23 @@ impl VolumeEntry {
         range.is_some_and(|range| layer_id <= *range.end())
     }
 
-    /// Returns whether a commit in the head layer frees a payload that the head reads in `layer_id`.
-    /// That layer can be sealed, if its snapshots have been deleted.
+    /// Returns whether a commit in the head layer frees every payload that the head reads in `layer_id`.
+    /// That layer can be sealed, if its snapshots have been deleted. Otherwise the result depends on
+    /// the block's records in [`Self::iter_nearest_snapshots`].
     pub fn is_freed_by_overwrite(&self, layer_id: LayerId) -> bool {
         let index = self.snapshots.partition_point(|snapshot| snapshot.layer_id < layer_id);
         !self.snapshots[index..]
             .iter()
             .any(|snapshot| self.is_in_chain(layer_id, snapshot.layer_id))
+    }
+
+    /// Iterates over the layers of the snapshots that can fall through to `layer_id` without passing
+    /// another snapshot. A record that none of them reads is in no snapshot.
+    pub fn iter_nearest_snapshots(&self, layer_id: LayerId) -> impl Iterator<Item = LayerId> {
+        let index = self.snapshots.partition_point(|snapshot| snapshot.layer_id < layer_id);
+        self.snapshots[index..].iter().map(|snapshot| snapshot.layer_id).filter(move |&top| {
+            top == layer_id || self.iter_merged_chain(top).any(|range| range.contains(&layer_id))
+        })
     }
 
     /// Iterates over the chain below `layer_id` down to the next snapshot, which it excludes. A new
