@@ -1,6 +1,6 @@
 # An unlock lets a deleted volume's guest read its successor
 
-Open. Found by an independent model-run test of 3896c2d. 965defd has it too.
+Found by an independent model-run test of 3896c2d. 965defd has it too.
 
 ## Symptom
 
@@ -13,8 +13,15 @@ In a separate run at 0e1506b, its write got `EPERM`.
 The [check for a replaced volume](bug-snapshot-reader-changes-volume.md) ends at any unlock of the new volume (`is_name_unlocked`), even if the gateway
 identifies the client as the process that had the deleted one open.
 
-No fix was attempted.
+## Fix
+
+No unlock admits a process that the gateway identifies as the former volume's client. For a TCP client, an unlock counts only if no running gateway still
+has a former volume of that name open.
+
+## Cost
+
+Such a process must restart to use the new volume, as for a replaced snapshot. An unlock after the gateway's restart still declares that its TCP guests have stopped.
 
 ## Test
 
-`tests/bugs/clients/unlock_admits_guest_of_deleted_volume.py` is the expected failure. It passes without the detach and the unlock.
+`tests/bugs/clients/unlock_admits_guest_of_deleted_volume.py`, also with `--tcp` and `--early-restart`.

@@ -82,7 +82,11 @@ impl<'a> VolumeDevice<'a> {
 
     /// Returns whether the client can expect the data of the name's former target.
     async fn may_expect_other_target(&self) -> bool {
-        if !self.is_target_replaced || self.is_name_unlocked() {
+        // An unlock declares that the old guest has stopped, which an identified one has not.
+        if !self.is_target_replaced || self.client_start_ticks.is_some() {
+            return self.is_target_replaced;
+        }
+        if self.is_name_unlocked() {
             return false;
         }
         // An unlock applies to the next request.
@@ -91,19 +95,22 @@ impl<'a> VolumeDevice<'a> {
     }
 
     async fn check_snapshot(&self) -> Result<(), RequestError> {
-        if !self.is_target_replaced {
+        self.check_target(ErrorCode::Io).await
+    }
+
+    /// Fails with `code` if `may_expect_other_target` holds.
+    async fn check_target(&self, code: ErrorCode) -> Result<(), RequestError> {
+        if !self.may_expect_other_target().await {
             return Ok(());
         }
-        let message = if self.client_start_ticks.is_some() && self.volume.is_read_only() {
-            "this process had another snapshot of this name open before the gateway's restart; start \
-             the process again"
-        } else if self.may_expect_other_target().await {
-            "another volume or snapshot had this name before the gateway's restart, and this client \
-             can be its reader; stop that reader, then run `qblock volume unlock`"
+        let message = if self.client_start_ticks.is_some() {
+            "this process had another volume or snapshot of this name open before the gateway's \
+             restart; start the process again"
         } else {
-            return Ok(());
+            "another volume or snapshot had this name before the gateway's restart, and this client \
+             can be its guest; stop that guest, then run `qblock volume unlock`"
         };
-        Err(self.record_error(ErrorCode::Io, message.into()))
+        Err(self.record_error(code, message.into()))
     }
 
     pub fn may_be_stale(&self) -> bool {
@@ -134,11 +141,7 @@ impl<'a> VolumeDevice<'a> {
     /// Refuses the write of a client that can be a stale guest. A displacement that the cached entry
     /// lacks is later than the write's stamp, which then refuses it.
     async fn check_client(&self) -> Result<(), RequestError> {
-        if self.may_expect_other_target().await {
-            let message = "another volume had this name before the gateway's restart, and this client \
-                can be the old guest; stop the old guest, then run `qblock volume unlock`";
-            return Err(self.record_error(ErrorCode::NotPermitted, message.into()));
-        }
+        self.check_target(ErrorCode::NotPermitted).await?;
         if self.may_be_stale() {
             // An unlock applies to the next write.
             Box::pin(self.client.fetch_leader_state()).await;

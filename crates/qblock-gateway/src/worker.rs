@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
-use std::io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+use std::io::ErrorKind::{ConnectionReset, HostUnreachable, NetworkUnreachable, TimedOut};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -137,7 +137,7 @@ struct Export {
     /// The volume that had the name when it was last opened.
     volume_id: Cell<VolumeId>,
     write_tracker: WriteTracker,
-    /// The handles of connections that have timed out, until the controllers have recorded them.
+    /// The handles of connections that have timed out or were reset, until the controllers have recorded them.
     timed_out_handles: RefCell<Vec<Rc<Volume>>>,
     /// The writable handles of `keep_export_open` that no connection has taken yet.
     placeholders: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
@@ -327,8 +327,11 @@ impl Worker {
         self.counters.borrow_mut().open_connection_count -= 1;
         if let Err(error) = result {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
-            // Silence is no evidence that the client has ended.
-            if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable) {
+            // Neither silence nor a reset, which a firewall can send, shows that the client has ended.
+            if matches!(
+                error.kind(),
+                ConnectionReset | TimedOut | HostUnreachable | NetworkUnreachable
+            ) {
                 export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
                 self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
                 export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));

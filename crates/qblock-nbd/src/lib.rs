@@ -8,6 +8,8 @@ mod client;
 mod device;
 mod server;
 mod socket;
+mod socket_diagnostics;
+mod tcp_peer;
 mod transport;
 mod unix_peer;
 mod wire;

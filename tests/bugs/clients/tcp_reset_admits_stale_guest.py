@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """A firewall resets a TCP guest's connection during a write. Its replacement writes on another gateway and stops.
 
-The old guest's resent write must be refused. Requires root.
+The old guest's resent write must be refused. --remote: its address is not a loopback address. Requires root.
 """
 
 import subprocess
+import sys
+from pathlib import Path
 
 from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
 from tcp_guest import TcpQemuIo
@@ -12,18 +14,23 @@ from tcp_guest import TcpQemuIo
 
 def test_reset():
     with LocalCluster(quota="64MiB") as cluster:
+        port = cluster.get_listen_address("gateway-0").split(":")[1]
+        if "--remote" in sys.argv:
+            subprocess.run("ip address add 192.0.2.1 dev lo".split(), check=True)
+            subprocess.run("ip route replace local 127.0.0.1 dev lo table local src 192.0.2.1".split(), check=True)
         stale_guest = TcpQemuIo(cluster, 0, "quickstart")
         stale_guest.check_command("write -P 1 0 4k")
-        port = cluster.get_listen_address("gateway-0").split(":")[1]
         rules = (
             "table inet partition {\n chain clients {\n type filter hook input priority 0;\n"
             f" tcp sport {port} reject with tcp reset\n }}\n}}\n"
         )
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         stale_guest.process.stdin.write(b"write -P 0xaa 0 4k\n")
-        wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 90)
+        log_path = Path(cluster.directory, "gateway-0/log")
+        wait_until(lambda: "NBD connection ended with an error" in log_path.read_text(), 90)
         guest = cluster.start_qemu(1, "quickstart")
-        guest.check_command("write -P 0xbb 0 4k")
+        # gateway-0 holds the volume until the controllers have its report.
+        wait_until(lambda: guest.run_command("write -P 0xbb 0 4k") is None, 90)
         guest.process.communicate(b"quit\n")
         cluster.remove_partitions()
         output = stale_guest.read_output(140).splitlines()[0]

@@ -24,6 +24,7 @@ use super::request::{Request, RequestDecoder, is_modification, validate_request}
 use super::tls::{Stream, get_socket};
 use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
 use crate::socket::{reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready};
+use crate::tcp_peer::LoopbackPeer;
 use crate::transport::{OutputQueue, poll_input};
 use crate::unix_peer::find_peer_inode;
 use crate::wire::{RequestHeader, command};
@@ -113,6 +114,8 @@ impl Session {
     ///
     /// Requests that arrive after `shutdown` get no reply. QEMU resends those when it reconnects,
     /// whereas it would pass `ESHUTDOWN` to the guest as an I/O error.
+    ///
+    /// It fails with `ConnectionReset` only if nothing shows that the client has closed the connection.
     pub async fn serve<D: BlockDevice>(
         mut self,
         device: &D,
@@ -121,6 +124,10 @@ impl Session {
     ) -> io::Result<()> {
         let socket = get_socket(&mut self.stream);
         reregister_socket(socket)?;
+        let loopback_peer = match socket {
+            Socket::Left(stream) => LoopbackPeer::from_stream(stream),
+            Socket::Right(_) => None,
+        };
         // Events are delivered in order, so after this socket's first event the reactor has also
         // seen the hangup of each connection that the client closed earlier.
         wait_until_ready(socket, Interest::WRITABLE).await?;
@@ -155,7 +162,14 @@ impl Session {
             }
             self.poll_transmission(context, connection, &mut requests, start_request)
         })
-        .await;
+        .await
+        .or_else(|error| {
+            let is_close = error.kind() == io::ErrorKind::ConnectionReset
+                && (self.has_disconnect_command
+                    || !self.is_tcp()
+                    || loopback_peer.is_some_and(|peer| peer.is_closed()));
+            if is_close { Ok(()) } else { Err(error) }
+        });
         connection.may_be_abandoned.set(true);
         device.abandon_writes();
         (requests.probed_write, requests.held_write) = (None, None);
