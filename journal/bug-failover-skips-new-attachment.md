@@ -24,19 +24,19 @@ A first fix sent `Detach` and `Attach` before the next write. It missed a guest 
 
 ## Cost
 
-Two round trips for that first write; with `Reattach`, a drain and two commits. A new writer on a transfer's source cancels the transfer if the destination is silent.
+Two round trips for that first write; with `Reattach`, a drain and two commits.
 
-## Still open
+## A source that fails too
 
-If the new guest's gateway also fails before it reaches a leader, nobody records its writes, and the stale guest takes over.
-Refusing that guest's writes would break the promise that attached volumes work without the controllers.
+If the new guest's gateway also failed before it reached a leader, nobody recorded its writes, and the stale guest took over.
+
+After an unclean end of the source's attachment, the destination's `Attach` now cancels the transfer and displaces each of its own sessions that has ended, was silent
+or has changed its leader since the permission. A model-run review proposed to cancel at every unclean end. That would refuse a migrated guest after one crash of its source.
+
+A migrated guest thus gets `EPERM` if both gateways fail before its first write, or the source fails after an election. A new guest on the destination can then get it once.
+By the code, a guest that failed while its gateway stayed in contact, or that had moved without a transfer, is not covered in this sequence.
 
 ## Test
 
-`tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer` and `--unwritten`, and `snapshot_cancels_reattachment.py`. `--kill-source` is an expected failure.
-
-## Review
-
-An independent model-run review refuted that the only alternative is to refuse the new guest's writes. The stale guest's takeover needs the controllers, which could
-cancel a transfer whenever its source's attachment ends uncleanly. That was not attempted; a migrated guest whose source crashes before the hand-over would then get
-`EPERM`.
+`tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer`, `--unwritten` and `--kill-source`, and `snapshot_cancels_reattachment.py`. `--kill-source --hang` is an expected failure.
+`completes_transfer_unless_both_source_and_destination_have_failed` in `crates/qblock-sim/tests/client/open_volumes.rs`.

@@ -1,6 +1,6 @@
 # A restart or rebuild refuses a migrated guest
 
-Found by an independent model-run test of failover. Open.
+Found by an independent model-run test of failover. The first case is fixed.
 
 ## Symptom
 
@@ -22,12 +22,11 @@ By the code:
 
 ## Options
 
-None was implemented.
-
 1. Exempting a destination whose gateway runs again is unsafe: the controllers see the same events if the guest has migrated, its gateway crashes, and a replacement starts on the source.
+   They now [know whether the source's handle preceded the permission](bug-reader-hides-replacement-guest.md), and only a later one displaces the destination.
 2. The permission could be part of the volume's entry, which the nodes store. The upgrade could mark the records of a pending transfer.
 3. The client can still reconnect with a pending write, and the gateway cannot tell that connection from a new open.
 
 ## Test
 
-Expected failures in `tests/bugs/clients`: `restarted_destination_is_displaced.py`, `rebuild_displaces_destination.py` and `process_cannot_migrate_back.py`.
+`tests/bugs/clients/restarted_destination_is_displaced.py`. Expected failures: `rebuild_displaces_destination.py` and `process_cannot_migrate_back.py`.

@@ -26,8 +26,7 @@ An attachment within 4 s of an election can wait for that long.
 
 ## Still open
 
-If the gateway restarts before it has reported the open, the stale guest can write once its replacement has stopped. The same holds, by the code,
-for a destination that is not yet silent when the replacement writes on a gateway that has had the volume open since before the transfer.
+If the gateway restarts before it has reported the open, the stale guest can write once its replacement has stopped.
 
 ## Test
 

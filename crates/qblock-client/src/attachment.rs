@@ -358,7 +358,9 @@ impl VolumeState {
         attach_epoch: AttachEpoch,
         is_released: bool,
     ) -> Result<(), VolumeError> {
-        let request = Reattach { detach: self.create_detach(attach_epoch), is_released };
+        let open_revision = self.attachment.reattach.open_revision.get();
+        let request =
+            Reattach { detach: self.create_detach(attach_epoch), is_released, open_revision };
         let reply = self.context.cluster.call_controller(&request).await??;
         self.install_attachment(reply, attach_epoch);
         if self.has_later_writer(attach_epoch) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{ControlError, HandleOrigin};
-use qblock_protocol::{AttachEpoch, STRIPE_BYTES, StripeIndex, VolumeEntry};
+use qblock_protocol::{AttachEpoch, Revision, STRIPE_BYTES, StripeIndex, VolumeEntry};
 use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,6 +23,9 @@ const STAMP_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct HandleState {
     /// The volume's attach epoch when the handle was opened.
     pub open_epoch: AttachEpoch,
+    /// The leader's revision at that time. It is the maximum if that is unknown, and zero for a user that
+    /// has only reconnected.
+    pub open_revision: Cell<Revision>,
     /// Whether the volume had no other handle at that time, or its user has only reconnected.
     pub is_first: Cell<bool>,
     /// Whether nobody waits for the results of the handle's requests any more.
@@ -34,9 +37,10 @@ pub(crate) struct HandleState {
 }
 
 impl HandleState {
-    pub fn new(open_epoch: AttachEpoch, is_first: bool) -> Rc<Self> {
+    pub fn new(open_epoch: AttachEpoch, open_revision: Revision, is_first: bool) -> Rc<Self> {
         Rc::new(Self {
             open_epoch,
+            open_revision: Cell::new(open_revision),
             is_first: Cell::new(is_first),
             is_abandoned: Cell::new(false),
             unconfirmed_name: RefCell::new(None),

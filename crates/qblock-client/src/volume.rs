@@ -12,8 +12,8 @@ use qblock_protocol::message::control::{
     ControlError, HandleOrigin, OpenTarget, ReportOpenVolumes,
 };
 use qblock_protocol::{
-    AttachEpoch, Holder, LayerId, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry, VolumeId,
-    compute_device_bytes,
+    AttachEpoch, Holder, LayerId, Revision, STRIPE_BYTES, Snapshot, StripeIndex, VolumeEntry,
+    VolumeId, compute_device_bytes,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
 use tokio::time::{Instant, sleep};
@@ -78,9 +78,10 @@ impl Volume {
         };
         // A takeover that precedes this handle must not be dated by a later attachment.
         state.observe_entry().ok();
-        let (handle, is_parent_expected) =
-            (HandleState::new(entry.attach_epoch, state.open_count.get() == 1), Cell::new(true));
-        let last_change_list = Cell::new(None);
+        let open_revision = client.cluster().state().revision();
+        let handle =
+            HandleState::new(entry.attach_epoch, open_revision, state.open_count.get() == 1);
+        let (is_parent_expected, last_change_list) = (Cell::new(true), Cell::new(None));
         Self {
             client,
             state,
@@ -149,6 +150,7 @@ impl Volume {
     /// continues a pending transfer.
     pub fn mark_reconnected(&self) {
         self.handle.is_first.set(true);
+        self.handle.open_revision.set(Revision::ZERO);
         self.is_reconnected.set(true);
     }
 
@@ -362,6 +364,7 @@ impl Volume {
     /// Makes each request confirm `name`, which the leader has not.
     pub(crate) fn mark_name_unconfirmed(&self, name: &str) {
         self.handle.unconfirmed_name.replace(Some(name.to_owned()));
+        self.handle.open_revision.set(Revision::MAX);
         self.state.attachment.has_unreported_handle.set(true);
     }
 

@@ -6,6 +6,7 @@ source, where a reader has had the volume open throughout. The old guest's waiti
 --single-write: the new guest does not write again after the election.
 --writer: that reader has written before the migration. --unwritten: nobody has written before the migration.
 --kill-source: the source's gateway is killed after the new guest's first write.
+--hang: the migrated guest is idle and its gateway keeps running.
 """
 
 import json
@@ -27,8 +28,9 @@ def test_failover():
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         stale_guest = cluster.start_qemu(1, "quickstart")
         source.process.communicate(b"quit\n")
-        cluster.stop_gateway(1, signal.SIGKILL)
-        stale_guest.process.stdin.write(b"write -P 0xaa 0 64k\n")
+        if "--hang" not in sys.argv:
+            cluster.stop_gateway(1, signal.SIGKILL)
+            stale_guest.process.stdin.write(b"write -P 0xaa 0 64k\n")
         time.sleep(6)
         guest = cluster.start_qemu(0, "quickstart")
         if has_election:
@@ -45,7 +47,10 @@ def test_failover():
         time.sleep(6)
         if "--single-write" not in sys.argv:
             guest.check_command("write -P 0xbb 0 64k")
-        cluster.start_gateway(1)
+        if "--hang" in sys.argv:
+            stale_guest.process.stdin.write(b"write -P 0xaa 0 64k\n")
+        else:
+            cluster.start_gateway(1)
         output = stale_guest.read_output(60).splitlines()[0]
         value = cluster.open_export(0, "quickstart").pread(1, 0)[0]
         error = guest.run_command("write -P 0xcc 64k 64k")

@@ -29,7 +29,7 @@ def test_name():
             cluster.send_signal(name, signal.SIGKILL)
         cluster.partition_gateway(0)
         for arguments in [("desktop", "archive"), ("restored", "desktop")]:
-            result = cluster.run_qblock("volume", "rename", *arguments, check=False)
+            result = cluster.run_qblock("volume", "rename", *arguments, "--force", check=False)
             if result.returncode:
                 return False, f"rename {arguments} was refused: {result.stderr.strip()}"
         time.sleep(2)

@@ -34,7 +34,7 @@ def test_guest():
         if "--revert" in sys.argv:
             cluster.run_qblock("snapshot", "revert", "disk@base", "--force", "--yes")
         else:
-            command = ["delete", "disk", "--force", "--yes"] if "--delete" in sys.argv else ["rename", "disk", "archive"]
+            command = ["delete", "disk", "--force", "--yes"] if "--delete" in sys.argv else ["rename", "disk", "archive", "--force"]
             result = cluster.run_qblock("volume", *command, check=False)
             if result.returncode == 1 and command[0] == "rename":
                 return False, f"the rename was refused: {result.stderr.strip()}"

@@ -176,9 +176,9 @@ impl Admin {
         let AdminCommand::Volume { name, command } = command else { return Ok(()) };
         let target = match command {
             VolumeCommand::Delete { is_forced: false } => OpenTarget::Snapshot,
-            VolumeCommand::Revert { is_forced: false, .. } | VolumeCommand::Rename { .. } => {
-                OpenTarget::Head
-            }
+            VolumeCommand::Revert { is_forced: false, .. }
+            | VolumeCommand::Rename { .. }
+            | VolumeCommand::ForceRename { .. } => OpenTarget::Head,
             _ => return Ok(()),
         };
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };

@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use qblock_protocol::Revision;
 use qblock_protocol::message::control::CheckSilentUsers;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -21,6 +22,8 @@ use crate::volume_state::VolumeState;
 pub(crate) struct ReattachState {
     /// Whether a new writer has continued without the controllers.
     is_required: Cell<bool>,
+    /// The highest `open_revision` of the new writers that the controllers have yet to check.
+    pub open_revision: Cell<Revision>,
     /// Held during each attempt.
     lock: Mutex<()>,
 }
@@ -42,8 +45,10 @@ impl VolumeState {
             return false;
         }
         // After another handle's open, the controllers can take an `Attach` for that of a transfer's source.
+        // So they can after an open without the leader, which can have missed the preceding close.
+        let is_first = handle.is_first.get() && handle.open_revision.get() != Revision::MAX;
         let is_new = self.context.get_volume(self.volume_id).is_ok_and(|entry| {
-            !entry.is_multi_attach && (!handle.is_first.get() || self.is_attachment_older(handle))
+            !entry.is_multi_attach && (!is_first || self.is_attachment_older(handle))
         });
         if !is_new {
             self.add_writer(handle);
@@ -69,12 +74,14 @@ impl VolumeState {
                     state.is_required.set(true);
                 }
             }
+            state.open_revision.update(|revision| revision.max(handle.open_revision.get()));
             self.add_writer(handle);
         }
     }
 
     /// Returns whether it has succeeded.
     async fn record_new_writer(&self, handle: &HandleState) -> bool {
+        self.attachment.reattach.open_revision.set(handle.open_revision.get());
         let is_required = self.attachment.is_reattach_required.take();
         let is_deferred = self.attachment.is_reattach_deferred.take();
         let is_retained = (is_required || is_deferred) && self.is_attachment_older(handle);
@@ -90,8 +97,11 @@ impl VolumeState {
         if !fetch_latest_state(cluster).await {
             return None;
         }
-        let request =
-            CheckSilentUsers { volume_id: self.volume_id, holder: self.context.holder.clone() };
+        let request = CheckSilentUsers {
+            volume_id: self.volume_id,
+            holder: self.context.holder.clone(),
+            open_revision: self.attachment.reattach.open_revision.get(),
+        };
         timeout(COMMIT_PROBE_TIMEOUT, cluster.call_controller(&request)).await.ok()?.ok()?.ok()
     }
 

@@ -141,6 +141,7 @@ impl StateMachine {
     pub(super) fn raise_attach_epoch(&mut self, volume: &mut VolumeEntry) {
         if volume.holder.is_some() {
             self.remove_holder(volume);
+            self.record_source_failure(volume.volume_id);
             // A seal or revert has already replaced the holder's layer in `volume`.
             if volume.unclean_epoch.is_none()
                 && let Some(published) = self.state.cluster().get_volume(volume.volume_id)

@@ -121,9 +121,12 @@ impl StateMachine {
                 volume.locked_gateways.clear();
                 volume.displaced_sessions.clear();
                 self.upgrade.unrecorded_ids.remove(&volume.volume_id);
-                volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
+                // A remaining record is that of a running gateway, whose guest has not stopped.
+                let is_unlocked =
+                    self.is_version_3 && self.iter_former_users(&volume).next().is_none();
+                volume.unlocked_layer_id = is_unlocked.then_some(volume.head_layer_id);
             }
-            VolumeCommand::Rename { new_name } => {
+            VolumeCommand::Rename { new_name } | VolumeCommand::ForceRename { new_name } => {
                 self.check_new_name(&new_name)?;
                 check_complete(&volume)?;
                 self.check_closed(&volume, OpenTarget::Head)?;
@@ -151,6 +154,7 @@ impl StateMachine {
 
     pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Output {
         self.transfers.remove(&volume_id);
+        self.transfer_revisions.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
         self.client_attached_ids.remove(&volume_id);
         self.upgrade.unrecorded_ids.remove(&volume_id);

@@ -145,6 +145,8 @@ pub(crate) enum Command {
     },
     /// Protects the guests of an earlier version. Has no effect if that was done.
     FinishUpgrade(UpgradeEvidence),
+    /// Cancels the transfer that the request would complete, and displaces these sessions.
+    DisplaceDestination(Attach, BTreeSet<Holder>),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

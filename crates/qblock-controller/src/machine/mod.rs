@@ -61,6 +61,8 @@ pub(crate) struct StateMachine {
     witnesses: WitnessTable,
     /// Name of the gateway to which each volume may be handed over once.
     transfers: BTreeMap<VolumeId, String>,
+    /// The last revision before each volume's latest transfer was permitted.
+    transfer_revisions: BTreeMap<VolumeId, Revision>,
     /// Revision at which each volume's current unclean mark was set.
     unclean_revisions: BTreeMap<VolumeId, Revision>,
     /// Expiry of each maintenance hold, in Unix seconds on the clock of the leader that created it.
@@ -181,6 +183,9 @@ impl StateMachine {
             Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
             Command::SupersedeRecords(volume_id, sessions) => {
                 self.supersede_records(volume_id, |session| sessions.contains(session))
+            }
+            Command::DisplaceDestination(request, sessions) => {
+                self.displace_destination(&request, sessions)?
             }
             Command::RecordSilentHolder(volume_id, holder) => {
                 self.record_silent_holder(volume_id, holder)

@@ -35,6 +35,8 @@ pub(crate) struct OpenRecord {
     pub is_transfer_source: bool,
     /// Whether the gateway had the head open at that time. A writer on any other is not the migrating guest.
     pub precedes_transfer: bool,
+    /// Whether an attachment has ended uncleanly while the session awaited the pending transfer.
+    pub has_failed_source: bool,
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
     /// record then no longer shows where the guest runs.
     pub is_superseded: bool,
@@ -66,6 +68,7 @@ impl OpenRecord {
             former_name: None,
             is_transfer_source: false,
             precedes_transfer: false,
+            has_failed_source: false,
             is_superseded: false,
             client_state: ClientState::Disconnected,
             has_successor_attached: false,
@@ -105,6 +108,14 @@ impl OpenVolumeTable {
             (record.usage != Usage::Displaced).then(|| (volume_id, record.get_target()))
         };
         records.map(get_target).collect()
+    }
+
+    pub fn list_volume_ids(&self, session: &Holder) -> BTreeSet<VolumeId> {
+        self.sessions
+            .get(session)
+            .into_iter()
+            .flat_map(|record| record.volumes.keys().copied())
+            .collect()
     }
 
     pub fn get_record(&self, session: &Holder, volume_id: VolumeId) -> Option<&OpenRecord> {

@@ -1,7 +1,9 @@
 //! Permissions to hand an open volume over to another gateway.
 
-use qblock_protocol::VolumeEntry;
-use qblock_protocol::message::control::OpenTarget;
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::control::{Attach, ControlError, OpenTarget};
+use qblock_protocol::{Holder, Revision, VolumeEntry, VolumeId};
 
 use super::{CommandResult, Output, StateMachine, check_unlocked};
 use crate::validation::validate_label;
@@ -23,6 +25,9 @@ impl StateMachine {
         if self.is_version_3 {
             check_unlocked(volume, &gateway_name)?;
             self.mark_transfer_sources(volume, &gateway_name);
+            // The new revision distinguishes the later handles from the earlier ones.
+            self.transfer_revisions.insert(volume_id, self.cluster().revision());
+            self.state.publish_volumes([volume.clone()]);
         }
         self.transfers.insert(volume_id, gateway_name);
         Ok(Output::Volume(volume_id))
@@ -33,6 +38,39 @@ impl StateMachine {
         if self.is_version_3 {
             self.transfers.remove(&volume.volume_id);
         }
+    }
+
+    /// Returns whether a handle with `open_revision` was opened after the pending transfer was permitted.
+    pub fn follows_transfer(&self, volume_id: VolumeId, open_revision: Revision) -> bool {
+        self.transfers.contains_key(&volume_id)
+            && open_revision > self.transfer_revisions.get(&volume_id).copied().unwrap_or_default()
+    }
+
+    pub(super) fn record_source_failure(&mut self, volume_id: VolumeId) {
+        let destination_name = self.transfers.get(&volume_id).filter(|_| self.is_version_3);
+        let Some(destination_name) = destination_name else { return };
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            record.has_failed_source |=
+                session.name == *destination_name && record.may_have_guest();
+            true
+        });
+    }
+
+    pub(super) fn displace_destination(
+        &mut self,
+        request: &Attach,
+        sessions: BTreeSet<Holder>,
+    ) -> Result<(), ControlError> {
+        let mut volume = self.get_volume(request.volume_id)?.clone();
+        if volume.attach_epoch == request.expected_epoch {
+            self.cancel_transfer(&volume);
+            // The waiting writes arrived in the current epoch.
+            self.raise_attach_epoch(&mut volume);
+            let epoch = volume.attach_epoch;
+            volume.displaced_sessions.extend(sessions.into_iter().map(|session| (session, epoch)));
+            self.state.publish_volumes([volume]);
+        }
+        Ok(())
     }
 
     fn is_transfer_source(&self, volume: &VolumeEntry, gateway_name: &str) -> bool {
@@ -47,6 +85,7 @@ impl StateMachine {
         let mut writer_names = self.list_writer_names(volume.volume_id);
         writer_names.remove(destination_name);
         self.open_volumes.retain_records(volume.volume_id, |session, record| {
+            record.has_failed_source = false;
             record.precedes_transfer = record.is_blocking(OpenTarget::Head);
             record.is_transfer_source = session.name != destination_name
                 && record.may_have_guest()

@@ -293,7 +293,7 @@ impl StateMachine {
 
     pub(super) fn reattach_writer(
         &mut self,
-        Reattach { detach, is_released }: Reattach,
+        Reattach { detach, is_released, open_revision }: Reattach,
         is_gateway: bool,
         silent_sessions: BTreeSet<Holder>,
     ) -> Result<(), ControlError> {
@@ -303,6 +303,9 @@ impl StateMachine {
         self.detach_volume(&detach);
         let (volume_id, holder) = (detach.volume_id, detach.holder.clone());
         let expected_epoch = self.get_volume(volume_id)?.attach_epoch;
+        if self.follows_transfer(volume_id, open_revision) {
+            self.transfers.remove(&volume_id);
+        }
         let request = Attach { volume_id, holder, expected_epoch };
         self.attach_writer(request, is_gateway, silent_sessions, true)?;
         if is_released {
@@ -323,8 +326,7 @@ impl StateMachine {
         let (volume_id, writer) = (request.volume_id, request.holder.clone());
         let previous = self.get_volume(volume_id)?;
         let previous_holder = previous.holder.clone();
-        // A session attaches directly after its own clean detach for a new guest, which is not the
-        // source of a pending transfer.
+        // A session attaches directly after its own clean detach for a new guest.
         is_reattach |= previous.ended_attachment == Some((writer.clone(), previous.attach_epoch));
         let Some(mut volume) = self.start_attachment(request)? else { return Ok(()) };
         volume.writer_epoch = volume.attach_epoch;
@@ -335,8 +337,10 @@ impl StateMachine {
                 self.open_volumes.insert_record(holder.clone(), volume_id, record);
                 silent_sessions.insert(holder);
             }
-            if !self.list_names(volume_id, |record| record.precedes_transfer).contains(&writer.name)
-            {
+            let earlier_names = self.list_names(volume_id, |record| {
+                record.precedes_transfer && record.client_state != ClientState::Ended
+            });
+            if !earlier_names.contains(&writer.name) {
                 self.transfers.remove(&volume_id);
             }
             let permitted_name = self.transfers.get(&volume_id).cloned();
@@ -356,8 +360,10 @@ impl StateMachine {
                         || record.has_unobservable_guest()
                         || record.client_state == ClientState::Running;
                 }
+                // A record from before the transfer can be that of a guest which the new one replaces.
                 let is_exempt = session.name == writer.name
-                    || (!is_reattach && destination_name.as_ref() == Some(&session.name));
+                    || (!(is_reattach && record.precedes_transfer)
+                        && destination_name.as_ref() == Some(&session.name));
                 // A session that replies is no evidence that its guest is the current one. Only a
                 // writer has released the volume, and only a transfer's destination awaits it.
                 let is_stale = is_silent

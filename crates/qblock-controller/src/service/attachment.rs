@@ -61,7 +61,12 @@ impl Leader {
             let is_gateway = connection.peer().role == Role::Gateway;
             let wait = self.plan_hand_over(request, is_gateway, deadline)?;
             let is_permitted = wait.action == HolderAction::Release;
-            self.wait_for_holder(wait).await?;
+            let is_holder_silent = self.wait_for_holder(wait).await?.is_some();
+            let stale_sessions = self.list_stale_destinations(request, is_holder_silent).await?;
+            if !stale_sessions.is_empty() {
+                self.commit(Command::DisplaceDestination(request.clone(), stale_sessions)).await?;
+                return self.create_attach_reply(volume_id, holder, expected_epoch);
+            }
             if !is_permitted {
                 self.check_writer_closed(request, is_gateway, deadline).await?;
             }
@@ -82,6 +87,35 @@ impl Leader {
             }
         }
         self.create_attach_reply(volume_id, holder, expected_epoch)
+    }
+
+    /// If `request` completes a transfer whose source has failed, lists the destination's sessions that
+    /// have also failed. Their guest can have been replaced on the source, which could not report that.
+    async fn list_stale_destinations(
+        &self,
+        request: &Attach,
+        is_holder_silent: bool,
+    ) -> HandlerResult<BTreeSet<Holder>> {
+        let (volume_id, name) = (request.volume_id, &request.holder.name);
+        if !self.borrow_machine().is_transfer_permitted(volume_id, name)
+            || self.borrow_machine().get_volume(volume_id)?.is_multi_attach
+        {
+            return Ok(BTreeSet::new());
+        }
+        let mut sessions = self.borrow_machine().list_sessions(volume_id, |record| {
+            (record.has_failed_source || (is_holder_silent && record.may_have_guest()))
+                && record.client_state != ClientState::Ended
+        });
+        sessions.retain(|session| session.name == *name);
+        self.wait_for_sessions(sessions.iter()).await?;
+        sessions.retain(|session| {
+            self.is_session_absent(session)
+                || self.sessions.borrow().was_interrupted(session, volume_id)
+        });
+        let machine = self.borrow_machine();
+        let displaced_sessions = &machine.get_volume(volume_id)?.displaced_sessions;
+        sessions.retain(|session| !displaced_sessions.contains_key(session));
+        Ok(sessions)
     }
 
     /// Lists the absent sessions of other names than `writer`'s that have the head open, except those
@@ -105,14 +139,15 @@ impl Leader {
     pub async fn handle_check_silent_users(
         &self,
         connection: &ServerConnection,
-        CheckSilentUsers { volume_id, holder }: CheckSilentUsers,
+        CheckSilentUsers { volume_id, holder, open_revision }: CheckSilentUsers,
     ) -> HandlerResult<bool> {
         self.authenticate_holder(connection, &holder)?;
         self.confirm_state().await?;
         let sessions = self.list_silent_users(volume_id, &holder).await?;
         let machine = self.borrow_machine();
         let displaced_sessions = &machine.get_volume(volume_id)?.displaced_sessions;
-        Ok(sessions.iter().any(|session| !displaced_sessions.contains_key(session)))
+        Ok(machine.follows_transfer(volume_id, open_revision)
+            || sessions.iter().any(|session| !displaced_sessions.contains_key(session)))
     }
 
     pub async fn handle_reattach(

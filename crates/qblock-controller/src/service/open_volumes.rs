@@ -81,12 +81,19 @@ impl Leader {
             VolumeCommand::ForceDetach => (OpenTarget::Head, true),
             VolumeCommand::Revert { is_forced, .. } => (OpenTarget::Head, *is_forced),
             VolumeCommand::Delete { is_forced: false } => (OpenTarget::Snapshot, false),
-            VolumeCommand::Rename { .. } => (OpenTarget::Head, false),
+            VolumeCommand::Rename { .. } | VolumeCommand::ForceRename { .. } => {
+                (OpenTarget::Head, false)
+            }
             VolumeCommand::Unlock => return self.close_silent_sessions(&volume).await,
             // A holder that has closed the volume is a destination, not the source.
             VolumeCommand::Transfer { gateway_name } => {
+                self.sessions.borrow_mut().clear_interruptions(volume.volume_id);
                 let sessions = self.list_replaced_sessions(volume.volume_id);
-                if !sessions.is_empty() {
+                let is_withdrawal = self
+                    .borrow_machine()
+                    .find_destination(volume.volume_id, gateway_name)
+                    .is_some();
+                if !sessions.is_empty() && !is_withdrawal {
                     self.commit(Command::SupersedeRecords(volume.volume_id, sessions)).await?;
                 }
                 let holder = volume.holder.as_ref().filter(|holder| holder.name == *gateway_name);
@@ -103,8 +110,9 @@ impl Leader {
         let sessions = self.borrow_machine().list_blocking_sessions(&volume, target);
         let release = |session| self.release_session(&volume, session, target, is_forced, deadline);
         try_join_all(sessions.iter().map(release)).await?;
-        // A rename destroys nothing and cannot be forced, and no gateway opens an unfinished import.
-        if is_forced || volume.is_incomplete || matches!(command, VolumeCommand::Rename { .. }) {
+        // No gateway opens an unfinished import.
+        if is_forced || volume.is_incomplete || matches!(command, VolumeCommand::ForceRename { .. })
+        {
             return Ok(());
         }
         self.confirm_volume_closed(volume.volume_id, target, request.request_id).await

@@ -47,6 +47,8 @@ struct Session {
     /// The latest check that the session was sent, and the latest that it has confirmed.
     sent_check_id: u64,
     confirmed_check_id: u64,
+    /// The volumes that the session had open when it last returned from silence, or found this leader.
+    interrupted_ids: BTreeSet<VolumeId>,
 }
 
 struct OpenRequest {
@@ -105,6 +107,18 @@ impl Sessions {
             .filter(|open| open.request.volume_id == volume_id)
             .filter_map(|open| open.seal.clone())
             .collect()
+    }
+
+    pub fn was_interrupted(&self, holder: &Holder, volume_id: VolumeId) -> bool {
+        self.sessions
+            .get(holder)
+            .is_some_and(|session| session.interrupted_ids.contains(&volume_id))
+    }
+
+    pub fn clear_interruptions(&mut self, volume_id: VolumeId) {
+        for session in self.sessions.values_mut() {
+            session.interrupted_ids.remove(&volume_id);
+        }
     }
 
     fn record_confirmation(&mut self, holder: &Holder, check_id: u64) {
@@ -208,6 +222,7 @@ impl Leader {
         RenewSession { holder }: RenewSession,
     ) -> HandlerResult<()> {
         self.check_holder_name(connection, &holder)?;
+        self.record_interruption(&holder);
         if let Some(Session { contact: Some((contact_time, _)), .. }) =
             self.sessions.borrow_mut().sessions.get_mut(&holder)
         {
@@ -243,9 +258,20 @@ impl Leader {
         holder: &Holder,
     ) -> Result<(), ControlError> {
         self.check_holder_name(connection, holder)?;
+        self.record_interruption(holder);
         let contact = (Instant::now(), connection.clone());
         self.sessions.borrow_mut().get_session(holder).contact = Some(contact);
         Ok(())
+    }
+
+    /// Must precede each update of the session's contact time.
+    fn record_interruption(&self, holder: &Holder) {
+        let mut sessions = self.sessions.borrow_mut();
+        let session = sessions.get_session(holder);
+        let holder_timeout = self.replica.config.holder_timeout;
+        if session.contact.as_ref().is_none_or(|(time, _)| time.elapsed() >= holder_timeout) {
+            session.interrupted_ids = self.borrow_machine().open_volumes().list_volume_ids(holder);
+        }
     }
 
     pub fn check_holder_name(

@@ -4,8 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use qblock_client::ErrorKind;
 use qblock_client::admin::AdminError;
+use qblock_client::{ErrorKind, Volume};
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, ProcessReport, ReportOpenVolumes, ReportProcess, VolumeCommand,
@@ -172,6 +172,62 @@ fn create_transfer(gateway_name: &str) -> VolumeCommand {
     VolumeCommand::Transfer { gateway_name: gateway_name.into() }
 }
 
+/// Permits a transfer to the new client `second`, which then opens the volume.
+async fn open_destination(cluster: &Cluster) -> Volume {
+    let client = cluster.connect_client("rack-1", create_config("second"));
+    sleep(Duration::from_secs(2)).await;
+    cluster.administer_volume("disk", create_transfer("second")).await.unwrap();
+    client.open_volume("disk").await.unwrap()
+}
+
+#[test]
+fn completes_transfer_unless_both_source_and_destination_have_failed() {
+    for (has_destination_failed, has_source_failed, is_source_fenced) in [
+        (false, true, false),
+        (false, true, true),
+        (true, false, false),
+        (true, true, false),
+        (true, true, true),
+    ] {
+        run_with_writer(false, async |cluster| {
+            let destination = open_destination(cluster).await;
+            if has_destination_failed {
+                cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("second"));
+                sleep(Duration::from_secs(10)).await;
+            }
+            if has_source_failed {
+                cluster.kill_process("gateway-0");
+            }
+            if is_source_fenced {
+                create_snapshot(cluster, "disk", "second").await;
+            }
+            cluster.network().remove_faults();
+
+            let expected =
+                (has_destination_failed && has_source_failed).then_some(ErrorKind::NotPermitted);
+            assert_eq!(destination.attach().await.err().map(|error| error.kind()), expected);
+        });
+    }
+}
+
+#[test]
+fn cancels_transfer_only_for_writer_that_opened_volume_after_permission() {
+    for is_opened_later in [false, true] {
+        run_on_three_nodes(async |cluster, client, earlier| {
+            write_data(&client.open_volume("disk").await.unwrap(), 0, BLOCK, 1).await;
+            let destination = open_destination(cluster).await;
+            let later = client.open_volume("disk").await.unwrap();
+
+            write_data(if is_opened_later { &later } else { &earlier }, 0, BLOCK, 2).await;
+
+            match is_opened_later {
+                true => assert_writes_not_permitted(&destination).await,
+                false => drop(write_data(&destination, 0, BLOCK, 3).await),
+            }
+        });
+    }
+}
+
 #[test]
 fn keeps_multi_attach_volume_open_on_silent_gateway_after_write_of_another() {
     run_with_writer(true, async |cluster| {
@@ -331,7 +387,9 @@ fn refuses_deletion_and_revert_while_gateway_cannot_report_its_open_volumes() {
         });
         let _volume = client.open_volume("disk").await.unwrap();
 
-        for command in [DELETE, create_revert(false)] {
+        for command in
+            [DELETE, create_revert(false), VolumeCommand::Rename { new_name: "new".into() }]
+        {
             let result = cluster.administer_volume("disk", command).await;
 
             let Err(AdminError::Refused(ControlError::GatewaysSilent { gateway_names, .. })) =

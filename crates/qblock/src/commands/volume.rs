@@ -132,6 +132,9 @@ pub enum Command {
         name: String,
         #[arg(value_parser = parse_name)]
         new_name: String,
+        /// Proceed although a stopped or unreachable gateway may have the volume open
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -203,9 +206,13 @@ impl Command {
                 admin.change_volume(&name, VolumeCommand::Unlock).await?;
                 format!("Unlocked volume {name:?}.")
             }
-            Self::Rename { name, new_name } => {
+            Self::Rename { name, new_name, force } => {
                 let confirmation = format!("Renamed volume {name:?} to {new_name:?}.");
-                admin.change_volume(&name, VolumeCommand::Rename { new_name }).await?;
+                let command = match force {
+                    true => VolumeCommand::ForceRename { new_name },
+                    false => VolumeCommand::Rename { new_name },
+                };
+                admin.change_volume(&name, command).await?;
                 confirmation
             }
         };

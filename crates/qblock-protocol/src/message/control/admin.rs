@@ -157,7 +157,7 @@ pub enum VolumeCommand {
     },
     /// Lets the locked gateways write again.
     Unlock,
-    /// Refused while the volume is open.
+    /// Refused while the volume is open, or a gateway cannot confirm that it is closed.
     Rename {
         new_name: String,
     },
@@ -171,6 +171,10 @@ pub enum VolumeCommand {
     /// Removes the parent of `volume_id`, under a new attach epoch that fences other copiers.
     FinishFlatten {
         volume_id: VolumeId,
+    },
+    /// Like `Rename`, without the gateways' confirmation.
+    ForceRename {
+        new_name: String,
     },
 }
 

@@ -176,19 +176,22 @@ pub struct RenewAttachment {
 }
 
 /// Like `Detach` and `Attach` in one step, for a handle that writes under an attachment which another
-/// handle has taken. It also displaces a transfer's silent destination.
+/// handle has taken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reattach {
     pub detach: Detach,
     /// Whether the new attachment ends at once.
     pub is_released: bool,
+    /// The leader's revision when the handle was opened. A transfer that precedes it is cancelled.
+    pub open_revision: Revision,
 }
 
-/// Returns whether a `Reattach` of `holder` would displace a session.
+/// Returns whether a `Reattach` of `holder` would displace a session or cancel a transfer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckSilentUsers {
     pub volume_id: VolumeId,
     pub holder: Holder,
+    pub open_revision: Revision,
 }
 
 /// Ends `attach_epoch` without starting another attachment: uncleanly if its holder is silent, and
