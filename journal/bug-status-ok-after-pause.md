@@ -13,6 +13,14 @@ A node that finds itself not up in the map reports the same at once, and compare
 
 Cost: one digest comparison per absence, during which health stays `degraded`. An absence below 5 s is not in the map, so the periodic comparison finds its writes.
 
+## Groups without entries
+
+The script still failed in 7 of 8 runs on a saturated machine. Polling `status` showed the flag ending with `compared_digest_count=0`: the node compared only
+the groups in which it had an entry, and the missed writes were their first. It passed only if a partner's comparison arrived in time.
+After a start or an absence, the node now compares every group of which it is a member, at the cost of one digest per empty group and partner.
+
+By reading, not reproduced: a comparison whose call fails also ends the flag, until the next round finds the difference.
+
 ## Test
 
-`tests/bugs/recovery/status_ok_after_pause.py`.
+`tests/bugs/recovery/status_ok_after_pause.py`, and `repair::finds_missed_writes_of_empty_group_without_hints_or_partner_comparisons` in the simulator.

@@ -16,8 +16,10 @@ PARTNERS = ["node-1", "node-2"]
 def run_test():
     with LocalCluster("--quota", "128MiB", "--nodes", 3, "--groups", 16) as cluster:
         for generation in range(1, 3):
+            cluster.wait_until_healthy(120)
             cluster.send_signal("node-0", signal.SIGSTOP)
             time.sleep(7)
+            assert wait_until(lambda: cluster.get_node("node-0")["state"] == "down", 120), "node-0 is not down"
             handle = cluster.open_volume("quickstart")
             write_generation(handle, generation, 16)
             handle.shutdown()

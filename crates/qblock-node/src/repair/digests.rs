@@ -157,6 +157,10 @@ async fn wait_for_hints(replica: &Replica) {
 async fn select_due_groups(replica: &Replica) -> BTreeMap<NodeId, Vec<GroupHeader>> {
     let mut group_ids = replica.comparisons.borrow().list_group_ids();
     group_ids.extend(replica.store.list_group_ids());
+    if replica.events.may_have_missed_writes.get() {
+        // The missed writes can be the first ones of their group.
+        group_ids.extend(replica.groups.borrow().iter().map(|(group_id, _)| group_id));
+    }
     group_ids.sort();
     group_ids.dedup();
     let mut due_groups = BTreeMap::<NodeId, Vec<GroupHeader>>::new();

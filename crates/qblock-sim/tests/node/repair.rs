@@ -63,6 +63,24 @@ fn lists_only_differing_buckets_when_hints_are_lost() {
 }
 
 #[test]
+fn finds_missed_writes_of_empty_group_without_hints_or_partner_comparisons() {
+    Cluster::run(create_options(200, 2), async |cluster| {
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<ReportMissed>()
+                || message.is_request::<CompareDigests>() && !message.is_from("node-2")
+        });
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-2");
+        write_blocks(&cluster, 0..3).await;
+
+        cluster.start_process("node-2");
+
+        wait_until_equal(|| count_required_slots(&cluster, "node-2"), Some(3)).await;
+    });
+}
+
+#[test]
 fn lists_few_entries_under_continuous_writes() {
     Cluster::run(create_options(600, 2), async |cluster| {
         cluster.create_volume(VOLUME, false).await.unwrap();
