@@ -6,6 +6,7 @@ The other two controllers' wall clocks are two hours ahead (libfaketime, from De
 
 import glob
 import os
+import subprocess
 import time
 
 from installed_cluster import IS_CONTROL, InstalledCluster, run_test, wait_until
@@ -14,6 +15,8 @@ from preconditions import PreconditionError, repeat_setup
 
 @repeat_setup
 def test_hold():
+    # libfaketime names its shared memory by the process ID, which repeats in each PID namespace.
+    subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True)
     library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0]
     environment = os.environ | {
         "LD_PRELOAD": library,
