@@ -1,6 +1,6 @@
 # A forced removal gives up an acknowledged write
 
-A lead of an independent model-run test of the operator's tools, reproduced afterwards. **Open.**
+A lead of an independent model-run test of the operator's tools, reproduced afterwards.
 
 ## Symptom
 
@@ -10,22 +10,27 @@ C missed a write. The gateway, A and B crashed before B stored the commit mark, 
 
 R17 gives up an uncommitted version without an intact copy once the third member is lost. A's vote had committed this one.
 
-## Why it is open
+Compare two executions:
 
 1. A and B accept the write, and it is acknowledged.
 2. Only B accepts it, and it is not acknowledged. C has the earlier, acknowledged content.
 
 Once A's disk is gone, B and C are the same in both. In the second, promise 3 requires the earlier content: a majority is reachable and has it intact. `EIO` would break that promise within the fault model,
-to improve the answer after the loss of both copies of a write, which is outside it. Waiting for durable commit marks before each acknowledgement would tell the two apart, at a second synced round trip for every write. Neither was built.
+to improve the answer after the loss of both copies of a write, which is outside it.
 
-Without `--force`, the [removal is refused](bug-unforced-remove-loses-last-copy.md).
+## Fix
+
+A durable commit mark tells the two apart. It was first rejected as a second synced round trip for every write, but only a write without a third vote needs it,
+and that already waits for the [witness tables](bug-restored-node-votes-despite-gateway.md). In the same time, its writer now sends `CommitDurably` to both voters.
+
+If a voter fails first, the writer reads the blocks' records from a majority and repeats the marks. That ends once the voter has returned or the third member has the write,
+and gives `EIO` after 60 s without a majority.
+
+Rejected: the write's key in the gateway's table, as a model-run review proposed. It helps only while that gateway is reachable, and nodes cannot call gateways.
+
+Cost: one more request and sync on both voters for each write whose third member is down, full or over 11 ms late.
+The simulator's clients do not take this step, and neither did the writers of earlier releases.
 
 ## Test
 
-`tests/bugs/recovery/unforced_remove_ignores_uncommitted_copy.py --force`, an expected failure.
-
-## Review
-
-An independent model-run review confirmed that B and C cannot distinguish the executions, but not that no fix exists or that it needs a second round trip. The
-gateway already syncs its [witness table](bug-restored-node-votes-despite-gateway.md#the-writers-witness-table) before it acknowledges a write with two votes; with
-that write's key and version in the same sync, R17 could give `EIO` whenever that gateway is reachable. This is reasoning only, and no fix was attempted.
+`tests/bugs/recovery/unforced_remove_ignores_uncommitted_copy.py --force`, which read zeros before. Without `--force`, the [removal is refused](bug-unforced-remove-loses-last-copy.md).

@@ -130,6 +130,11 @@ impl DurableLog {
         suspend_on_error(self.store.flush().await).await;
     }
 
+    /// Like [`Self::wait_until_marks_durable`], without the second sync that proves the first.
+    pub async fn sync_marks(&self) {
+        suspend_on_error(self.store.sync_log().await).await;
+    }
+
     /// Makes changes durable that no request waits for. Returns the error that stops the node.
     pub async fn run_journal_writer(&self, group_count: u32) -> JournalError {
         loop {

@@ -15,7 +15,7 @@ use qblock_protocol::{
 };
 use qblock_rpc::{FlowStatus, RpcError};
 use smallvec::SmallVec;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::successor::SuccessorSearch;
 use crate::{Cluster, QuorumError, Resolution, VoteContext, Votes};
@@ -267,10 +267,16 @@ impl ReadRound<'_> {
             if third_voter.is_none() {
                 awaited_count = voters.len();
             }
-            let delay = if awaits_third_voter { SILENT_MEMBER_TIMEOUT } else { hedge_delay };
-            self.add_reply(
-                timeout_at(Instant::now() + delay, votes.receive_vote()).await.unwrap_or(None),
-            )?;
+            let mut vote = timeout(hedge_delay, votes.receive_vote()).await;
+            if awaits_third_voter && vote.is_err() {
+                // Only pages need a disk read, and the other members can supply them.
+                if !self.has_replied(voters[0]) {
+                    self.page_sources.retain(|source| *source != voters[0]);
+                    self.add_request(&mut votes, voters[0], false);
+                }
+                vote = timeout(SILENT_MEMBER_TIMEOUT, votes.receive_vote()).await;
+            }
+            self.add_reply(vote.unwrap_or(None))?;
         }
         for voter in voters[..awaited_count].iter().filter(|&&voter| !self.has_replied(voter)) {
             cluster.mark_node_slow(voter.node_id);

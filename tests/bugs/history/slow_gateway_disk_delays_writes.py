@@ -4,8 +4,11 @@
 --without-controllers stops the controllers after the first write.
 """
 
+import contextlib
 import signal
+import subprocess
 import sys
+import tempfile
 import time
 
 from disk_faults import delay_calls
@@ -13,9 +16,22 @@ from exports import open_export
 from isolated_cluster import IsolatedCluster, run_reproduction
 
 
+@contextlib.contextmanager
+def use_tmpfs():
+    """Moves new temporary directories to a tmpfs, so that no other test's disk load delays a sync."""
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", directory], check=True)
+        tempfile.tempdir = directory
+        try:
+            yield
+        finally:
+            tempfile.tempdir = None
+            subprocess.run(["umount", "--lazy", directory], check=True)
+
+
 def check_product(_):
     is_stalled = "--stalled" in sys.argv
-    with IsolatedCluster("--nodes", 3, "--quota", "64MiB") as cluster:
+    with use_tmpfs(), IsolatedCluster("--nodes", 3, "--quota", "64MiB") as cluster:
         cluster.stop_process("node-1", signal.SIGTERM)
         guest, slow_count = open_export("quickstart"), 0
         if "--without-controllers" in sys.argv:

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""node-2 misses a write. The gateway and the other nodes crash directly after its acknowledgement, so node-1 has no
-commit mark. node-1's copies are damaged, and node-0, which has the only intact ones, is still stopped.
+"""node-2 misses a write. The gateway and the other nodes crash directly after its acknowledgement, before the
+queued commit marks. node-1's copies are damaged, and node-0, which has the only intact ones, is still stopped.
 
 Expected (`node remove --help`): without --force, node-0 is not removed. fsck reports the block.
 With --control, node-1 stores the commit mark before the crash. --no-remove leaves out the command.

@@ -52,7 +52,7 @@ impl VolumeState {
         self.finish_write(
             self.run_write(self.context.config.space_timeout, || false, plan_write).await?,
         )
-        .await;
+        .await?;
         Ok(copied_count.get())
     }
 

@@ -29,7 +29,7 @@ pub(super) struct Round {
     /// `None` once the round sends accepts.
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
-    is_retry: bool,
+    pub is_retry: bool,
     is_two_phase: bool,
     /// The blocks that need space, and whose base a member may lack.
     pub unconfirmed_mask: BlockMask,
@@ -55,7 +55,7 @@ pub(super) struct Voter {
     pub staged_mask: BlockMask,
     /// Blocks whose payload is durable on the member, with or without its vote.
     pub stored_mask: BlockMask,
-    accepted_mask: BlockMask,
+    pub accepted_mask: BlockMask,
     pub status: VoterStatus,
 }
 
@@ -138,7 +138,7 @@ impl Voter {
 }
 
 /// Returns the blocks that are in the masks of a majority.
-fn compute_quorum_mask(masks: impl Iterator<Item = BlockMask>) -> BlockMask {
+pub(super) fn compute_quorum_mask(masks: impl Iterator<Item = BlockMask>) -> BlockMask {
     const _: () = assert!(QUORUM_SIZE == 2);
     masks.fold((0, 0), |(once, twice), mask| (once | mask, twice | once & mask)).1
 }

@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use qblock_protocol::message::block::{
-    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitMark, Prepare, Proposal,
-    VoteHeader, WriteReply,
+    Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitDurably, CommitMark,
+    Prepare, Proposal, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
@@ -200,6 +200,11 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
             join_all(late_marks).await;
         }
     }
+}
+
+pub(super) async fn handle_commit_durably(session: Rc<Session>, request: CommitDurably) {
+    handle_commit(Rc::clone(&session), request.0).await;
+    session.acceptor.log.sync_marks().await;
 }
 
 async fn apply_mark_after_accept(acceptor: &Acceptor, mark: &CommitMark) {

@@ -36,6 +36,7 @@ define_methods! {
     27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
     29: ReleaseExpiredSlots => (), [Admin, Gateway];
     30: PollDiscardQueue => bool, [Admin, Gateway];
+    35: CommitDurably => (), [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -450,6 +451,10 @@ pub struct Commit {
     /// Latest positions of the other members of the marked groups.
     pub witnesses: Vec<Witness>,
 }
+
+/// Like [`Commit`], but these marks and all earlier ones are durable when the node replies.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommitDurably(pub Commit);
 
 /// Asks a member to raise its absence floor for the volume and group to `header.attach_epoch` (R5).
 ///

@@ -55,6 +55,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
     block: ReadCommitted, ReleaseExpiredSlots, PollDiscardQueue;
+    block: CommitDurably;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
         ListPools,
