@@ -1,6 +1,6 @@
 # The restore of an old backup removes a gateway's lock
 
-Open. Found by an independent model-run test of 3896c2d. 965defd has it too.
+Found by an independent model-run test of 3896c2d. 965defd has it too.
 
 ## Symptom
 
@@ -10,10 +10,17 @@ the image and the return, succeeded and removed the lock. That gateway wrote wit
 ## Cause
 
 The backup's entry had a higher revision and attach epoch, so it replaced the nodes' entry. The [check for such backups](bug-restore-of-old-backup-deletes-volume.md),
-`preserves_content`, does not compare `locked_gateways`. It also omits the pool, the limits and the multi-attach flag, which were not tested.
+`preserves_content`, did not compare `locked_gateways`. It also omitted the pool, the limits, the multi-attach flag, the pools' quotas, the settings, and each node's drain and quota.
 
-No fix was attempted.
+## Fix
+
+The check compares all of those. A volume that the nodes list also keeps their entry, and takes only its size and its counters from the backup.
+Its writer, its displaced sessions and any future field therefore need no comparison.
+
+## Cost
+
+Without a rollback, the restore is also refused if such a change has reached no reachable node. `controller rebuild` works then, and the change must be repeated.
 
 ## Test
 
-`tests/bugs/recovery/restore_of_old_backup_undoes_lock.py` is the expected failure. It passes with `controller rebuild`.
+`tests/bugs/recovery/restore_of_old_backup_undoes_lock.py`, `refuses_backup_that_would_undo_command` and `keeps_writer_that_backup_lacks`.

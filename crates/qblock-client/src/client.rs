@@ -174,8 +174,10 @@ impl Client {
         {
             tracing::warn!(%error, "listing the cached catalog");
         }
-        let mut names = Vec::new();
-        for entry in self.cluster().state().iter_volumes().filter(|entry| !entry.is_incomplete) {
+        let (mut names, state) = (Vec::new(), self.cluster().state());
+        let entries = state.iter_volumes();
+        for entry in entries.filter(|entry| !entry.is_incomplete && !state.is_volume_omitted(entry))
+        {
             names.push(entry.name.clone());
             let format_name = |snapshot: &Snapshot| format!("{}@{}", entry.name, snapshot.name);
             names.extend(entry.snapshots.iter().map(format_name));

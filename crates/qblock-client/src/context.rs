@@ -46,7 +46,9 @@ impl ClientContext {
     }
 
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<Arc<VolumeEntry>, QuorumError> {
-        self.cluster.state().get_volume(volume_id).cloned().ok_or(QuorumError::NotFound(volume_id))
+        let state = self.cluster.state();
+        let volume = state.get_volume(volume_id).filter(|volume| !state.is_volume_omitted(volume));
+        volume.cloned().ok_or(QuorumError::NotFound(volume_id))
     }
 
     /// Returns the time until which an operation that starts now is retried.

@@ -2,15 +2,25 @@
 """A volume is created and written while node-0 is down. `controller rebuild --force` reads only node-0 and omits
 that volume. The other nodes then return.
 
-Expected (B1): a later write is refused or stays readable. With --control, they return before the rebuild.
+Expected (B1): a later write is refused or stays readable, and a second rebuild restores the earlier write.
+With --control, they return before the rebuild. --single-rebuild leaves out the second rebuild.
 """
 
 import signal
+import sys
 
 import nbd
 from local_cluster import IS_CONTROL, HarnessError, LocalCluster, run_scenario, wait_until
 
 RETURNING_NODES = ["node-1", "node-2"]
+
+
+def is_exported(cluster):
+    try:
+        cluster.open_volume("new").shutdown()
+    except nbd.Error:
+        return False
+    return True
 
 
 def run_test():
@@ -30,18 +40,25 @@ def run_test():
         if not IS_CONTROL:
             cluster.start_processes(*RETURNING_NODES)
         cluster.wait_until_healthy()
+        # Until the rebuilt catalog arrives, the gateway cannot know of the omission.
+        wait_until(lambda: IS_CONTROL or not is_exported(cluster), 30)
+        expected = b"y"
         try:
             handle.pwrite(b"y" * 4096, 0)
         except nbd.Error as error:
             print(f"the write was refused: {error}")
-            return None
+            expected = b"x"
+            if "--single-rebuild" not in sys.argv:
+                cluster.restart_controllers_empty()
+                cluster.run_command("controller", "rebuild", "--yes")
         cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         cluster.start_processes("gateway-0")
         try:
             value = cluster.open_volume("new").pread(1, 0)
         except nbd.Error as error:
-            return f"a write that was acknowledged after the rebuild is lost: {error}"
-        return None if value == b"y" else f"{value=}, expected b'y'"
+            order = "after" if expected == b"y" else "before"
+            return f"a write that was acknowledged {order} the rebuild is unreadable: {error}"
+        return None if value == expected else f"{value=}, {expected=}"
 
 
 run_scenario(run_test)

@@ -3,7 +3,26 @@
 //! A cluster that was rolled back as a whole issues its revisions and identifiers again, so a higher
 //! revision does not prove that a backup's entry succeeds the nodes' entry.
 
-use qblock_protocol::{ClusterState, NodeEntry, NodeMode, VolumeEntry};
+use std::sync::Arc;
+
+use qblock_protocol::{ClusterState, NodeEntry, Revision, StateUpdate, VolumeEntry};
+
+/// Returns the entries of `backup` to merge into `observed`. A volume that the nodes list takes only
+/// its size from `backup`, so it keeps its attachment, its displaced sessions and its unclean mark.
+pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterState) -> StateUpdate {
+    let mut update = backup.create_update(Revision::ZERO);
+    for saved in &mut update.volumes {
+        let Some(volume) = observed.get_volume(saved.volume_id) else { continue };
+        *saved = Arc::new(VolumeEntry {
+            revision: saved.revision,
+            size_bytes: saved.size_bytes,
+            attach_epoch: saved.attach_epoch.max(volume.attach_epoch),
+            head_layer_id: saved.head_layer_id.max(volume.head_layer_id),
+            ..VolumeEntry::clone(volume)
+        });
+    }
+    update
+}
 
 /// Describes a difference between `backup` and `observed`, the nodes' state, that no change after
 /// the backup's revision explains and that a merge cannot apply without risk to data or access.
@@ -31,7 +50,17 @@ pub(super) fn find_conflicting_change(
         })
     });
     if let Some(node) = changed_node {
-        return Some(format!("the removal or replacement of node {:?}", node.name));
+        return Some(format!("a change of node {:?}", node.name));
+    }
+    let changed_pool = observed.pools().iter().find(|&(name, pool)| {
+        later.pools.is_none()
+            && backup.pools().get(name).is_none_or(|saved| saved.quota_bytes != pool.quota_bytes)
+    });
+    if let Some((name, _)) = changed_pool {
+        return Some(format!("a change of pool {name:?}"));
+    }
+    if later.settings.is_none() && backup.settings() != observed.settings() {
+        return Some("a change of the settings".into());
     }
     let (role, name) = (observed.revocations().iter()).find(|&(role, name)| {
         later.revocations.is_none() && !backup.revocations().contains(role, name)
@@ -42,6 +71,9 @@ pub(super) fn find_conflicting_change(
 fn preserves_content(observed: &VolumeEntry, saved: &VolumeEntry) -> bool {
     (&saved.name, &saved.snapshots, &saved.branches, saved.parent)
         == (&observed.name, &observed.snapshots, &observed.branches, observed.parent)
+        && (&saved.locked_gateways, &saved.pool, saved.limits)
+            == (&observed.locked_gateways, &observed.pool, observed.limits)
+        && saved.is_multi_attach == observed.is_multi_attach
         && saved.is_incomplete == observed.is_incomplete
         && saved.size_bytes >= observed.size_bytes
         && saved.head_layer_id >= observed.head_layer_id
@@ -49,5 +81,5 @@ fn preserves_content(observed: &VolumeEntry, saved: &VolumeEntry) -> bool {
 
 fn preserves_membership(observed: &NodeEntry, saved: &NodeEntry) -> bool {
     (&saved.name, saved.incarnation) == (&observed.name, observed.incarnation)
-        && (saved.mode == NodeMode::Removed) == (observed.mode == NodeMode::Removed)
+        && (saved.mode, saved.quota_bytes) == (observed.mode, observed.quota_bytes)
 }

@@ -193,7 +193,10 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
         group.epoch = GroupEpoch::new(group.epoch.get() + u64::from(REBUILD_MARGIN));
     }
     let mut names = BTreeSet::new();
-    for volume in update.volumes.iter_mut().rev().map(Arc::make_mut) {
+    let mut volumes = Vec::from_iter(&mut update.volumes);
+    // A volume that an earlier rebuild omitted must not take the name of a listed one.
+    volumes.sort_by_key(|volume| count_rebuilds(volume.revision));
+    for volume in volumes.into_iter().rev().map(Arc::make_mut) {
         volume.revision = revision;
         fence_volume(volume);
         // The nodes can know a new volume without the deletion of its name's previous owner.

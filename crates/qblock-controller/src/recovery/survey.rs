@@ -13,7 +13,7 @@ use qblock_protocol::{
 use qblock_rpc::{Connection, Network};
 use tokio::time::{sleep, timeout};
 
-use super::conflict::find_conflicting_change;
+use super::conflict::{find_conflicting_change, select_backup_entries};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -63,7 +63,7 @@ impl Survey {
                     if backup.revision() > survey.state.revision() {
                         survey.unconfirmed_transfer = (survey.find_unconfirmed_transfer(backup))
                             .or_else(|| find_conflicting_change(&survey.state, backup));
-                        survey.merge_copy(None, backup.create_update(Revision::ZERO));
+                        survey.merge_copy(None, select_backup_entries(&survey.state, backup));
                     }
                 }
                 return surveys;

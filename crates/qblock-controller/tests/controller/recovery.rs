@@ -1,16 +1,18 @@
 //! Loss of all controllers, backups and rebuilds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
 use qblock_protocol::message::control::{
-    BeginRebuild, ControlError, NodeCommand, RestoreState, VolumeCommand,
+    AdminCommand, BeginRebuild, ControlError, NodeCommand, PoolCommand, RestoreState, Setting,
+    VolumeCommand,
 };
 use qblock_protocol::{
-    ChangeOutcome, ClusterId, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange, StateUpdate,
-    VolumeEntry, VolumeId,
+    ChangeOutcome, ClusterId, ClusterState, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange,
+    Revision, StateUpdate, VolumeEntry, VolumeId,
 };
 use tokio::time::sleep;
 
@@ -322,6 +324,105 @@ async fn restores_newest_entries_from_backup_and_nodes_with_one_node_down() {
         let names: Vec<_> = state.iter_volumes().map(|volume| &volume.name).collect();
         assert_eq!(names, ["kept", "created-after-backup"]);
         assert_eq!(*state, *cluster.log.borrow_state());
+    })
+    .await;
+}
+
+/// Returns options with a backup of `state` whose revisions are higher by 1,000, as if other changes had
+/// followed it before a rollback of the whole cluster.
+fn create_divergent_backup(state: ClusterState) -> RebuildOptions {
+    let revision = Revision::new(state.revision().get() + 1000);
+    let mut update = StateUpdate { revision, ..state.into() };
+    update.volumes.iter_mut().for_each(|volume| Arc::make_mut(volume).revision = revision);
+    update.nodes.iter_mut().for_each(|node| node.revision = revision);
+    update.pools.iter_mut().for_each(|pools| pools.revision = revision);
+    update.settings.iter_mut().for_each(|settings| settings.revision = revision);
+    let backup = Backup { cluster_id: CLUSTER_ID, state: update.into() };
+    RebuildOptions { backup: Some(backup), is_forced: false }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_backup_that_would_undo_command() {
+    let change_volume = |command| AdminCommand::Volume { name: "disk".into(), command };
+    let change_node = |command| AdminCommand::Node { name: "node-0".into(), command };
+    for command in [
+        change_volume(VolumeCommand::ForceDetach),
+        change_volume(VolumeCommand::Set { max_iops: Some(5), max_bandwidth: None, pool: None }),
+        change_node(NodeCommand::Drain),
+        change_node(NodeCommand::SetQuota { quota_bytes: 3 << 30 }),
+        AdminCommand::Pool {
+            name: "pool".into(),
+            command: PoolCommand::Create { quota_bytes: 1 << 30 },
+        },
+        AdminCommand::ChangeSetting(Setting::LowWater(0.5)),
+    ] {
+        run_test(async {
+            let mut cluster = TestCluster::start(4, 4).await;
+            let volume_id = cluster.create_volume("disk").await;
+            cluster.create_session("gateway-0", 1).attach_volume(volume_id).await.unwrap();
+            let options = create_divergent_backup(cluster.fetch_state().await);
+            cluster.run_command(command.clone()).await.unwrap();
+            cluster.wait_for_distribution().await;
+            cluster.replace_with_empty_controllers().await;
+
+            let result = run_rebuild(&cluster, options).await;
+
+            assert!(
+                matches!(result, Err(RecoveryError::BackupAheadOfNodes { .. })),
+                "command={command:?} result={result:?}"
+            );
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_writer_that_backup_lacks() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let volume_id = cluster.create_volume("disk").await;
+        let options = create_divergent_backup(cluster.fetch_state().await);
+        cluster.create_session("gateway-0", 1).attach_volume(volume_id).await.unwrap();
+        cluster.wait_for_distribution().await;
+        cluster.replace_with_empty_controllers().await;
+
+        run_rebuild(&cluster, options).await.unwrap();
+
+        let result =
+            cluster.change_volume("disk", VolumeCommand::Delete { is_forced: false }).await;
+        assert!(matches!(result, Err(ControlError::VolumeOpen { .. })), "result={result:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_omitted_volume_under_another_name_than_listed_volume() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let listed_id = cluster.create_volume("disk").await;
+        let omitted_id = listed_id.next();
+        let omitted = VolumeEntry {
+            volume_id: omitted_id,
+            ..VolumeEntry::clone(&*cluster.fetch_volume("disk").await)
+        };
+        cluster.wait_for_distribution().await;
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
+            let volumes = vec![omitted.clone().into()];
+            node.peer.cluster.merge_state(StateUpdate { volumes, ..StateUpdate::default() });
+        }
+        cluster.replace_with_empty_controllers().await;
+        run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await.unwrap();
+        cluster.nodes[..2].iter_mut().for_each(TestNode::start_tasks);
+        cluster.wait_for_distribution().await;
+        let find_id = |state: &ClusterState| state.find_volume("disk").unwrap().volume_id;
+        assert_eq!(find_id(&cluster.nodes[0].peer.cluster.state()), listed_id);
+        cluster.replace_with_empty_controllers().await;
+
+        run_rebuild(&cluster, RebuildOptions::default()).await.unwrap();
+
+        assert_eq!(find_id(&cluster.fetch_state().await), listed_id);
+        assert_eq!(cluster.fetch_volume("disk.2").await.volume_id, omitted_id);
     })
     .await;
 }

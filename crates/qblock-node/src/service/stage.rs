@@ -10,7 +10,7 @@ use qblock_protocol::message::block::{
     VoteHeader, VoteResult, WriteReply,
 };
 use qblock_protocol::timeouts::FAILING_WRITE_AGE;
-use qblock_protocol::{BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, VolumeEntry};
+use qblock_protocol::{BLOCKS_PER_STRIPE, BlockKey, Content, REPLICA_COUNT, Role, VolumeEntry};
 use qblock_store::{LogSequence, Reservation, SpaceClass, WriteError};
 use tokio::time::Instant;
 
@@ -300,6 +300,15 @@ impl Session {
             }
         }
         let volume = result?;
+        // Nodes must still resolve the volume's pending writes.
+        if self.acceptor.cluster.state().is_volume_omitted(&volume)
+            && self.connection.peer().role != Role::Node
+        {
+            let volume_id = volume.volume_id;
+            return Err(VoteError::Invalid(format!(
+                "the rebuild of the controllers has omitted volume_id={volume_id}"
+            )));
+        }
         validate_proposals(header, self.acceptor.config.store.group_count, &volume, proposals)?;
         Ok((volume, slots))
     }

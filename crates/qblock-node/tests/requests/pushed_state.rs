@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use qblock_protocol::message::block::{Admission, VoteError};
 use qblock_protocol::message::session::{PushSignedState, PushState};
 use qblock_protocol::{
     ClusterState, GroupId, LayerId, NodeId, NodeMode, Revised, Revision, Revocations, Role,
@@ -135,5 +136,21 @@ fn ignores_revision_that_gateway_has_invented() {
         let revision = push_change(cluster, |_| {}).await.highest_revision();
 
         assert!(revision < Revision::MAX, "the node would report an invented revision");
+    });
+}
+
+#[test]
+fn refuses_write_to_volume_that_rebuilt_state_omits() {
+    run_test(32, async |cluster| {
+        let revision = Revision::new(1 << Revision::BITS_PER_REBUILD);
+        let deleted_volumes = Some(Revised { revision, ..Revised::default() });
+        let update = StateUpdate { revision, deleted_volumes, ..StateUpdate::default() };
+        cluster.node(0).cluster().merge_state(update);
+        let request =
+            cluster.create_accept(Admission::Unreserved, vec![cluster.create_proposal(0, 1)]);
+
+        let result = cluster.connection(0).call(&request).await.unwrap();
+
+        assert!(matches!(result, Err(VoteError::Invalid(_))), "result={result:?}");
     });
 }

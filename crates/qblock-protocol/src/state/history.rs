@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::ClusterState;
+use super::{ClusterState, VolumeEntry};
 use crate::{HistoryId, Revision};
 
 impl Revision {
@@ -36,6 +36,14 @@ impl ClusterState {
     /// Returns whether both this state's history and `history_id` are known, and differ.
     pub fn is_other_history(&self, history_id: Option<HistoryId>) -> bool {
         self.history_id.zip(history_id).is_some_and(|(own_id, other_id)| own_id != other_id)
+    }
+
+    /// Returns whether this state has the whole result of a rebuild that did not find `volume`, one of
+    /// its entries. Clients cannot use that volume. Nodes keep it, so that a later rebuild can find it.
+    pub fn is_volume_omitted(&self, volume: &VolumeEntry) -> bool {
+        // `BeginRebuild` raises only the first revision, and `select_entries` passes on only the second.
+        let revision = self.revision.min(self.deleted_volumes.revision);
+        volume.revision.count_rebuilds() < revision.count_rebuilds()
     }
 
     /// Returns whether a volume exists or has existed.

@@ -119,7 +119,7 @@ impl ClusterState {
 
     /// Returns the newest volume called `name`. An incomplete copy can also list a deleted one.
     pub fn find_volume(&self, name: &str) -> Option<&Arc<VolumeEntry>> {
-        self.volumes.values().rfind(|volume| volume.name == name)
+        self.volumes.values().rfind(|volume| volume.name == name && !self.is_volume_omitted(volume))
     }
 
     /// Returns whether `member` was removed or superseded, and so never votes again (R9).
