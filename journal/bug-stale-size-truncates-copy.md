@@ -16,7 +16,9 @@ Every read and block status request of the connection fails if the confirmed siz
 
 The first fix reported the error once. An independent model-run test of the connectors then got a successful `blockdev-backup` of 8 of 16 MiB,
 because QEMU ignores a failed block status request. Failing one read as well would leave a client that retries, or a guest that is backed up later.
-A client that reconnects to a restarted gateway keeps its earlier size in any case, and gets at most one error.
+
+A client that reconnected to a restarted gateway kept its earlier size, and got at most one error. The [client's file](clients-of-ended-sessions.md) now has the
+unconfirmed size until a read or write succeeds, and the next process checks that size.
 
 ## Cost
 
@@ -25,4 +27,4 @@ A client that connected without the leader gets `EIO` until it connects again if
 ## Test
 
 `tests/bugs/clients/stale_size_truncates_copy.py` and `stale_size_truncates_qemu_backup.py`.
-`tests/bugs/clients/stale_size_survives_restart.py` is an expected failure for the reconnection, after which the client gets no error at all if the gateway reaches a leader.
+`stale_size_survives_restart.py` and `confirmed_size_survives_restart.py` cover the reconnection.

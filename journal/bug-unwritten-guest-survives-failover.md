@@ -24,16 +24,14 @@ A forced detach omitted a transfer's destination while there was a holder.
 A connection that predates another gateway's attachment can no longer write after that one has left. `volume transfer` must follow the guest's start.
 An attachment within 4 s of an election can wait for that long.
 
-## Still open
+## A restart before the report
 
-If the gateway restarts before it has reported the open, the stale guest can write once its replacement has stopped.
+If the gateway restarted before it had reported the open, the stale guest could write once its replacement had stopped.
+
+The [client's file](clients-of-ended-sessions.md) now marks an open without the leader. The next process reports it once, with the effect of a late report, and that
+client's writes wait for the result. Like any record of an ended process, the new one keeps the volume open until a write or `volume unlock`.
 
 ## Test
 
 `failover_after_election.py`, `unreported_destination_survives_failover.py` and `forced_detach_misses_destination.py` in `tests/bugs/clients`.
-The second is an expected failure with `--restart --stop`.
-
-## Review
-
-An independent model-run review found no argument that the open cases cannot be fixed. For the first, the gateway already writes [a file for each
-connection](clients-of-ended-sessions.md), so its successor could refuse a client whose open preceded another gateway's attachment. That was not attempted.
+The second also runs with `--restart --stop`, on both transports.

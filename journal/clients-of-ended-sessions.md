@@ -27,5 +27,5 @@ Its successor sends `ReportEndedSessions` with one state for each volume (`local
 
 ## Cost
 
-A new connection waits for one file, so also for a hung system disk. For a remote client that includes four syncs.
+A new connection waits for one file, on a hung system disk for 6 s. For a remote client that includes four syncs.
 The files count as incomplete after a reboot, a failed write or a copy of the directory; the state is then at least `Disconnected`.

@@ -191,9 +191,7 @@ impl VolumeState {
                 return Ok(attachment);
             }
             period.set(Some(FailurePeriod::add_attempt(period.get())));
-            let is_permitted = (self.attachment.is_attach_permitted.borrow().as_ref())
-                .is_none_or(|is_permitted| is_permitted.load(Ordering::Relaxed));
-            if !is_permitted || self.attachment.has_unreported_handle.get() {
+            if !self.is_attach_permitted() || self.attachment.has_unreported_handle.get() {
                 sleep(backoff.next_delay()).await;
                 continue;
             }
@@ -208,6 +206,11 @@ impl VolumeState {
                 sleep(backoff.next_delay()).await;
             }
         }
+    }
+
+    pub fn is_attach_permitted(&self) -> bool {
+        (self.attachment.is_attach_permitted.borrow().as_ref())
+            .is_none_or(|is_permitted| is_permitted.load(Ordering::Relaxed))
     }
 
     fn check_stamps(&self, stamps: &[&RequestStamp]) -> Result<(), VolumeError> {

@@ -16,7 +16,7 @@ use qblock_protocol::{
     VolumeId, compute_device_bytes,
 };
 use qblock_quorum::{QuorumError, ReadTarget};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::admission::RequestCost;
 use crate::attachment::DetachMode;
@@ -166,6 +166,34 @@ impl Volume {
     /// Keeps this client from attaching the volume until `is_permitted` is set.
     pub fn defer_attach(&self, is_permitted: Arc<AtomicBool>) {
         self.state.attachment.is_attach_permitted.replace(Some(is_permitted));
+    }
+
+    /// Waits until the cached state includes every change from before the permission of
+    /// [`Self::defer_attach`], or this handle's writes are abandoned.
+    pub async fn wait_for_attach_permission(&self) -> Result<(), VolumeError> {
+        let wait_for_state = async {
+            while !(self.handle.is_abandoned.get()
+                || self.state.get_attachment().is_some()
+                || (self.state.is_attach_permitted() && self.client.fetch_leader_state().await))
+            {
+                sleep(POLL_RETRY_DELAY).await;
+            }
+        };
+        let quorum_timeout = self.client.cluster().config().quorum_timeout;
+        (timeout(quorum_timeout, wait_for_state).await)
+            .map_err(|_| VolumeError::AttachTimedOut { timeout: quorum_timeout })
+    }
+
+    /// Returns whether the name and size come from a cached catalog, and no read has confirmed them.
+    pub fn is_lookup_unconfirmed(&self) -> bool {
+        self.handle.unconfirmed_name.borrow().is_some()
+    }
+
+    /// Declares that this handle's reconnected user keeps `size_bytes` from an unconfirmed lookup.
+    pub fn restore_unconfirmed_size(&self, size_bytes: u64) {
+        self.initial_size_bytes.set(size_bytes);
+        self.handle.unconfirmed_name.borrow_mut().get_or_insert_with(|| self.origin.name.clone());
+        self.is_reconnected.set(false);
     }
 
     /// Identifies a snapshot within its volume, unlike its name, which can be reused.

@@ -5,12 +5,14 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::local_clients::LocalClient;
 use crate::predecessors::read_current_time;
@@ -19,6 +21,16 @@ const SESSIONS_FILE: &str = "sessions";
 /// Exists while every connection has a file. It has the directory's inode, so a copy is incomplete.
 const COMPLETE_FILE: &str = "complete";
 const CLOSED_EXTENSION: &str = "closed";
+
+/// A connection waits this long for its file, and as long again for the removal of `COMPLETE_FILE`.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The offset of a flag in a client's file, where it is the character `0` or `1`.
+#[derive(Clone, Copy)]
+pub enum ClientFlag {
+    Unreported,
+    UnconfirmedSize,
+}
 
 pub struct ClientFile {
     pub path: PathBuf,
@@ -39,6 +51,7 @@ pub struct ClientFiles {
     directory: PathBuf,
     _directory_lock: Option<File>,
     file_count: AtomicU64,
+    has_timed_out: AtomicBool,
     /// A thread runs these in order, so that a hung system disk stops no established connection.
     tasks: mpsc::Sender<Box<dyn FnOnce() + Send>>,
 }
@@ -59,7 +72,16 @@ impl ClientFiles {
         let (tasks, receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         (std::thread::Builder::new().name("local-clients".into()))
             .spawn(move || receiver.into_iter().for_each(|task| task()))?;
-        Ok((Self { directory, _directory_lock: lock.ok(), file_count: 0.into(), tasks }, ended))
+        Ok((
+            Self {
+                directory,
+                _directory_lock: lock.ok(),
+                file_count: 0.into(),
+                has_timed_out: false.into(),
+                tasks,
+            },
+            ended,
+        ))
     }
 
     pub fn write_sessions(&self, session_ids: &BTreeSet<u64>) {
@@ -72,7 +94,7 @@ impl ClientFiles {
     pub async fn add_file(&self, client: LocalClient) -> PathBuf {
         let directory = self.directory.clone();
         let path = directory.join(self.file_count.fetch_add(1, Ordering::Relaxed).to_string());
-        let (file_path, (sender, completion)) = (path.clone(), oneshot::channel::<()>());
+        let (file_path, (sender, mut completion)) = (path.clone(), oneshot::channel::<()>());
         self.start_task(move || {
             let _sender = sender;
             fs::write(&file_path, client.format_record())
@@ -87,8 +109,32 @@ impl ClientFiles {
             }
             Ok(())
         });
-        _ = completion.await;
+        if timeout(WRITE_TIMEOUT, &mut completion).await.is_err() {
+            if self.mark_incomplete().is_ok() {
+                _ = timeout(WRITE_TIMEOUT, completion).await;
+            } else {
+                _ = completion.await;
+            }
+        }
         path
+    }
+
+    /// The task thread can be blocked on another file. A system call that waits for a hung disk
+    /// completes before this process ends.
+    fn mark_incomplete(&self) -> io::Result<()> {
+        if !self.has_timed_out.load(Ordering::Relaxed) {
+            tracing::warn!(directory = ?self.directory, "timed out recording an NBD client");
+            let path = self.directory.join(COMPLETE_FILE);
+            std::thread::Builder::new().spawn(move || fs::remove_file(path))?;
+            self.has_timed_out.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    pub fn clear_flag(&self, path: PathBuf, flag: ClientFlag) {
+        self.start_task(move || {
+            File::options().write(true).open(path)?.write_all_at(b"0", flag as u64)
+        });
     }
 
     pub fn remove_file(&self, path: PathBuf) {

@@ -34,6 +34,10 @@ pub struct VolumeDevice<'a> {
     pub admitted_epoch: AttachEpoch,
     /// Like `admitted_epoch`, for the takeovers from one earlier session. The key is its `session_id`.
     pub admitted_epochs_by_session: BTreeMap<u64, AttachEpoch>,
+    /// Whether the cached entry can lack the effect of the report on an earlier process's clients.
+    pub is_report_pending: Cell<bool>,
+    /// Called after the first successful read or write.
+    pub confirm_size: Cell<Option<&'a dyn Fn()>>,
     counters: &'a RefCell<NbdCounters>,
     poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
@@ -59,6 +63,8 @@ impl<'a> VolumeDevice<'a> {
             client_start_ticks: None,
             admitted_epoch: AttachEpoch::ZERO,
             admitted_epochs_by_session: BTreeMap::new(),
+            is_report_pending: Cell::new(false),
+            confirm_size: Cell::new(None),
             counters,
             poller,
             last_error_log_time: Cell::new(None),
@@ -68,7 +74,7 @@ impl<'a> VolumeDevice<'a> {
     pub fn set_client_start(&mut self, client_start_ticks: Option<BootTicks>) {
         self.client_start_ticks = client_start_ticks;
         // This dates the displaced sessions even if the client writes only after the next restart.
-        if !self.may_be_stale() {
+        if !self.may_be_stale() && !self.is_report_pending.get() {
             self.admitted_epoch = self.admitted_epoch.max(self.volume.open_epoch());
         }
     }
@@ -142,6 +148,11 @@ impl<'a> VolumeDevice<'a> {
     /// lacks is later than the write's stamp, which then refuses it.
     async fn check_client(&self) -> Result<(), RequestError> {
         self.check_target(ErrorCode::NotPermitted).await?;
+        if self.is_report_pending.get() {
+            let result = Box::pin(self.volume.wait_for_attach_permission()).await;
+            result.map_err(|error| self.report_error(&error))?;
+            self.is_report_pending.set(false);
+        }
         if self.may_be_stale() {
             // An unlock applies to the next write.
             Box::pin(self.client.fetch_leader_state()).await;
@@ -164,6 +175,12 @@ impl<'a> VolumeDevice<'a> {
             preferred_block_bytes: BLOCK_BYTES as u32,
             advertised_max_payload_bytes: ADVERTISED_MAX_PAYLOAD_BYTES,
             dirty_bitmap_names: self.volume.list_earlier_snapshots(),
+        }
+    }
+
+    fn record_success(&self) {
+        if let Some(confirm_size) = self.confirm_size.take() {
+            confirm_size();
         }
     }
 
@@ -209,6 +226,7 @@ impl BlockDevice for VolumeDevice<'_> {
         self.check_snapshot().await?;
         let result = self.volume.read(offset, length as usize).await;
         let segments = result.map_err(|error| self.report_error(&error))?;
+        self.record_success();
         let convert_segment = |segment| match segment {
             qblock_client::Segment::Data(data) => Segment::Data(data),
             qblock_client::Segment::Hole(length) => Segment::Hole(length as u32),
@@ -228,6 +246,7 @@ impl BlockDevice for VolumeDevice<'_> {
         self.volume
             .write_stamped(stamp, offset, data)
             .await
+            .map(|()| self.record_success())
             .map_err(|error| self.report_error(&error))
     }
 

@@ -3,7 +3,7 @@
 //! Each counts as able to reconnect until its process has exited, or a connection that can be its own has
 //! been admitted. The controllers keep an ended session's record accordingly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -18,8 +18,10 @@ use qblock_protocol::{AttachEpoch, Holder, LayerId, VolumeId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
-use crate::client_files::{ClientFile, ClientFiles, ProcessDirectory};
-use crate::predecessors::{BootTicks, has_process_exited, read_process_start};
+use crate::client_files::{ClientFile, ClientFiles, ClientFlag, ProcessDirectory};
+use crate::predecessors::{
+    BootTicks, find_program_process, has_process_exited, read_process_start,
+};
 
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A rebuild of the controllers loses the reported states.
@@ -35,9 +37,43 @@ enum Peer {
     Address(Option<IpAddr>),
 }
 
+impl Peer {
+    fn from_process(process_id: i32) -> Option<Self> {
+        Some(Self::Process { process_id, start_ticks: read_process_start(process_id)? })
+    }
+
+    fn format_record(self) -> String {
+        match self {
+            Self::Process { process_id, start_ticks } => format!("{process_id}@{start_ticks}"),
+            Self::Address(address) => format_field(address),
+        }
+    }
+
+    fn parse_record(text: &str) -> Option<Self> {
+        let Some((process_id, ticks)) = text.split_once('@') else {
+            return Some(Self::Address(text.parse().ok()));
+        };
+        Some(Self::Process {
+            process_id: process_id.parse().ok()?,
+            start_ticks: ticks.parse().ok()?,
+        })
+    }
+
+    fn is_running(self) -> bool {
+        let Self::Process { process_id, start_ticks } = self else { return true };
+        !has_process_exited(process_id, start_ticks)
+    }
+}
+
 #[derive(Clone)]
 pub struct LocalClient {
     peer: Peer,
+    /// Differs from `peer` if that has forked the process which has connected.
+    socket_owner: Peer,
+    /// Whether the client opened the volume without the leader, so that it can lack a record.
+    is_unreported: bool,
+    /// The size that the client got without the leader, until a request has confirmed it.
+    unconfirmed_size_bytes: Option<u64>,
     /// Known for a process in the gateway's network namespace.
     socket_inode: Option<u32>,
     /// The latest attach epoch in which the client is known not to have been stale.
@@ -49,11 +85,17 @@ pub struct LocalClient {
 
 impl LocalClient {
     pub fn from_session(session: &mut Session, export_name: &str, volume: &Volume) -> Self {
-        let process = session.get_peer_process_id().and_then(|process_id| {
-            Some(Peer::Process { process_id, start_ticks: read_process_start(process_id)? })
-        });
+        let process_id = session.get_peer_process_id();
+        let process = process_id.and_then(Peer::from_process);
+        let socket_owner = process.unwrap_or_else(|| Peer::Address(session.get_peer_address()));
         Self {
-            peer: process.unwrap_or_else(|| Peer::Address(session.get_peer_address())),
+            peer: process_id
+                .map(find_program_process)
+                .and_then(Peer::from_process)
+                .unwrap_or(socket_owner),
+            socket_owner,
+            is_unreported: false,
+            unconfirmed_size_bytes: None,
             socket_inode: process.and_then(|_| session.find_peer_inode()),
             admitted_epoch: AttachEpoch::ZERO,
             target: (volume.volume_id(), volume.snapshot_layer_id()),
@@ -64,25 +106,25 @@ impl LocalClient {
     /// Returns a line in which an absent field is empty.
     pub fn format_record(&self) -> String {
         let Self { admitted_epoch, target: (volume_id, layer_id), export_name, .. } = self;
-        let peer = match self.peer {
-            Peer::Process { process_id, start_ticks } => format!("{process_id}@{start_ticks}"),
-            Peer::Address(address) => format_field(address),
-        };
+        let (peer, owner) = (self.peer.format_record(), self.socket_owner.format_record());
+        let flags = [self.is_unreported, self.unconfirmed_size_bytes.is_some()];
+        let flags = String::from_iter(flags.map(|is_set| if is_set { '1' } else { '0' }));
+        let size = format_field(self.unconfirmed_size_bytes);
         let (inode, layer_id) = (format_field(self.socket_inode), format_field(*layer_id));
-        format!("{peer} {inode} {admitted_epoch} {volume_id} {layer_id} {export_name}\n")
+        let lookup = format!("{admitted_epoch} {volume_id} {layer_id} {export_name}");
+        format!("{flags} {size} {peer} {owner} {inode} {lookup}\n")
     }
 
     pub fn parse_record(text: &str) -> Option<Self> {
-        let mut fields = text.strip_suffix('\n')?.splitn(6, ' ');
-        let peer = fields.next()?;
+        let mut fields = text.strip_suffix('\n')?.splitn(9, ' ');
+        let flags = fields.next()?.as_bytes();
+        let has_flag = |flag: ClientFlag| flags.get(flag as usize) == Some(&b'1');
         Some(Self {
-            peer: match peer.split_once('@') {
-                Some((process_id, ticks)) => Peer::Process {
-                    process_id: process_id.parse().ok()?,
-                    start_ticks: ticks.parse().ok()?,
-                },
-                None => Peer::Address(peer.parse().ok()),
-            },
+            is_unreported: has_flag(ClientFlag::Unreported),
+            unconfirmed_size_bytes: (fields.next()?.parse().ok())
+                .filter(|_| has_flag(ClientFlag::UnconfirmedSize)),
+            peer: Peer::parse_record(fields.next()?)?,
+            socket_owner: Peer::parse_record(fields.next()?)?,
             socket_inode: fields.next()?.parse().ok(),
             admitted_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
             target: (
@@ -108,8 +150,7 @@ impl LocalClient {
 
     /// An unidentified client counts as running.
     pub fn is_running(&self) -> bool {
-        let Peer::Process { process_id, start_ticks } = self.peer else { return true };
-        !has_process_exited(process_id, start_ticks)
+        self.peer.is_running() || self.socket_owner.is_running()
     }
 
     /// Returns whether the client still has the socket of its ended connection. QEMU closes it, and
@@ -139,6 +180,12 @@ struct EarlierClient {
     state: ClientState,
     /// Whether `state` can no longer change.
     is_final: bool,
+}
+
+impl EarlierClient {
+    fn may_reconnect_as(&self, client: &LocalClient) -> bool {
+        self.state >= ClientState::Disconnected && self.client.has_same_process_and_export(client)
+    }
 }
 
 /// The result of `add_client`.
@@ -221,6 +268,32 @@ impl LocalClients {
             .collect()
     }
 
+    /// Records in `client` that it got `size_bytes` without the leader, unless it has only reconnected.
+    pub fn mark_unconfirmed(&self, client: &mut LocalClient, size_bytes: u64) {
+        let is_reconnection = (self.lock_clients().iter())
+            .any(|earlier| earlier.may_reconnect_as(client) && !earlier.client.is_idle());
+        client.is_unreported = !is_reconnection && client.target.1.is_none();
+        client.unconfirmed_size_bytes = client.is_unreported.then_some(size_bytes);
+    }
+
+    /// Returns whether `client` can be an earlier one whose first report can make it stale.
+    pub fn may_be_unreported(&self, client: &LocalClient) -> bool {
+        self.lock_clients().iter().any(|earlier| {
+            earlier.client.is_unreported
+                && !earlier.is_final
+                && earlier.client.has_same_process_and_export(client)
+        })
+    }
+
+    pub fn confirm_size(&self, registration: &Registration) {
+        let mut clients = self.lock_clients();
+        for &index in &registration.earlier_indexes {
+            clients[index].client.unconfirmed_size_bytes = None;
+            self.files.clear_flag(clients[index].path.clone(), ClientFlag::UnconfirmedSize);
+        }
+        self.files.clear_flag(registration.path.clone(), ClientFlag::UnconfirmedSize);
+    }
+
     /// Records a connection to `volume`. Unless it `is_stale`, it counts as the reconnection of the
     /// earlier clients that it can be. With `is_unlocked`, an operator has stopped the unidentified
     /// clients of this name's former targets.
@@ -239,9 +312,7 @@ impl LocalClients {
                 // An earlier `Attach` would end that client's record.
                 volume.defer_attach(Arc::clone(&self.is_reported));
             }
-            if earlier.state < ClientState::Disconnected
-                || !earlier.client.has_same_process_and_export(client)
-            {
+            if !earlier.may_reconnect_as(client) {
                 continue;
             }
             if earlier.client.target != client.target {
@@ -258,6 +329,9 @@ impl LocalClients {
                     (ClientState::Reconnected, Some(earlier.process_index));
                 earlier_indexes.push(index);
                 volume.mark_reconnected();
+                if let Some(size_bytes) = earlier.client.unconfirmed_size_bytes {
+                    volume.restore_unconfirmed_size(size_bytes);
+                }
                 self.state_changed.notify_one();
             }
         }
@@ -307,22 +381,52 @@ impl LocalClients {
         let ProcessDirectory { ref session_ids, is_complete, .. } = self.processes[process_index];
         let sessions =
             session_ids.iter().map(|&session_id| Holder { name: name.into(), session_id });
-        (ReportEndedSessions { sessions: sessions.collect(), states, is_complete }, is_final)
+        let (sessions, open_epochs) = (sessions.collect(), BTreeMap::new());
+        (ReportEndedSessions { sessions, states, open_epochs, is_complete }, is_final)
+    }
+
+    /// Adds the process's unreported clients to `report`, and returns their files. A repetition would
+    /// undo an unlock.
+    fn add_open_epochs(
+        &self,
+        process_index: usize,
+        report: &mut ReportEndedSessions,
+    ) -> Vec<PathBuf> {
+        let mut paths = Vec::new();
+        for earlier in self.lock_clients().iter() {
+            let LocalClient { is_unreported, admitted_epoch, target, .. } = earlier.client;
+            if earlier.process_index == process_index && is_unreported && !earlier.is_final {
+                let epoch = report.open_epochs.entry(target.0).or_insert(admitted_epoch);
+                *epoch = admitted_epoch.min(*epoch);
+                paths.push(earlier.path.clone());
+            }
+        }
+        paths
     }
 
     /// Keeps the controllers informed, until the state of every earlier client is final.
     pub async fn report_states(&self, client: &Client) {
         let mut sent_reports: BTreeMap<usize, Option<(ReportEndedSessions, Instant)>> =
             (0..self.processes.len()).map(|index| (index, None)).collect();
+        let mut reported_indexes = BTreeSet::new();
         while !sent_reports.is_empty() {
             let mut has_replies = true;
             for (index, mut sent) in std::mem::take(&mut sent_reports) {
                 let (report, is_final) = self.create_report(index, &client.holder().name);
                 sent.take_if(|(sent, time)| *sent != report || time.elapsed() >= REPORT_INTERVAL);
                 if sent.is_none() {
-                    let reply = client.cluster().call_controller(&report).await;
+                    let mut request = report.clone();
+                    let paths = (!reported_indexes.contains(&index))
+                        .then(|| self.add_open_epochs(index, &mut request));
+                    let reply = client.cluster().call_controller(&request).await;
                     has_replies &= reply.is_ok();
                     sent = matches!(reply, Ok(Ok(()))).then(|| (report, Instant::now()));
+                    if let Some(paths) = paths.filter(|_| sent.is_some()) {
+                        reported_indexes.insert(index);
+                        for path in paths {
+                            self.files.clear_flag(path, ClientFlag::Unreported);
+                        }
+                    }
                 }
                 if is_final && sent.is_some() {
                     self.files.remove_directory(self.processes[index].path.clone());

@@ -14,6 +14,9 @@ use qblock_rpc::write_private_file;
 /// Time since the boot, in the ticks of `/proc/PID/stat`: 10 ms.
 pub type BootTicks = u64;
 
+/// The kernel's flag for a process that has not called `exec` since its `fork`.
+const PF_FORKNOEXEC: u32 = 0x40;
+
 pub struct Predecessors {
     /// Without this file, every session counts as having ended when this process started.
     path: PathBuf,
@@ -103,9 +106,41 @@ pub fn read_current_time() -> Option<(String, BootTicks)> {
 }
 
 pub fn read_process_start(process_id: i32) -> Option<BootTicks> {
-    let status = fs::read(format!("/proc/{process_id}/stat")).ok()?;
-    // The command name can contain any byte. `starttime` is the 20th field after it.
-    String::from_utf8_lossy(&status).rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+    Some(read_process_status(process_id)?.start_ticks)
+}
+
+/// Returns the process that has executed the program of `process_id`. A proxy forks for each
+/// connection, so only that process lasts as long as its guests can reconnect.
+pub fn find_program_process(mut process_id: i32) -> i32 {
+    while let Some(status) = read_process_status(process_id)
+        && status.flags & PF_FORKNOEXEC != 0
+        // A daemon's parent is another program.
+        && read_process_status(status.parent_id).is_some_and(|parent| parent.name == status.name)
+    {
+        process_id = status.parent_id;
+    }
+    process_id
+}
+
+struct ProcessStatus {
+    name: String,
+    parent_id: i32,
+    flags: u32,
+    start_ticks: BootTicks,
+}
+
+fn read_process_status(process_id: i32) -> Option<ProcessStatus> {
+    let bytes = fs::read(format!("/proc/{process_id}/stat")).ok()?;
+    let text = String::from_utf8_lossy(&bytes);
+    // The command name can contain any byte. proc_pid_stat(5) lists the fields after it.
+    let (name, fields) = text.split_once(" (")?.1.rsplit_once(") ")?;
+    let get_field = |index| fields.split(' ').nth(index);
+    Some(ProcessStatus {
+        name: name.into(),
+        parent_id: get_field(1)?.parse().ok()?,
+        flags: get_field(6)?.parse().ok()?,
+        start_ticks: get_field(19)?.parse().ok()?,
+    })
 }
 
 /// Another failure to read `/proc`, such as `EMFILE`, is no evidence of an exit.

@@ -300,6 +300,7 @@ impl Worker {
     ) {
         let export_name = &export.assignment.export_name;
         let info = self.create_device(export, &volume).describe_export();
+        let size_bytes = info.size_bytes;
         let (session_sender, session) = oneshot::channel();
         let _ = reply.send(Ok(OpenExport { info, session_sender }));
         let Ok(mut session) = session.await else { return };
@@ -312,6 +313,10 @@ impl Worker {
         let mut client = LocalClient::from_session(&mut session, export_name, volume);
         device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
         device.admitted_epochs_by_session = self.local_clients.list_tcp_admitted_epochs(&client);
+        device.is_report_pending.set(self.local_clients.may_be_unreported(&client));
+        if volume.is_lookup_unconfirmed() {
+            self.local_clients.mark_unconfirmed(&mut client, size_bytes);
+        }
         device.set_client_start(client.get_start_ticks());
         client.admitted_epoch = device.admitted_epoch;
         let registration = self
@@ -319,6 +324,10 @@ impl Worker {
             .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
             .await;
         device.is_target_replaced = registration.is_target_replaced;
+        let confirm_size = || self.local_clients.confirm_size(&registration);
+        if volume.is_lookup_unconfirmed() {
+            device.confirm_size.set(Some(&confirm_size));
+        }
 
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
@@ -340,7 +349,8 @@ impl Worker {
         if self.shutdown.is_cancelled() {
             self.client.retain_open_volume(volume);
         } else {
-            self.local_clients.remove_client(registration, device.may_be_stale());
+            let is_stale = device.may_be_stale();
+            self.local_clients.remove_client(registration, is_stale);
         }
     }
 }

@@ -4,13 +4,14 @@ on a third gateway and writes. The partition ends.
 
 The stale guest's write must be refused. --control: the partition begins after the destination's open.
 --restart: the stale guest's write waits, and its gateway restarts. --stop: the replacement stops before that.
---detach: `volume detach --force` instead of the failover and the restart. Requires root.
+--detach: `volume detach --force` instead of the failover and the restart. --tcp: that guest uses TCP. Requires root.
 """
 
 import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from tcp_guest import start_guest
 
 CONTROLLER_NAMES = [f"controller-{index}" for index in range(3)]
 
@@ -23,7 +24,7 @@ def test_failover():
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         if not IS_CONTROL:
             cluster.partition_gateway(1, CONTROLLER_NAMES)
-        stale_guest = cluster.start_qemu(1, "quickstart")
+        stale_guest = start_guest(cluster, 1, "quickstart")
         if IS_CONTROL:
             cluster.partition_gateway(1, CONTROLLER_NAMES)
         source.process.communicate(b"quit\n")

@@ -1,12 +1,16 @@
 //! How a gateway's report on the clients of its earlier processes changes their records.
 
 use qblock_protocol::message::control::{ClientState, Detach, ReportEndedSessions};
-use qblock_protocol::{Holder, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, VolumeId};
 
+use super::open_volumes::OpenRecord;
 use super::{StateMachine, Usage};
 
 impl StateMachine {
     pub(super) fn set_client_states(&mut self, report: &ReportEndedSessions) {
+        for (&volume_id, &open_epoch) in &report.open_epochs {
+            self.add_unreported_client(report, volume_id, open_epoch);
+        }
         // A later fence would have to assume an unreported client.
         for detach in self.list_unused_attachments(report) {
             self.detach_volume(&detach);
@@ -17,8 +21,37 @@ impl StateMachine {
     }
 
     pub fn has_client_states(&self, report: &ReportEndedSessions) -> bool {
-        self.list_outdated_records(report).is_empty()
+        report.open_epochs.is_empty()
+            && self.list_outdated_records(report).is_empty()
             && self.list_unused_attachments(report).is_empty()
+    }
+
+    /// Creates the record that the ended process could not, with the effect of a late report.
+    fn add_unreported_client(
+        &mut self,
+        report: &ReportEndedSessions,
+        volume_id: VolumeId,
+        open_epoch: AttachEpoch,
+    ) {
+        let (Some(session), Ok(volume)) = (report.sessions.first(), self.get_volume(volume_id))
+        else {
+            return;
+        };
+        if !self
+            .list_sessions(volume_id, |record| record.usage != Usage::Snapshot)
+            .is_disjoint(&report.sessions)
+        {
+            return;
+        }
+        let (change_epoch, mut usage) =
+            (self.find_change_epoch(volume, &session.name), Usage::Reader);
+        if open_epoch < change_epoch {
+            let mut volume = volume.clone();
+            volume.displaced_sessions.insert(session.clone(), change_epoch);
+            self.state.publish_volumes([volume]);
+            usage = Usage::Displaced;
+        }
+        self.open_volumes.insert_record(session.clone(), volume_id, OpenRecord::new(true, usage));
     }
 
     fn list_outdated_records(&self, report: &ReportEndedSessions) -> Vec<(Holder, VolumeId)> {

@@ -173,6 +173,22 @@ impl StateMachine {
         }
     }
 
+    /// Returns the epoch of the latest change that makes the earlier guests of `gateway_name` stale.
+    pub(super) fn find_change_epoch(
+        &self,
+        volume: &VolumeEntry,
+        gateway_name: &str,
+    ) -> AttachEpoch {
+        let has_other_writer = !volume.is_multi_attach
+            && !self.is_transfer_permitted(volume.volume_id, gateway_name)
+            && volume.get_last_attachment().is_some_and(|(writer, _)| writer.name != gateway_name);
+        (volume.revert_epoch.max(volume.forced_detach_epoch)).max(if has_other_writer {
+            volume.writer_epoch
+        } else {
+            AttachEpoch::ZERO
+        })
+    }
+
     pub(super) fn set_open_volumes(&mut self, report: &ReportOpenVolumes, is_gateway: bool) {
         let is_new = |volume_id: &VolumeId| {
             self.open_volumes
@@ -205,13 +221,7 @@ impl StateMachine {
         }
         for (volume_id, origin) in &report.origins {
             let Ok(volume) = self.get_volume(*volume_id) else { continue };
-            let has_other_writer = !volume.is_multi_attach
-                && !self.is_transfer_permitted(*volume_id, &report.holder.name)
-                && volume
-                    .get_last_attachment()
-                    .is_some_and(|(writer, _)| writer.name != report.holder.name);
-            let change_epoch = (volume.revert_epoch.max(volume.forced_detach_epoch))
-                .max(if has_other_writer { volume.writer_epoch } else { AttachEpoch::ZERO });
+            let change_epoch = self.find_change_epoch(volume, &report.holder.name);
             if is_gateway
                 && new_ids.contains(volume_id)
                 && origin.open_epoch < change_epoch

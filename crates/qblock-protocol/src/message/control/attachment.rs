@@ -73,6 +73,8 @@ pub struct ReportEndedSessions {
     pub sessions: BTreeSet<Holder>,
     /// The highest state among each volume's clients.
     pub states: BTreeMap<VolumeId, ClientState>,
+    /// Each volume's lowest attach epoch in which a client opened it without the leader.
+    pub open_epochs: BTreeMap<VolumeId, AttachEpoch>,
     /// Whether that process has recorded every client.
     pub is_complete: bool,
 }
