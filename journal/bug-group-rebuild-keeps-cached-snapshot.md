@@ -12,7 +12,7 @@ still served the lost version from memory, and all others the stored one. So rea
 A confirmation holds only for the epoch that the block's group had before the read. Every rebuild and forced removal raises that epoch.
 `rebuilt_layer_id` was not used, because it does not change at a second rebuild.
 
-Cost: when a group moves, each gateway reads that group's cached snapshot blocks from the nodes again.
+Cost: when a group moves or is purged, each gateway reads that group's cached snapshot blocks from the nodes again.
 
 ## Test
 

@@ -31,4 +31,7 @@ pub(crate) trait ReplicatedLog {
     fn is_majority_confirmed(&self) -> bool;
 
     fn list_controllers(&self) -> ControllerList;
+
+    /// Returns whether a write to this controller's disk became durable.
+    fn probe_disk(&self) -> LocalBoxFuture<'_, bool>;
 }

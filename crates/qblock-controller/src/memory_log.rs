@@ -213,6 +213,11 @@ impl ReplicatedLog for ControllerView {
             || confirmations.iter().filter(|it| it.get()).count() * 2 > confirmations.len()
     }
 
+    /// This log has no disk that could fail.
+    fn probe_disk(&self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+
     fn list_controllers(&self) -> ControllerList {
         let Shared { addresses, server_counts, leader_index, .. } = &*self.shared;
         let controllers = addresses.iter().enumerate().map(|(index, address)| ControllerInfo {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use qblock_protocol::message::control::{ControllerInfo, ListControllers};
+use qblock_protocol::message::control::{ControllerInfo, ListControllers, ProbeControllerDisk};
 use qblock_protocol::message::session::{LeaderReply, NotLeader};
 use qblock_protocol::{Method, Role};
 use qblock_rpc::{Connection, Refusal, RpcError};
@@ -196,11 +196,11 @@ impl Cluster {
         )
     }
 
-    /// Returns whether a controller accepts a new connection at `address`.
+    /// Returns whether a controller at `address` completes a synced write.
     pub async fn probe_controller(&self, address: &str) -> bool {
         let connection = self.connect_controller_address(address);
-        let result = timeout(self.config.call_timeout, connection.wait_until_connected()).await;
-        matches!(result, Ok(Ok(_)))
+        let result = timeout(self.config.call_timeout, connection.call(&ProbeControllerDisk)).await;
+        matches!(result, Ok(Ok(true)))
     }
 
     fn connect_controller(&self, index: usize) -> Connection {

@@ -133,6 +133,10 @@ impl ReplicatedLog for RaftLog {
         confirmed.count() * 2 > voters.len()
     }
 
+    fn probe_disk(&self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { self.peers.storage.write_durably(Vec::new()).await.is_ok() })
+    }
+
     fn list_controllers(&self) -> ControllerList {
         let mut controllers = self.list_members();
         for ControllerInfo { raft_id, address, .. } in &mut controllers {

@@ -36,7 +36,7 @@ pub(super) struct DiskReport {
 
 pub(super) struct Peers {
     network: Rc<dyn Network>,
-    storage: Rc<Storage>,
+    pub storage: Rc<Storage>,
     connections: RefCell<BTreeMap<String, Connection>>,
     /// The addresses that this controller and those that answered a probe advertise.
     addresses: RefCell<BTreeMap<RaftId, String>>,

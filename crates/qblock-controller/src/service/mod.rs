@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use futures::future::join3;
 use qblock_protocol::message::control::{
-    ControlError, ControlReply, FetchWitnesses, ListControllers,
+    ControlError, ControlReply, FetchWitnesses, ListControllers, ProbeControllerDisk,
 };
 use qblock_protocol::message::link::ProbeLink;
 use qblock_protocol::message::session::{
@@ -124,6 +124,9 @@ impl Service {
                 }
             })
             .add_replica_route(async |replica, _: ListControllers| replica.log.list_controllers())
+            .add_replica_route(async |replica, _: ProbeControllerDisk| {
+                replica.log.probe_disk().await
+            })
             .add_replica_route(async |_, request: ProbeLink| request)
             .add_leader_route(Leader::handle_fetch_latest_state)
             .add_leader_route(Leader::handle_get_status)

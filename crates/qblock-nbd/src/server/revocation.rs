@@ -36,6 +36,25 @@ impl RevokedCertificates {
         let (_, certificate) = parse_x509_certificate(certificate)?;
         Ok(self.0.contains(&(certificate.issuer().as_raw().to_vec(), certificate.serial.clone())))
     }
+
+    /// Adds each of `authorities` whose issuer appears there only with revoked certificates.
+    pub fn add_subordinates(&mut self, authorities: &[CertificateDer]) -> Result<(), X509Error> {
+        let mut entries = Vec::new();
+        for authority in authorities {
+            let (_, authority) = parse_x509_certificate(authority)?;
+            let key = (authority.issuer().as_raw().to_vec(), authority.serial.clone());
+            entries.push((authority.subject().as_raw().to_vec(), key));
+        }
+        while let Some((_, key)) = entries.iter().find(|(_, key)| {
+            let mut issuers = entries.iter().filter(|(subject, _)| *subject == key.0).peekable();
+            !self.0.contains(key)
+                && issuers.peek().is_some()
+                && issuers.all(|(_, issuer_key)| self.0.contains(issuer_key))
+        }) {
+            self.0.insert(key.clone());
+        }
+        Ok(())
+    }
 }
 
 /// Refuses a chain with a revoked certificate, and leaves all other checks to `chain_verifier`.

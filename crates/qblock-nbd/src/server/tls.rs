@@ -40,13 +40,15 @@ pub fn get_socket(stream: &mut Stream) -> &mut Socket {
 /// The acceptor admits only clients with an unrevoked certificate issued by `ca-cert.pem`.
 pub fn load_tls_acceptor(directory: &Path) -> Result<TlsAcceptor, TlsError> {
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let revoked = load_file(directory, "ca-crl.pem", |path| match path.symlink_metadata() {
+    let mut revoked = load_file(directory, "ca-crl.pem", |path| match path.symlink_metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(RevokedCertificates::default()),
         _ => Ok(RevokedCertificates::from_lists(&read_pem_objects(path)?)?),
     })?;
     let chain_verifier = load_file(directory, "ca-cert.pem", |path| {
         let mut roots = RootCertStore::empty();
-        for certificate in read_pem_objects(path)? {
+        let authorities = read_pem_objects(path)?;
+        revoked.add_subordinates(&authorities)?;
+        for certificate in authorities {
             // The file may include an intermediate authority, which its issuer can revoke.
             if !revoked.contains(&certificate)? {
                 roots.add(certificate)?;

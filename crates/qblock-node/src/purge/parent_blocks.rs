@@ -1,6 +1,7 @@
 //! Finds the tombstones of clones that hide nothing, by reading the records of the parent snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::iter::successors;
 use std::rc::Rc;
 
@@ -8,23 +9,25 @@ use futures::{StreamExt, stream};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::change::PurgeCandidate;
 use qblock_protocol::{
-    BLOCKS_PER_STRIPE, BlockKey, LayerId, PageMask, Parent, RecordKind, StripeIndex, VolumeId,
+    BLOCKS_PER_STRIPE, BlockKey, GroupEpoch, LayerId, PageMask, Parent, RecordKind, StripeIndex,
+    VolumeId, compute_group_id,
 };
 use qblock_quorum::{Cluster, ReadTarget};
 use tokio::time::timeout;
 
 const CONCURRENT_READ_COUNT: usize = 16;
-/// The stripes of a 256 GiB image, in about 6 MiB.
+/// The stripes of a 256 GiB image, in about 10 MiB.
 const MAX_CACHED_STRIPES: usize = 1 << 18;
 
 /// A stripe of a snapshot.
 type StripeKey = (VolumeId, LayerId, StripeIndex);
 
-/// A snapshot's content never changes, so all purges and all clones share the results.
+/// Only a group rebuild changes a snapshot's content, so all purges and all clones share a result
+/// until one of the stripe's groups has a new epoch.
 #[derive(Default)]
 pub(super) struct ParentBlocks {
-    /// A set bit is a block with a payload.
-    payload_masks: BTreeMap<StripeKey, u16>,
+    /// `hash_group_epochs` before the read, and a mask in which a set bit is a block with a payload.
+    payload_masks: BTreeMap<StripeKey, (u64, u16)>,
 }
 
 impl ParentBlocks {
@@ -43,36 +46,62 @@ impl ParentBlocks {
         if self.payload_masks.len() > MAX_CACHED_STRIPES {
             self.payload_masks.clear();
         }
-        let unknown_stripes: BTreeSet<_> = (candidates.iter())
-            .filter_map(|candidate| find_stripe(candidate.key))
-            .filter(|stripe| !self.payload_masks.contains_key(stripe))
-            .collect();
+        let mut unknown_stripes: BTreeSet<_> =
+            candidates.iter().filter_map(|candidate| find_stripe(candidate.key)).collect();
+        unknown_stripes.retain(|stripe| {
+            let is_unknown = (self.payload_masks.get(stripe))
+                .is_none_or(|&(epoch_hash, _)| epoch_hash != hash_group_epochs(cluster, *stripe));
+            if is_unknown {
+                self.payload_masks.remove(stripe);
+            }
+            is_unknown
+        });
         let mut reads = stream::iter(unknown_stripes)
-            .map(async |stripe| (stripe, read_payload_mask(cluster, stripe).await))
+            .map(async |stripe| {
+                (
+                    stripe,
+                    hash_group_epochs(cluster, stripe),
+                    read_payload_mask(cluster, stripe).await,
+                )
+            })
             .buffer_unordered(CONCURRENT_READ_COUNT);
         let mut failure_count = 0;
         // Each failure can take a whole timeout.
         while failure_count < CONCURRENT_READ_COUNT
-            && let Some((stripe, payload_mask)) = reads.next().await
+            && let Some((stripe, epoch_hash, payload_mask)) = reads.next().await
         {
             failure_count += usize::from(payload_mask.is_none());
-            self.payload_masks.extend(payload_mask.map(|mask| (stripe, mask)));
+            self.payload_masks.extend(payload_mask.map(|mask| (stripe, (epoch_hash, mask))));
         }
         candidates.retain(|&PurgeCandidate { key, .. }| {
             (find_stripe(key).and_then(|stripe| self.payload_masks.get(&stripe)))
-                .is_some_and(|mask| mask >> key.block_index.to_stripe_offset() & 1 == 0)
+                .is_some_and(|(_, mask)| mask >> key.block_index.to_stripe_offset() & 1 == 0)
         });
         failure_count == 0
     }
 }
 
+/// Lists the stripe's snapshot, then its ancestors.
+fn list_ancestors(cluster: &Cluster, (volume_id, layer_id, _): StripeKey) -> Vec<Parent> {
+    Vec::from_iter(successors(Some(Parent { volume_id, layer_id }), |parent| {
+        cluster.state().get_volume(parent.volume_id)?.parent
+    }))
+}
+
+/// Hashes the epochs of the groups that hold `stripe` in its snapshot and each ancestor.
+fn hash_group_epochs(cluster: &Cluster, stripe: StripeKey) -> u64 {
+    let state = cluster.state();
+    let epochs: Vec<Option<GroupEpoch>> = (list_ancestors(cluster, stripe).iter())
+        .map(|parent| compute_group_id(parent.volume_id, stripe.2, state.group_count()))
+        .map(|group_id| Some(state.get_group(group_id)?.epoch))
+        .collect();
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(epochs)
+}
+
 /// Reads the oldest ancestor first. Flattening copies blocks towards the clone before it lets their
 /// source be deleted, so this order misses none.
 async fn read_payload_mask(cluster: &Rc<Cluster>, stripe: StripeKey) -> Option<u16> {
-    let (volume_id, layer_id, stripe_index) = stripe;
-    let chain = Vec::from_iter(successors(Some(Parent { volume_id, layer_id }), |parent| {
-        cluster.state().get_volume(parent.volume_id)?.parent
-    }));
+    let (chain, (_, _, stripe_index)) = (list_ancestors(cluster, stripe), stripe);
     // The chain of a volume that is missing from the catalog would end early.
     cluster.state().get_volume(chain.last()?.volume_id)?;
     let queries = Vec::from_iter((0..BLOCKS_PER_STRIPE).map(|offset| BlockQuery {

@@ -215,7 +215,7 @@ async fn fetch_controller_reports(
         processes.retain(|process| process.role == Role::Controller);
         let mut reports = Vec::new();
         for voter in voters.iter().filter(|voter| voter.is_reachable == Some(true)) {
-            // The leader takes a few seconds to notice that a follower has stopped.
+            // The leader takes a few seconds to notice that a follower has stopped or its disk hangs.
             if admin.cluster().probe_controller(&voter.address).await {
                 let process = processes.iter().find(|process| process.name == voter.name);
                 reports.push(process.map(|process| (voter.name.clone(), process.report.clone())));

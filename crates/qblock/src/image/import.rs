@@ -74,11 +74,16 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         is_multi_attach: options.multi_attach,
         is_incomplete: true,
     };
-    let volume_id = admin.run_command_in_pool(command, options.pool.clone()).await?;
+    let (volume_id, is_stored) =
+        match admin.run_command_in_pool(command, options.pool.clone()).await {
+            Err(AdminError::ChangeNotStored { volume_id }) => (volume_id, false),
+            result => (result?, true),
+        };
     let volume_id = volume_id.context("the reply names no volume")?;
     let config = ClientConfig { name: "import".into(), ..ClientConfig::default() };
     let client = Client::new(admin.cluster().clone(), config);
     let fill_volume = async {
+        ensure!(is_stored, "no group has two reachable members; start or reconnect the nodes");
         let volume = open_created_volume(&client, name, volume_id).await?;
         let (size_bytes, footer) = write_image(&volume, reader, expected_bytes).await?;
         check_format(&footer)?;

@@ -43,7 +43,7 @@ pub use self::process::{
 pub use self::recovery::{BeginRebuild, PrepareRebuild, RemoveController, RestoreState};
 pub use self::status::{
     ClusterStatus, ControllerInfo, ControllerList, GetStatus, Hold, ListControllers, NodeStatus,
-    SpaceRates,
+    ProbeControllerDisk, SpaceRates,
 };
 use super::session::{LeaderReply, Witness};
 use crate::{Revision, SignedUpdate, StateUpdate, define_methods};
@@ -56,6 +56,7 @@ define_methods! {
     104: ReportProcess => ControlReply<ControllerList>, [Admin, Controller, Node, Gateway, Monitor];
     105: ListProcesses => ControlReply<Vec<ProcessStatus>>, [Admin, Monitor];
     106: ListPools => ControlReply<Vec<PoolStatus>>, [Admin, Monitor];
+    107: ProbeControllerDisk => bool, [Admin];
 
     110: RegisterNode => ControlReply<RegisterNodeReply>, [Node];
     111: Heartbeat => ControlReply<HeartbeatReply>, [Node];

@@ -63,6 +63,10 @@ pub struct Hold {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListControllers;
 
+/// Asks any controller for a synced write. The reply says whether it succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProbeControllerDisk;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ControllerList {
     pub controllers: Vec<ControllerInfo>,
