@@ -16,4 +16,5 @@ Cost: when a group moves or is purged, each gateway reads that group's cached sn
 
 ## Test
 
-`tests/bugs/recovery/group_rebuild_keeps_cached_snapshot.py`. Before the fix, 64 of 64 blocks went back.
+`tests/bugs/recovery/group_rebuild_keeps_cached_snapshot.py`. Before the fix, 64 of 64 blocks went back. With `--zeros`, a clone's later writes of zeros
+were skipped as redundant, and so lost.

@@ -17,4 +17,4 @@ Cost: a purge reads a parent's stripe again after that stripe's group was moved 
 
 ## Test
 
-`tests/bugs/recovery/purge_after_group_rebuild_undoes_discard.py`, which failed before the fix.
+`tests/bugs/recovery/purge_after_group_rebuild_undoes_discard.py`, which failed in five of six runs before the fix.

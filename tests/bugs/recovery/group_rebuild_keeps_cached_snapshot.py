@@ -2,14 +2,17 @@
 """A gateway has cached a golden snapshot's blocks, and `group rebuild` then returns them to an earlier version.
 
 Expected (B3, V4, O17): after the rebuild, all gateways return one content, and no read goes back.
+With --zeros, the survivor has missed a discard, and zeros that are written after the rebuild must persist.
 With --control, the gateway is restarted directly after the rebuild, which empties its cache.
 """
 
 import signal
+import sys
 from collections import Counter
 
 from local_cluster import (
     IS_CONTROL,
+    MIB,
     HarnessError,
     LocalCluster,
     print_progress,
@@ -18,6 +21,8 @@ from local_cluster import (
     wait_until,
     write_generation,
 )
+
+WRITES_ZEROS = "--zeros" in sys.argv
 
 
 def read_export(cluster, name, gateway_index):
@@ -33,13 +38,26 @@ def restart_gateway(cluster):
     cluster.start_processes("gateway-1")
 
 
+def check_write_zeroes(cluster):
+    handle = cluster.open_volume("desktop", 1)
+    handle.zero(2 * MIB, 0)
+    handle.pwrite(bytes(2 * MIB), 2 * MIB)
+    handle.shutdown()
+    restart_gateway(cluster)
+    lost_count = read_export(cluster, "desktop", 1).count(1)
+    return f"zeros that were acknowledged after the rebuild are lost in {lost_count} of 64 blocks" if lost_count else None
+
+
 def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, "--gateways", 2) as cluster:
         handle = cluster.open_volume("quickstart")
         write_generation(handle, 1, 4)
         wait_until(lambda: not cluster.query_json("fsck")["under_replicated_count"], 10)
         cluster.kill_processes("node-2")
-        write_generation(handle, 2, 4)
+        if WRITES_ZEROS:
+            handle.trim(4 * MIB, 0)
+        else:
+            write_generation(handle, 2, 4)
         cluster.run_command("snapshot", "create", "quickstart@golden")
         cluster.run_command("volume", "clone", "quickstart@golden", "desktop")
         for _ in range(4):
@@ -54,6 +72,8 @@ def run_test():
         print_progress("rebuilt; fsck:", cluster.run_command("fsck").summary)
         if IS_CONTROL:
             restart_gateway(cluster)
+        if WRITES_ZEROS:
+            return check_write_zeroes(cluster)
         first = read_export(cluster, "desktop", 1)
         other = read_export(cluster, "desktop", 0)
         restart_gateway(cluster)

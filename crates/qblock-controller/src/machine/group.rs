@@ -65,14 +65,12 @@ impl StateMachine {
         results
     }
 
-    /// Records that a backup of any existing snapshot can differ from that snapshot's later content.
+    /// Records that a backup of any existing volume or snapshot can differ from its later content.
     fn mark_rebuilt_layers(&mut self) {
         let volumes: Vec<_> = (self.cluster().iter_volumes())
-            .filter(|volume| {
-                volume.snapshots.last().is_some_and(|last| last.layer_id >= volume.rebuilt_layer_id)
-            })
             .map(|volume| VolumeEntry {
                 rebuilt_layer_id: volume.head_layer_id,
+                group_rebuild_count: volume.group_rebuild_count.wrapping_add(1),
                 ..(**volume).clone()
             })
             .collect();

@@ -92,6 +92,8 @@ pub struct VolumeEntry {
     pub unlocked_layer_id: Option<LayerId>,
     /// The head layer at the latest group rebuild, which can have changed the blocks of lower layers.
     pub rebuilt_layer_id: LayerId,
+    /// Grows with each group rebuild, also if the head layer is the same.
+    pub group_rebuild_count: u32,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

@@ -58,7 +58,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: CommitDurably;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,
-        ListPools,
+        ListPools, ProbeControllerDisk,
         RegisterNode, Heartbeat, FetchWitnesses;
     session: StoreWitnesses;
     control: FenceHolder,
