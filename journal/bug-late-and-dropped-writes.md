@@ -48,5 +48,7 @@ Refusing only a connection that was silent meanwhile was not built: an idle conn
 ## Review
 
 An independent model-run review confirmed that probes cannot detect the silent host, but refuted that a server must apply or refuse both writes. It could close the
-older connection without applying the overlapping write: a live client reconnects and resends it, and a dead client's proxy does not. That was not attempted; it
-would cost errors for clients that do not reconnect, and reconnections for those with several TCP connections.
+older connection without applying the overlapping write: a live client reconnects and resends it, and a dead client's proxy does not.
+
+`experiments/tcp-overwrite-close.patch` does that. `--no-resend --silent-host` passed, but `live_tcp_write_gets_eio.py` lost a connection without any fault,
+because libnbd does not reconnect. It was not kept.
