@@ -15,7 +15,7 @@ use qblock_bench::Target;
 use qblock_client::admin::{Admin, BlockCounts, CopyChecker, GroupCheck};
 use qblock_protocol::{GroupId, QUORUM_SIZE, REPLICA_COUNT, VolumeId};
 use serde::Serialize;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
 const ROUNDS_PER_SWEEP: u32 = 200;
@@ -68,6 +68,22 @@ impl<'a> CopyTracker<'a> {
             result = task => result,
             Err(error) = self.run_rounds() => Err(error),
         }
+    }
+
+    /// Waits until no block lacks a copy in any group whose members are all reachable.
+    pub async fn wait_until_replicated(&self) {
+        let has_missed_write = |check: GroupCheck| {
+            check.reachable_member_count == REPLICA_COUNT
+                && check.volumes.values().any(|counts| counts.under_replicated_count > 0)
+        };
+        let group_count = self.admin.cluster().state().group_count();
+        stream::iter((0..group_count).map(GroupId::new))
+            .for_each_concurrent(CONCURRENT_CHECK_COUNT, async |group_id| {
+                while self.checker.check_group(group_id).await.is_some_and(has_missed_write) {
+                    sleep(ROUND_INTERVAL).await;
+                }
+            })
+            .await;
     }
 
     pub fn into_report(self) -> CopyReport {

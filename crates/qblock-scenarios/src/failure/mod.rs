@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, value_parser};
 use futures::future::try_join;
 use qblock_bench::{LoadGenerator, Pacing, Phase, PhaseReport, Target, Workload};
@@ -21,6 +21,7 @@ use qblock_console::units::{parse_duration, parse_fraction, parse_quota};
 use qblock_launcher::{ClusterLayout, LocalCluster, Signal};
 use qblock_protocol::message::control::Setting;
 use qblock_protocol::{BLOCK_BYTES, ClusterState, REPLICA_COUNT, STRIPE_BYTES};
+use tokio::time::timeout;
 use toml::toml;
 
 use self::copy_tracker::CopyTracker;
@@ -152,6 +153,10 @@ impl ScenarioArguments {
             }),
         )?;
 
+        // A write is acknowledged with two copies, of which the kill would rightly leave one.
+        (testbed.block_on(async { timeout(self.timeout, tracker.wait_until_replicated()).await }))
+            .context("missed writes were not repaired within --timeout")?;
+
         tracing::info!("injecting the failure");
         let failure = plan_failure(&initial_status, &admin.cluster().state())?;
         if failure.is_replaced {
@@ -160,11 +165,11 @@ impl ScenarioArguments {
         let mut timeline = testbed.block_on(Timeline::start(admin, self.timeout))?;
         let killed_names: Vec<_> =
             failure.killed_nodes.iter().map(|node| node.name.as_str()).collect();
+        kill_nodes(&killed_names)?;
         let (during, recovery_seconds) = self.run_under_load(
             testbed,
             &mut generator,
             tracker.track_during(async {
-                kill_nodes(&killed_names)?;
                 let recovery = failure.wait_for_recovery(&mut timeline, self.high_water);
                 let ((), is_recovered) = try_join(failure.lower_quotas(admin), recovery).await?;
                 Ok(is_recovered.then_some(timeline.get_latest_sample().elapsed_seconds))
