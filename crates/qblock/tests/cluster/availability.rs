@@ -4,11 +4,8 @@ use std::time::Duration;
 use std::{slice, thread};
 
 use qblock::launcher::Signal;
-use tokio::runtime::Builder;
-use tokio::task::LocalSet;
-use tokio::time::timeout;
 
-use crate::support::{MIB, TIMEOUT, TestCluster, VerifiedVolume, generate_data, wait_until};
+use crate::support::{MIB, TestCluster, VerifiedVolume, generate_data, wait_until};
 
 const NODES: [&str; 4] = ["node-0", "node-1", "node-2", "node-3"];
 
@@ -41,11 +38,9 @@ fn kill_all_under_load(cluster: &TestCluster, volumes: &mut [VerifiedVolume]) {
 
 /// Drains `node-0`, and returns with all nodes paused while a change has no recorded outcome.
 fn pause_nodes_during_change(cluster: &TestCluster) {
-    let launcher = cluster.open_launcher();
     let nodes = NODES.map(|name| cluster.find_process(name));
     let signal_nodes = |signal| nodes.iter().for_each(|node| node.send_signal(signal).unwrap());
-    let wait_for_change = async {
-        let admin = launcher.connect_admin().unwrap();
+    cluster.run_with_admin(async |admin| {
         let has_change = async || {
             admin
                 .fetch_state()
@@ -64,9 +59,7 @@ fn pause_nodes_during_change(cluster: &TestCluster) {
                 node.send_signal(Signal::STOP).unwrap();
             }
         }
-    };
-    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-    LocalSet::new().block_on(&runtime, async { timeout(TIMEOUT, wait_for_change).await }).unwrap();
+    });
 }
 
 #[test]

@@ -3,9 +3,10 @@
 use std::fs;
 use std::process::Stdio;
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use qblock::launcher::Signal;
+use qblock_protocol::BlockIndex;
 use rustix::process::{Pid, kill_process};
 use serde_json::json;
 
@@ -206,31 +207,32 @@ fn names_cause_of_each_refused_pool_limit_and_rename_value() {
     cluster.run("pool delete office");
 }
 
+/// Returns with the command paused, once it has copied `block_index` into `desk`.
+///
+/// The command is paused while it is observed, so that it cannot finish before the fault. Observing
+/// with `qblock block locate` would leave it almost no time to run on a slow machine.
+fn pause_flatten_after_copy(cluster: &TestCluster, process_id: Pid, block_index: BlockIndex) {
+    kill_process(process_id, Signal::STOP).unwrap();
+    cluster.run_with_admin(async |admin| {
+        let locate_block = || admin.locate_block("desk", Some("start"), block_index);
+        while locate_block().await.unwrap().volume != "desk" {
+            kill_process(process_id, Signal::CONT).unwrap();
+            sleep(Duration::from_millis(20));
+            kill_process(process_id, Signal::STOP).unwrap();
+        }
+    });
+}
+
 #[test]
 fn loses_nothing_in_flatten_under_load_while_command_gateway_and_node_are_killed() {
     let cluster = TestCluster::start("--nodes 4 --quota 512MiB");
     let mut volume = VerifiedVolume::create(&cluster, "golden", 128).into_clone("desk");
     // This snapshot inherits every block, however many the load overwrites.
     cluster.run("snapshot create desk@start");
-    let is_copied = |block_index: usize| {
-        let version =
-            cluster.run_json(&format!("block locate desk@start {block_index}"))["version"].take();
-        version != cluster.run_json(&format!("block locate golden@base {block_index}"))["version"]
-    };
-    // The command is paused while it is observed, so that it cannot finish before the fault.
     let start_flatten = |block_index| {
         let flatten = cluster.start_service("volume flatten desk");
         let process_id = Pid::from_child(&flatten.0);
-        let mut stop_time = Instant::now();
-        let run_briefly = || {
-            kill_process(process_id, Signal::CONT).unwrap();
-            // A slow machine takes longer to observe, and the command's calls would time out.
-            sleep(Duration::from_millis(20).max(stop_time.elapsed() / 12));
-            kill_process(process_id, Signal::STOP).unwrap();
-            stop_time = Instant::now();
-            is_copied(block_index)
-        };
-        wait_until(run_briefly, |&is_copied| is_copied);
+        pause_flatten_after_copy(&cluster, process_id, BlockIndex::new(block_index));
         assert_eq!(cluster.run_json("volume info desk")["parent"], "golden@base");
         (flatten, process_id)
     };

@@ -153,7 +153,7 @@ fn finishes_repair_of_lost_rack_only_after_nodes_are_added() {
     assert!(report["below_quorum_count"] == 0 && report["under_replicated_count"] != 0, "{report}");
     volume.run_under_load(|| {
         cluster.run("cluster add-node --quota 512MiB --rack spare");
-        cluster.wait_until_replicated();
+        cluster.wait_for_replacement();
     });
 }
 

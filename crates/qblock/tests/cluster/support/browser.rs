@@ -1,7 +1,8 @@
 //! Headless Chromium, driven through WebDriver.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::process::{Command, Stdio};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::process::{self, Command, Stdio};
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde_json::{Value, json};
 
@@ -17,7 +18,7 @@ pub struct Browser {
 
 impl Browser {
     pub fn open(page_address: SocketAddr) -> Self {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let address = allocate_driver_address();
         let mut command = Command::new("chromedriver");
         command.arg(format!("--port={}", address.port())).stdout(Stdio::null());
         let driver = KillOnDrop(command.spawn().unwrap());
@@ -72,6 +73,19 @@ impl Browser {
 impl Drop for Browser {
     fn drop(&mut self) {
         send_request("DELETE", &self.session_url, &json!({}));
+    }
+}
+
+/// Returns a port below the ephemeral range. A port from `bind` could be reassigned after its release,
+/// or stay bound in another test's child process until that calls `exec`.
+fn allocate_driver_address() -> SocketAddr {
+    static NEXT_INDEX: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let index = process::id() * 8 + NEXT_INDEX.fetch_add(1, Ordering::Relaxed);
+        let address = (Ipv4Addr::LOCALHOST, 12_000 + (index % 4096) as u16).into();
+        if TcpStream::connect(address).is_err() {
+            return address;
+        }
     }
 }
 

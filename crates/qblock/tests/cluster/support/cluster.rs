@@ -7,12 +7,16 @@ use std::process::{Child, Command, Stdio};
 use std::{fs, thread};
 
 use qblock::launcher::{LocalCluster, LocalProcess, Signal};
+use qblock_client::admin::Admin;
 use qblock_nbd::Address;
 use qblock_protocol::Role;
 use serde_json::Value;
 use tempfile::TempDir;
+use tokio::runtime::Builder;
+use tokio::task::LocalSet;
+use tokio::time::timeout;
 
-use super::{CommandRunner, EXECUTABLE, TestVolume, create_test_directory, wait_until};
+use super::{CommandRunner, EXECUTABLE, TIMEOUT, TestVolume, create_test_directory, wait_until};
 
 const PRINTED_LOG_LINE_COUNT: usize = 15;
 
@@ -50,6 +54,15 @@ impl TestCluster {
 
     pub fn open_launcher(&self) -> LocalCluster {
         LocalCluster::open(self.path()).unwrap().with_executable(EXECUTABLE)
+    }
+
+    /// Runs `task` in this process, for at most [`TIMEOUT`].
+    #[track_caller]
+    pub fn run_with_admin(&self, task: impl AsyncFnOnce(Admin)) {
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let task =
+            async { timeout(TIMEOUT, task(self.open_launcher().connect_admin().unwrap())).await };
+        LocalSet::new().block_on(&runtime, task).unwrap();
     }
 
     pub fn find_process(&self, name: &str) -> LocalProcess {
@@ -114,8 +127,18 @@ impl TestCluster {
     /// Returns the first `fsck` report in which every block has three intact copies.
     #[track_caller]
     pub fn wait_until_replicated(&self) -> Value {
-        let findings = ["under_replicated_count", "missed_discard_count", "unchecked_group_count"];
-        wait_until(|| self.run_fsck(), |report| findings.iter().all(|field| report[field] == 0))
+        wait_until(|| self.run_fsck(), is_replicated)
+    }
+
+    /// Like [`Self::wait_until_replicated`], but runs no `fsck` while a group is degraded. Each reads
+    /// every copy, which would take most of the disk time from the replacement.
+    #[track_caller]
+    pub fn wait_for_replacement(&self) {
+        let observe = || match self.run_json("status") {
+            status if status["degraded_group_count"] == 0 => self.run_fsck(),
+            status => status,
+        };
+        wait_until(observe, is_replicated);
     }
 
     pub fn list_processes(&self) -> Vec<LocalProcess> {
@@ -151,6 +174,11 @@ impl Drop for TestCluster {
         let _ = self.watchdog.wait();
         assert!(!has_panicked_process || thread::panicking(), "a process has panicked");
     }
+}
+
+fn is_replicated(report: &Value) -> bool {
+    let findings = ["under_replicated_count", "missed_discard_count", "unchecked_group_count"];
+    findings.iter().all(|field| report[field] == 0)
 }
 
 fn kill_processes(processes: &[LocalProcess]) {
