@@ -29,8 +29,10 @@ and gives `EIO` after 60 s without a majority.
 Rejected: the write's key in the gateway's table, as a model-run review proposed. It helps only while that gateway is reachable, and nodes cannot call gateways.
 
 Cost: one more request and sync on both voters for each write whose third member is down, full or over 11 ms late.
+With this and the controllers' tables, the median 4 KiB write with a node down went from 3.8 to 4.3 ms, in one run of debug builds on a busy machine.
 The simulator's clients do not take this step, and neither did the writers of earlier releases.
 
 ## Test
 
 `tests/bugs/recovery/unforced_remove_ignores_uncommitted_copy.py --force`, which read zeros before. Without `--force`, the [removal is refused](bug-unforced-remove-loses-last-copy.md).
+Since this fix, neither that script nor `transient_read_error_loses_block.py --crash` leaves a voter without its mark, so they no longer test that state.

@@ -56,6 +56,11 @@ The high bits of a ballot's sequence could be a generation, which a reader raise
 That needs neither the controllers nor rows for the holder. But absence floors hold only an attach epoch, so the node journal, the store's rows, replica set
 changes and purges would all change. Each such read would also sync on two members. It was left out as riskier than the bug.
 
+## Not built: resolutions that abort
+
+A resolver with all three promises may discard a record that only one member holds. That would pass the test below, but the write would still appear if the
+resolver reached only A and B. It would also discard an acknowledged write whose other holder was rolled back unnoticed.
+
 ## Test
 
 `tests/bugs/clients/leaderless_reader_sees_dead_write.py --all-members`, which failed before. Without the option it is an expected failure.
