@@ -27,8 +27,8 @@ answered no accept for 6 s), and with 6 the trim lacked no rows. It now holds me
 
 On a node that stores a volume with a snapshot, new keys leave a sixteenth of each grant, up to 64 rows.
 
-A snapshot that waits for the trim fails after 10 s, with an empty list of nodes. That ended the script's setup once on a busy machine, because it slows the disks
-until the snapshot returns. After that error, the script now requires the trim to complete, and repeats the snapshot. Such a run does not test the overlap.
+A snapshot that waits for the trim fails after 10 s, with an empty list of nodes. That ended the script's setup once on a busy machine, because it slowed the disks
+until the snapshot returned. It now does so for at most 5 s. After that error, it requires the trim to complete, and repeats its whole setup.
 
 ## Open
 

@@ -6,14 +6,15 @@ With --control, node-1 is killed before the command.
 
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_scenario
+from local_cluster import IS_CONTROL, LocalCluster, run_scenario, wait_until
 
 
 def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, "--gateways", 2) as cluster:
-        cluster.run_command("maintenance", "check", "--host", "node-0")
+        arguments = ("maintenance", "check", "--host", "node-0")
+        assert wait_until(lambda: not cluster.run_command(*arguments, check=False).returncode, 90), "no approval in 90 s"
         cluster.kill_processes("gateway-1", *(["node-1"] if IS_CONTROL else []))
-        check = cluster.spawn_command("maintenance", "check", "--host", "node-0")
+        check = cluster.spawn_command(*arguments)
         time.sleep(2)
         cluster.kill_processes("node-1")
         kill_time = time.monotonic()
