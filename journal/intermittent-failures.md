@@ -86,7 +86,7 @@ prevent this race, so the gateway is unchanged, and the cause of the one failure
 
 At 1c94b33, `replaces_lost_rack_without_losing_another_copy` failed once with `lowest_count=1`, at a load average of about 200 on 32 cores.
 No block of an idle volume lacked a copy, and the final `fsck` was clean. Writes had stalled for 2 s just before the kill, so the probable cause
-is a write with two copies, one of them in the lost rack, which promise 1 permits. That is not confirmed, and the test is unchanged.
+is a write with two copies, one of them in the lost rack, which promise 1 permits. That was [confirmed later](repeated-rust-tests.md#causes).
 
 ## Power losses that lost no sector
 
