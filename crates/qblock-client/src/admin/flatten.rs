@@ -35,14 +35,23 @@ impl Admin {
             AdminCommand::Volume { name: name.into(), command: VolumeCommand::BeginFlatten };
         let volume_id = self.run_command(command).await?.expect("the reply names the volume");
         let get_entry = || client.context().get_volume(volume_id).map_err(VolumeError::from);
-        let entry = get_entry()?;
+        let mut entry = get_entry()?;
         if entry.parent.is_none() {
             return Ok(None);
         }
         let volume = VolumeState::new(client.context(), &entry);
-        let result = copy_volume(&volume, &entry, report_progress).await;
-        volume.flush_replicas().await;
-        let copied_bytes = result?;
+        let mut copied_bytes = 0;
+        while entry.parent.is_some() {
+            let result = copy_volume(&volume, &entry, &report_progress).await;
+            volume.flush_replicas().await;
+            copied_bytes += result?;
+            // A group rebuild can have lost copies whose source is intact.
+            self.fetch_state().await?;
+            let previous_entry = std::mem::replace(&mut entry, get_entry()?);
+            if entry.group_rebuild_count == previous_entry.group_rebuild_count {
+                break;
+            }
+        }
         self.change_volume(&get_entry()?.name, VolumeCommand::FinishFlatten { volume_id }).await?;
         Ok(Some(copied_bytes))
     }

@@ -88,6 +88,10 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         let (size_bytes, footer) = write_image(&volume, reader, expected_bytes).await?;
         check_format(&footer)?;
         volume.close().await;
+        ensure!(
+            admin.fetch_volume(name).await?.group_rebuild_count == 0,
+            "a group was rebuilt during the import; run the command again"
+        );
         Ok(size_bytes)
     };
     match run_until_terminated(termination, fill_volume).await {
