@@ -1,6 +1,6 @@
 # `controller rebuild` forgets a guest that has only read
 
-Found by an independent model-run test of failover. Open.
+Found by an independent model-run test of failover.
 
 ## Symptom
 
@@ -10,11 +10,21 @@ The guest's gateway was down during the rebuild. A replacement wrote elsewhere a
 
 `restore_open_records` has only the volume's entry, which names the writer and the displaced sessions but no reader. The replacement's attachment therefore displaces nobody.
 
-## Options
+## Fix
 
-Neither was attempted. Readers could be part of the entry, at the cost of a catalog revision for each open. Or a restarted gateway could report the
-`admitted_epoch` of its earlier clients, so that the controllers recreate the missing records.
+For each rebuild, the entry records the first two gateways that have attached since, and the sessions that had records then. A restarted gateway refuses a client
+that an unrecorded session admitted before the rebuild, once another gateway has attached or the volume was reverted. `volume unlock` ends that.
+
+| Option | Why it was rejected, by reasoning |
+| --- | --- |
+| Readers in the entry | One revision for each open, which would also have to wait for the nodes |
+| The restarted gateway reports the client | That report also comes without a rebuild, so it would undo an unlock. It misses a takeover once its own gateway has attached again |
+
+## Cost
+
+Up to two names and a few session identifiers for each volume and rebuild. By the code, the file of a TCP guest that ended before the rebuild can require another `volume unlock`,
+and the forgotten guest does not prevent an unforced revert or deletion while its gateway is down.
 
 ## Test
 
-`tests/bugs/clients/rebuild_forgets_unwritten_guest.py` is expected to fail.
+`tests/bugs/clients/rebuild_forgets_unwritten_guest.py`, which failed before the fix, and `refuses_only_unrecorded_guest_from_before_rebuild_on_other_gateway`.

@@ -1,7 +1,7 @@
 //! A volume as an NBD block device.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub struct VolumeDevice<'a> {
     pub admitted_epoch: AttachEpoch,
     /// Like `admitted_epoch`, for the takeovers from one earlier session. The key is its `session_id`.
     pub admitted_epochs_by_session: BTreeMap<u64, AttachEpoch>,
+    /// The result of `LocalClients::find_earlier_admission`.
+    pub earlier_admission: Option<(AttachEpoch, BTreeSet<u64>)>,
     /// Whether the cached entry can lack the effect of the report on an earlier process's clients.
     pub is_report_pending: Cell<bool>,
     /// Called after the first successful read or write.
@@ -63,6 +65,7 @@ impl<'a> VolumeDevice<'a> {
             client_start_ticks: None,
             admitted_epoch: AttachEpoch::ZERO,
             admitted_epochs_by_session: BTreeMap::new(),
+            earlier_admission: None,
             is_report_pending: Cell::new(false),
             confirm_size: Cell::new(None),
             counters,
@@ -132,7 +135,9 @@ impl<'a> VolumeDevice<'a> {
         }
         let state = self.client.cluster().state();
         state.get_volume(self.volume.volume_id()).is_some_and(|entry| {
-            self.predecessors.may_be_stale(
+            self.earlier_admission.as_ref().is_some_and(|(epoch, session_ids)| {
+                entry.has_unrecorded_takeover(&self.client.holder().name, *epoch, session_ids)
+            }) || self.predecessors.may_be_stale(
                 entry,
                 self.client.holder(),
                 self.client_start_ticks,

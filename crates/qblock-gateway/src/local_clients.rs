@@ -252,6 +252,24 @@ impl LocalClients {
             .min()?
     }
 
+    /// Returns the highest `admitted_epoch` and the session identifiers of the earlier clients that
+    /// `client` can be.
+    pub fn find_earlier_admission(
+        &self,
+        client: &LocalClient,
+    ) -> Option<(AttachEpoch, BTreeSet<u64>)> {
+        let clients = self.lock_clients();
+        let matches = (clients.iter()).filter(|earlier| {
+            !earlier.is_final
+                && earlier.client.target == client.target
+                && earlier.client.has_same_process_and_export(client)
+        });
+        let epoch = matches.clone().map(|earlier| earlier.client.admitted_epoch).max()?;
+        let session_ids =
+            matches.flat_map(|earlier| &self.processes[earlier.process_index].session_ids);
+        Some((epoch, session_ids.copied().collect()))
+    }
+
     /// For a TCP `client`, maps each session whose clients all have files to the lowest `admitted_epoch`
     /// of the target's unidentified earlier clients, any of which it can be.
     pub fn list_tcp_admitted_epochs(&self, client: &LocalClient) -> BTreeMap<u64, AttachEpoch> {

@@ -313,6 +313,7 @@ impl Worker {
         let mut client = LocalClient::from_session(&mut session, export_name, volume);
         device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
         device.admitted_epochs_by_session = self.local_clients.list_tcp_admitted_epochs(&client);
+        device.earlier_admission = self.local_clients.find_earlier_admission(&client);
         device.is_report_pending.set(self.local_clients.may_be_unreported(&client));
         if volume.is_lookup_unconfirmed() {
             self.local_clients.mark_unconfirmed(&mut client, size_bytes);

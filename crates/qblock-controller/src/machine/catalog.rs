@@ -120,7 +120,8 @@ impl StateMachine {
             VolumeCommand::Unlock => {
                 volume.locked_gateways.clear();
                 volume.displaced_sessions.clear();
-                self.upgrade.unrecorded_ids.remove(&volume.volume_id);
+                volume.rebuild_takeovers.clear();
+                volume.has_unrecorded_guests = false;
                 // A remaining record is that of a running gateway, whose guest has not stopped.
                 let is_unlocked =
                     self.is_version_3 && self.iter_former_users(&volume).next().is_none();
@@ -157,7 +158,6 @@ impl StateMachine {
         self.transfer_revisions.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
         self.client_attached_ids.remove(&volume_id);
-        self.upgrade.unrecorded_ids.remove(&volume_id);
         self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
         self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
         self.state.publish_deletion(volume_id);

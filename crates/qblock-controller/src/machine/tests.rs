@@ -278,6 +278,17 @@ fn counts_volume_of_format_version_1_as_open_until_unlock() {
             machine.apply_command(Command::Version3(Box::new(upgrade))).unwrap();
             assert_eq!(is_open(&machine), is_open_expected);
 
+            let (mut deleting, name) = (machine.clone(), String::from("idle-gateway"));
+            let volume = machine.state().find_volume("v").unwrap();
+            deleting.gateway_names.insert(name.clone());
+            deleting.delete_volume(machine.state().find_volume("w").unwrap().volume_id);
+            deleting.record_former_name(volume);
+            deleting.delete_volume(volume.volume_id);
+            let successor = VolumeEntry { name: "v".into(), ..VolumeEntry::default() };
+            let is_refused =
+                deleting.iter_former_users(&successor).any(|(user, _)| user.name == name);
+            assert_eq!(is_refused, is_open_expected);
+
             machine.apply_command(Command::Version3(Box::new(unlock))).unwrap();
             assert!(!is_open(&machine));
         }

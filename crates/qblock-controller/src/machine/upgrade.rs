@@ -1,7 +1,7 @@
 //! The guests that outlast an upgrade. Format version 2 did not record which of them writes, and
 //! version 1 did not record them at all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,6 @@ use super::{Command, StateMachine, Usage};
 pub(super) struct UpgradeState {
     /// Whether an earlier version wrote the state, and `Command::FinishUpgrade` has not followed.
     is_pending: bool,
-    /// The volumes that a guest of version 1 can have open without a record.
-    pub unrecorded_ids: BTreeSet<VolumeId>,
     /// Depends on the log position of this controller's snapshot, so only a command may apply it.
     #[serde(skip)]
     evidence: UpgradeEvidence,
@@ -30,7 +28,7 @@ pub(crate) struct UpgradeEvidence {
 impl UpgradeState {
     pub fn for_snapshot(has_open_records: bool) -> Self {
         let evidence = UpgradeEvidence { has_open_records, ..UpgradeEvidence::default() };
-        Self { is_pending: true, evidence, ..Self::default() }
+        Self { is_pending: true, evidence }
     }
 }
 
@@ -70,7 +68,11 @@ impl StateMachine {
         self.upgrade = UpgradeState::default();
         if !evidence.has_open_records {
             let volumes = self.cluster().iter_volumes().filter(|volume| !volume.is_incomplete);
-            self.upgrade.unrecorded_ids = volumes.map(|volume| volume.volume_id).collect();
+            let volumes = Vec::from_iter(volumes.map(|volume| VolumeEntry {
+                has_unrecorded_guests: true,
+                ..VolumeEntry::clone(volume)
+            }));
+            self.state.publish_volumes(volumes);
         }
         let mut sessions_by_volume = BTreeMap::<_, Vec<_>>::new();
         for (session, volume_id, record) in self.open_volumes.iter_all_records() {

@@ -20,7 +20,7 @@ impl StateMachine {
     ) -> Result<(), ControlError> {
         let sessions = self.list_blocking_sessions(volume, target);
         let mut names: BTreeSet<_> = sessions.into_iter().map(|session| session.name).collect();
-        if self.upgrade.unrecorded_ids.contains(&volume.volume_id) {
+        if volume.has_unrecorded_guests {
             names.insert("any gateway of release 0.1.0, until `qblock volume unlock`".into());
         }
         if names.is_empty() {
@@ -167,7 +167,7 @@ impl StateMachine {
     pub(super) fn list_gateways_in_use(&self, volume: &VolumeEntry) -> BTreeSet<String> {
         let sessions = self.list_sessions(volume.volume_id, may_reconnect);
         let names = sessions.iter().chain(&volume.holder).map(|session| session.name.clone());
-        match self.upgrade.unrecorded_ids.contains(&volume.volume_id) {
+        match volume.has_unrecorded_guests {
             true => names.chain(self.list_known_gateway_names()).collect(),
             false => names.collect(),
         }
@@ -399,8 +399,14 @@ impl StateMachine {
                 true
             });
         }
-        if is_gateway && !volume.is_multi_attach {
-            self.upgrade.unrecorded_ids.remove(&volume_id);
+        if !volume.is_multi_attach {
+            volume.has_unrecorded_guests &= !is_gateway;
+            for takeovers in volume.rebuild_takeovers.values_mut() {
+                let sessions =
+                    self.open_volumes.iter_records(volume_id).map(|(session, _)| session);
+                let session_ids = sessions.chain([&writer]).map(|session| session.session_id);
+                takeovers.add_writer(&writer.name, session_ids);
+            }
         }
         self.open_volumes.mark_writer(&writer, volume_id);
         if is_gateway {
@@ -414,6 +420,17 @@ impl StateMachine {
 
     /// Records that the guests of `volume` would reconnect to a name that it is about to lose.
     pub(super) fn record_former_name(&mut self, volume: &VolumeEntry) {
+        if volume.has_unrecorded_guests {
+            // Each of these sessions never polls, and represents a gateway's process of release 0.1.0.
+            for name in self.list_known_gateway_names() {
+                let record = OpenRecord::new(true, Usage::Reader);
+                self.open_volumes.insert_record(
+                    Holder { name, session_id: 0 },
+                    volume.volume_id,
+                    record,
+                );
+            }
+        }
         self.open_volumes.retain_records(volume.volume_id, |_, record| {
             if self.is_version_3 && may_reconnect(record) {
                 record.former_name.get_or_insert_with(|| volume.name.clone());

@@ -227,6 +227,7 @@ fn fence_volume(volume: &mut VolumeEntry) {
     volume.remove_holder();
     volume.unclean_epoch = Some(unclean_epoch);
     volume.attach_epoch = unclean_epoch.next();
+    volume.rebuild_takeovers.entry(volume.attach_epoch).or_default();
     volume.head_layer_id =
         LayerId::new(volume.head_layer_id.get().saturating_add(REBUILD_MARGIN)).next();
 }

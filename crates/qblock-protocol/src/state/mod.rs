@@ -17,6 +17,7 @@ mod pool;
 mod revocations;
 mod settings;
 mod signed;
+mod takeovers;
 mod update;
 mod version_1;
 mod version_2;

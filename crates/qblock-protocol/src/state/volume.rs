@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::takeovers::Takeovers;
 use crate::{AttachEpoch, Ballot, LayerId, Revision, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +95,10 @@ pub struct VolumeEntry {
     pub rebuilt_layer_id: LayerId,
     /// Grows with each group rebuild, also if the head layer is the same.
     pub group_rebuild_count: u32,
+    /// Whether a guest of release 0.1.0, which had no open records, can have the volume open.
+    pub has_unrecorded_guests: bool,
+    /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.
+    pub rebuild_takeovers: BTreeMap<AttachEpoch, Takeovers>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address
