@@ -35,4 +35,4 @@ None of these failed in the runs above.
 
 Many scripts still sleep in their setup, and some limits are promises that a stalled machine can miss, such as 8 s for a gateway's exit.
 
-After these changes, two runs without eleven of the twelve heavy cases had no failure in 358 and 370 cases, and a separate run of the twelve had none.
+After these changes, two runs without the twelve heavy cases had no failure in 358 and 370 cases, and a separate run of the twelve had none.
