@@ -411,7 +411,7 @@ impl Journal {
         }
     }
 
-    fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
+    pub fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
         let mut snapshot = Vec::new();
         encode_item(&mut snapshot, &Item::State(&state.create_update(Revision::ZERO)));
         encode_item(&mut snapshot, &Item::Contents(&self.contents.borrow()));

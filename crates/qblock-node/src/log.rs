@@ -135,6 +135,19 @@ impl DurableLog {
         suspend_on_error(self.store.sync_log().await).await;
     }
 
+    /// Calls `Store::verify_log`, and replaces a damaged snapshot of the journal from memory.
+    pub async fn verify_metadata(&self) {
+        suspend_on_error(self.store.verify_log().await).await;
+        if self.store.is_snapshot_damaged() {
+            self.wait_for_space(1, 0).await;
+            let snapshot = self.journal.encode_snapshot(&self.cluster.state());
+            // After a refusal, the next call retries.
+            let result = self.store.replace_journal(snapshot);
+            tracing::warn!(?result, "replacing the journal's damaged snapshot");
+            self.wait_until_all_durable().await;
+        }
+    }
+
     /// Makes changes durable that no request waits for. Returns the error that stops the node.
     pub async fn run_journal_writer(&self, group_count: u32) -> JournalError {
         loop {

@@ -1,4 +1,4 @@
-//! Verifies the log, and every required payload once per `scrub_interval`.
+//! Verifies the store's metadata, and every row and required payload once per `scrub_interval`.
 
 use std::mem;
 use std::rc::Rc;
@@ -24,6 +24,7 @@ const MAX_LOG_VERIFICATION_INTERVAL: Duration = Duration::from_hours(1);
 pub(crate) struct ScrubCursor {
     group_id: GroupId,
     after: Option<BlockKey>,
+    table_page_index: u32,
 }
 
 /// Spreads a pass over `scrub_interval`.
@@ -53,8 +54,13 @@ impl ScrubSchedule {
 pub(crate) async fn run_scrub(replica: Rc<Replica>) {
     let start_index =
         replica.cluster.generate_random() % u64::from(replica.config.store.group_count);
-    let first_cursor = ScrubCursor { group_id: GroupId::new(start_index as u32), after: None };
+    let first_cursor = ScrubCursor {
+        group_id: GroupId::new(start_index as u32),
+        after: None,
+        table_page_index: 0,
+    };
     let mut cursor = replica.journal.get_scrub_cursor().unwrap_or(first_cursor);
+    replica.store.set_table_cursor(cursor.table_page_index);
     let mut unsaved_count = 0;
     // The first tick also covers the time between the previous process's last tick and its end.
     let now = Instant::now();
@@ -66,7 +72,7 @@ pub(crate) async fn run_scrub(replica: Rc<Replica>) {
         let scrub_interval = replica.cluster.state().settings().scrub_interval;
         if log_verification_time.elapsed() >= scrub_interval.min(MAX_LOG_VERIFICATION_INTERVAL) {
             log_verification_time = Instant::now();
-            replica.store.verify_log().await.ok();
+            replica.log.verify_metadata().await;
         }
         schedule.handle_tick(
             replica.store.get_required_counts().entry_count,
@@ -114,6 +120,8 @@ async fn scrub_batch(replica: &Replica, cursor: &mut ScrubCursor, limit: usize) 
             replica.counters.borrow_mut().scrubbed_block_count += 1;
         }
     }
+    replica.store.verify_rows(entries.len()).await.ok();
+    cursor.table_page_index = replica.store.get_table_cursor();
     Some(entries.len())
 }
 

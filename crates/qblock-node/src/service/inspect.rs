@@ -50,11 +50,12 @@ pub(crate) async fn handle_list_copies(replica: &Replica, request: ListCopies) -
         }
     }
     if is_verified {
-        // After a failure, the wait below does not return.
-        replica.store.verify_log().await.ok();
+        replica.log.verify_metadata().await;
         stream::iter(&mut page.copies)
             .for_each_concurrent(CONCURRENT_VERIFICATIONS, |copy| verify_copy(replica, copy))
             .await;
+        // After a failure, the wait below does not return.
+        replica.store.verify_rows(page.copies.len()).await.ok();
     }
     replica.log.wait_until_all_durable().await;
     page

@@ -1,10 +1,12 @@
-//! Verifies the log of a running store, which otherwise only the next start would read.
+//! Verifies the log and the journal's snapshot, which otherwise only the next start would read.
 
 use qblock_disk::is_medium_error;
 use tokio::time::Instant;
 
 use super::Engine;
 use super::files::MAX_TRANSFER_BYTES;
+use super::open::read_snapshot;
+use super::store_file::StoreFile;
 use crate::StoreFailed;
 use crate::format::are_sectors_valid;
 
@@ -12,7 +14,8 @@ use crate::format::are_sectors_valid;
 const IDLE_TIME_FACTOR: u32 = 20;
 
 impl Engine {
-    /// Reads the written frames, and has compaction replace the damaged ones from memory.
+    /// Reads the written frames, and has compaction replace the damaged ones from memory. Also
+    /// verifies the row map and the journal's snapshot.
     pub async fn verify_log(&self) -> Result<(), StoreFailed> {
         let mut next_time = self.next_log_verification_time.lock().await;
         let start_time = Instant::now();
@@ -41,6 +44,8 @@ impl Engine {
                 damaged_end = position;
             }
         }
+        self.verify_row_map().await?;
+        self.verify_snapshot().await?;
         *next_time = Some(Instant::now() + start_time.elapsed() * IDLE_TIME_FACTOR);
         if damaged_end > self.state().log.get_tail().position {
             tracing::warn!(
@@ -53,5 +58,18 @@ impl Engine {
             state.log.get_tail().position >= state.min_tail_position
         })
         .await
+    }
+
+    async fn verify_snapshot(&self) -> Result<(), StoreFailed> {
+        let location @ Some(_) = self.state().get_snapshot_location() else { return Ok(()) };
+        // The snapshot is written with the frame that names it.
+        let sequence = self.state().log.get_reportable_sequence();
+        self.wait_until_durable(sequence).await?;
+        let read_file = async |file: &StoreFile, offset, length| file.read(offset, length).await;
+        let result = read_snapshot(&*self.disk, &self.files, location, read_file).await;
+        let is_damaged = result.map_or_else(|error| is_medium_error(&error), |data| data.is_none());
+        let mut state = self.state.borrow_mut();
+        state.is_snapshot_damaged = is_damaged && state.get_snapshot_location() == location;
+        Ok(())
     }
 }

@@ -20,9 +20,10 @@ mod store_file;
 #[cfg(feature = "synthetic")]
 pub(crate) mod synthetic;
 mod table_shrinker;
+mod table_verifier;
 mod unreadable_pages;
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -81,6 +82,8 @@ pub(crate) struct Engine {
     table_locks: Vec<Mutex<()>>,
     /// Locked during a verification of the log.
     next_log_verification_time: Mutex<Option<Instant>>,
+    /// Index of the table page at which the verification of rows continues.
+    pub table_cursor: Cell<u32>,
     signals: Signals,
 }
 

@@ -1,6 +1,6 @@
 //! Formatting and recovery.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, stream};
-use qblock_disk::Disk;
+use qblock_disk::{AlignedBuffer, Disk};
 use qblock_protocol::{PAGE_BYTES, ZERO_PAGE};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, yield_now};
@@ -61,7 +61,8 @@ pub(crate) async fn open_engine(
         || loader.is_table_stale();
     let mut loaded = loader.build_state(config.clone(), log.boundaries, is_log_incomplete);
     let snapshot_location = loaded.state.get_snapshot_location();
-    let journal_snapshot = read_snapshot(&*disk, &files, snapshot_location).await?;
+    let journal_snapshot =
+        read_snapshot(&*disk, &files, snapshot_location, StoreFile::read_metadata).await?;
     let mut snapshot_file_bytes = superblock.snapshot_file_bytes;
     if let Some(location) = snapshot_location
         && location.area_index >= FIRST_FILE_AREA_INDEX
@@ -109,6 +110,7 @@ pub(crate) async fn open_engine(
         compaction_lock: Mutex::default(),
         table_locks: (0..TABLE_LOCK_COUNT).map(|_| Mutex::default()).collect(),
         next_log_verification_time: Mutex::default(),
+        table_cursor: Cell::new(0),
         signals: Signals::default(),
     });
     engine.write_row_map(u64::MAX).await.map_err(io::Error::other)?;
@@ -255,20 +257,21 @@ async fn load_table(files: &Files, row_count: u32, loader: &mut StateLoader) -> 
 }
 
 /// Returns `None` if there is no snapshot or it is damaged.
-async fn read_snapshot(
+pub(super) async fn read_snapshot(
     disk: &dyn Disk,
     files: &Files,
     location: Option<SnapshotLocation>,
+    read_file: impl AsyncFn(&StoreFile, u64, usize) -> io::Result<AlignedBuffer>,
 ) -> io::Result<Option<Bytes>> {
     let Some(SnapshotLocation { area_index, length_bytes, crc }) = location else {
         return Ok(None);
     };
     let padded_bytes = (length_bytes as usize).max(1).next_multiple_of(PAGE_BYTES);
     let area = match open_snapshot_file(disk, area_index)? {
-        Some(file) => file.read_metadata(0, padded_bytes).await?,
+        Some(file) => read_file(&file, 0, padded_bytes).await?,
         None => {
             let offset_bytes = files.layout.get_snapshot_offset(area_index);
-            files.data.read_metadata(offset_bytes, padded_bytes).await?
+            read_file(&files.data, offset_bytes, padded_bytes).await?
         }
     };
     let snapshot = area.into_bytes().slice(..length_bytes as usize);

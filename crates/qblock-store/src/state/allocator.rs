@@ -49,6 +49,15 @@ impl Allocator {
         &self.words
     }
 
+    /// Returns the lowest used index from `start_index` on.
+    pub fn find_next_used(&self, start_index: u32) -> Option<u32> {
+        let words = self.words().iter().enumerate().skip((start_index / u64::BITS) as usize);
+        (words.filter(|&(_, &word)| word != 0))
+            .flat_map(|(index, _)| index as u32 * u64::BITS..(index as u32 + 1) * u64::BITS)
+            .take_while(|&index| index < self.capacity)
+            .find(|&index| index >= start_index && self.is_used(index))
+    }
+
     pub fn is_used(&self, index: u32) -> bool {
         let word = self.words.get((index / WORD_BITS) as usize);
         word.is_some_and(|word| word >> (index % WORD_BITS) & 1 != 0)

@@ -50,6 +50,7 @@ impl State {
         }
         let (length_bytes, crc) = (snapshot.len() as u32, compute_crc(&snapshot));
         self.log.open_attachments.snapshot = Some((area_index, snapshot));
+        self.is_snapshot_damaged = false;
         Ok(self.append_journal_entry(LogEntry::ReplaceJournal {
             first_record_index: self.log.get_last_sequence().get(),
             location: Some(SnapshotLocation { area_index, length_bytes, crc }),

@@ -181,6 +181,7 @@ impl StateLoader {
             dirty_segments,
             checkpoint_position: self.superblock.checkpoint_position,
             min_tail_position: 0,
+            is_snapshot_damaged: false,
             loan: Default::default(),
             space: Space::default(),
             table_cache: create_table_cache(config.table_cache_bytes),

@@ -46,6 +46,8 @@ pub(crate) struct State {
     pub log: Log,
     /// The log has damage before this position, so compaction is due until the tail reaches it.
     pub min_tail_position: u64,
+    /// Whether a verification has found the journal's current snapshot damaged.
+    pub is_snapshot_damaged: bool,
     loan: Loan,
     pub slots: Slots,
     pub rows: Allocator,

@@ -185,13 +185,16 @@ impl State {
 
     /// Returns whether `page`, as read from the table, lacks a row that the log does not hold.
     pub fn has_lost_rows(&self, page_index: u32, page: &[u8]) -> bool {
-        (page_index * ROWS_PER_PAGE..(page_index + 1) * ROWS_PER_PAGE).map(RowIndex).any(
-            |row_index| {
-                self.rows.is_used(row_index.0)
-                    && Row::decode(row_index, self.salt, page).is_none()
-                    && !self.log.overlay.rows.contains_key(&row_index)
-            },
-        )
+        self.iter_used_rows(page_index).any(|row_index| {
+            Row::decode(row_index, self.salt, page).is_none()
+                && !self.log.overlay.rows.contains_key(&row_index)
+        })
+    }
+
+    pub fn iter_used_rows(&self, page_index: u32) -> impl Iterator<Item = RowIndex> {
+        (page_index * ROWS_PER_PAGE..(page_index + 1) * ROWS_PER_PAGE)
+            .filter(|&index| self.rows.is_used(index))
+            .map(RowIndex)
     }
 
     fn is_plan_current(&self, plan: &ReadPlan) -> bool {

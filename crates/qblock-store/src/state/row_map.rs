@@ -59,6 +59,11 @@ impl State {
         (MapSector::encode_page(0, self.rows.words(), sequence, position, self.salt), sequence)
     }
 
+    /// Makes the segment's map page depend on position 0, so that the next write includes it.
+    pub fn mark_segment_damaged(&mut self, segment_index: u32) {
+        self.dirty_segments.insert(segment_index, 0);
+    }
+
     fn mark_segment_dirty(&mut self, row_index: RowIndex) {
         let position = self.log.get_head().position;
         self.dirty_segments.entry(row_index.to_segment_index()).or_insert(position);

@@ -105,10 +105,31 @@ impl Store {
         self.engine.flush().await
     }
 
-    /// Reads the log, and rewrites from memory what is damaged there. Does nothing shortly after an
-    /// earlier call, which bounds its share of the disk's time.
+    /// Reads the log and the row map, rewrites from memory what is damaged there, and updates
+    /// [`Self::is_snapshot_damaged`]. Does nothing shortly after an earlier call, which bounds its
+    /// share of the disk's time.
     pub async fn verify_log(&self) -> Result<(), StoreFailed> {
         self.engine.verify_log().await
+    }
+
+    /// Returns whether the next open loses the journal unless [`Self::replace_journal`] is called.
+    pub fn is_snapshot_damaged(&self) -> bool {
+        self.engine.state().is_snapshot_damaged
+    }
+
+    /// Reads the next pages of the record table from disk, and starts to restore damaged rows. Calls
+    /// whose `entry_count` totals the required entries cover the rows of all classes of copies.
+    pub async fn verify_rows(&self, entry_count: usize) -> Result<(), StoreFailed> {
+        self.engine.verify_rows(entry_count).await
+    }
+
+    /// Returns the index of the page at which [`Self::verify_rows`] continues.
+    pub fn get_table_cursor(&self) -> u32 {
+        self.engine.table_cursor.get()
+    }
+
+    pub fn set_table_cursor(&self, page_index: u32) {
+        self.engine.table_cursor.set(page_index);
     }
 
     /// Frees the payload cache and the thread's unused I/O buffers, and starts to return the slots

@@ -140,6 +140,43 @@ fn rewrites_damaged_log_from_memory_when_verified() {
 }
 
 #[test]
+fn restores_damaged_tombstone_rows_and_row_map_when_verified() {
+    run_test(async {
+        let (store, disk) = create_store_with_table_rows().await;
+        let (store, _) = restart_store(store, &disk).await;
+        let entries = list_all_entries(&store);
+        disk.flip_bit(TABLE_FILE_NAME, 100, 0);
+        disk.flip_bit(TABLE_FILE_NAME, 2 * PAGE_BYTES as u64, 0);
+        disk.make_page_unreadable(TABLE_FILE_NAME, 3 * PAGE_BYTES as u64);
+
+        store.verify_log().await.unwrap();
+        store.verify_rows(entries.len()).await.unwrap();
+
+        // The paused clock advances only once the row restorer is idle.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        store.flush().await.unwrap();
+        let (store, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!(list_all_entries(&store), entries);
+    });
+}
+
+#[test]
+fn rewrites_damaged_table_page_from_cache_when_verified() {
+    run_test(async {
+        let ((store, disk), key) = (create_store_with_table_rows().await, create_key(0));
+        read_block(&store, key, 1).await.unwrap();
+        disk.flip_bit(TABLE_FILE_NAME, PAGE_BYTES as u64, 0);
+
+        store.verify_rows(1).await.unwrap();
+
+        let (store, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+    });
+}
+
+#[test]
 fn drops_damaged_cached_copy_on_read() {
     run_test(async {
         let ((store, disk), key) = (create_store(32).await, create_key(0));
@@ -238,6 +275,23 @@ fn refuses_to_open_and_keeps_data_while_device_is_unreadable() {
             assert_eq!(disk.list_nonzero_pages(), nonzero_pages);
         }
     });
+}
+
+/// The table's first page of rows has payloads, and the next two have tombstones.
+async fn create_store_with_table_rows() -> (Store, MemoryDisk) {
+    let (store, disk) = create_store(64).await;
+    for key in (0..24).map(create_key) {
+        write_block(&store, key, 1).await.unwrap();
+    }
+    for key in (24..72).map(create_key) {
+        write_content(&store, key, 1, None).await.unwrap();
+    }
+    // These writes wrap the log, which moves the other rows to the table.
+    for sequence in 1..200 {
+        write_block(&store, create_key(72), sequence).await.unwrap();
+    }
+    store.flush().await.unwrap();
+    (store, disk)
 }
 
 fn flip_last_payload_bit(disk: &MemoryDisk) {
