@@ -47,11 +47,13 @@ impl Reporter {
         let (replica, mut cached) = (&*self.replica, self.cached_pool_usage.borrow_mut());
         cached.take_if(|(time, _)| time.elapsed() > MAX_POOL_USAGE_AGE);
         let (_, usage) = cached.get_or_insert_with(|| {
-            let pool_bytes = sum_pool_bytes(&replica.store, &replica.cluster.state());
-            (
-                Instant::now(),
-                PoolUsage { group_count: replica.groups.borrow().len() as u32, pool_bytes },
-            )
+            let report = self.create_report();
+            let usage = PoolUsage {
+                group_count: replica.groups.borrow().len() as u32,
+                is_catching_up: report.is_catching_up(),
+                pool_bytes: report.pool_bytes,
+            };
+            (Instant::now(), usage)
         });
         usage.clone()
     }

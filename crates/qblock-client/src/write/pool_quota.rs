@@ -97,15 +97,12 @@ impl Session {
             return;
         }
         let reports = fetch_pool_usages(&self.context.cluster).await;
-        let reported_group_count: u128 = reports.iter().map(|it| u128::from(it.group_count)).sum();
-        let group_count = u128::from(self.context.cluster.state().group_count());
+        let group_count = self.context.cluster.state().group_count();
         for (volume, name) in volumes {
-            let sizes = reports.iter().filter_map(|report| report.pool_bytes.get(&name));
-            let total_bytes: u128 = sizes.map(|&bytes| u128::from(bytes)).sum();
             if let Some(volume) = volume.upgrade()
-                && let Some(bytes) = (total_bytes * group_count).checked_div(reported_group_count)
+                && let Some(bytes) = PoolUsage::estimate_bytes(&reports, &name, group_count)
             {
-                volume.measured_pool_bytes.set(u64::try_from(bytes).ok());
+                volume.measured_pool_bytes.set(Some(bytes));
             }
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use qblock_protocol::message::control::{ControlError, ListPools, PoolStatus};
+use qblock_protocol::message::inspect::PoolUsage;
 use qblock_protocol::{Liveness, NodeMode};
 use qblock_rpc::ServerConnection;
 
@@ -56,29 +57,23 @@ impl Leader {
         (!usages.is_empty()).then_some(Command::SetPoolUsage(usages))
     }
 
-    /// Returns nothing while no node has reported. Blocks are spread evenly over the groups, so the
-    /// mean size per group of the reporting nodes also stands for the silent ones.
+    /// Returns nothing while no node has reported.
     fn measure_pool_usage(&self) -> BTreeMap<String, u64> {
         let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
         let state = machine.cluster();
-        let mut totals: BTreeMap<_, u128> = state.pools().keys().map(|name| (name, 0)).collect();
-        let mut reported_group_count = 0;
-        for node in state.iter_nodes() {
-            if node.liveness == Liveness::Up
-                && node.mode != NodeMode::Removed
-                && let Some(report) = monitor.get_report(node.node_id)
-            {
-                reported_group_count += u128::from(machine.state().get_group_count(node.node_id));
-                for (name, &bytes) in &report.pool_bytes {
-                    totals.entry(name).and_modify(|total| *total += u128::from(bytes));
-                }
-            }
-        }
-        let scale_total = |(name, total): (&String, u128)| {
-            let bytes =
-                (total * u128::from(state.group_count())).checked_div(reported_group_count)?;
-            Some((name.clone(), u64::try_from(bytes).unwrap_or(u64::MAX)))
+        let reports: Vec<_> = (state.iter_nodes())
+            .filter(|node| node.liveness == Liveness::Up && node.mode != NodeMode::Removed)
+            .filter_map(|node| {
+                monitor.get_report(node.node_id).map(|report| PoolUsage {
+                    group_count: machine.state().get_group_count(node.node_id),
+                    pool_bytes: report.pool_bytes.clone(),
+                    is_catching_up: report.is_catching_up(),
+                })
+            })
+            .collect();
+        let estimate_usage = |name: &String| {
+            Some((name.clone(), PoolUsage::estimate_bytes(&reports, name, state.group_count())?))
         };
-        totals.into_iter().filter_map(scale_total).collect()
+        state.pools().keys().filter_map(estimate_usage).collect()
     }
 }

@@ -114,6 +114,26 @@ pub struct PoolUsage {
     pub group_count: u32,
     /// Size of the required copies of each pool that has any.
     pub pool_bytes: BTreeMap<String, u64>,
+    /// See `NodeReport::is_catching_up`.
+    pub is_catching_up: bool,
+}
+
+impl PoolUsage {
+    /// Returns the size of the pool `name`, or `None` if `reports` cover no group. Blocks are spread
+    /// evenly over the groups, so the mean size per group also stands for silent nodes, and for those
+    /// that are catching up. If those have most of the groups, the rest is too small a sample.
+    pub fn estimate_bytes(reports: &[Self], name: &str, group_count: u32) -> Option<u64> {
+        let get_group_count = |report: &Self| u128::from(report.group_count);
+        let current_group_count: u128 =
+            reports.iter().filter(|report| !report.is_catching_up).map(get_group_count).sum();
+        let needs_all_reports = 2 * current_group_count < reports.iter().map(get_group_count).sum();
+        let sample = reports.iter().filter(|report| needs_all_reports || !report.is_catching_up);
+        let sizes = sample.clone().filter_map(|report| report.pool_bytes.get(name));
+        let total_bytes: u128 = sizes.map(|&bytes| u128::from(bytes)).sum();
+        let bytes = (total_bytes * u128::from(group_count))
+            .checked_div(sample.map(get_group_count).sum())?;
+        Some(u64::try_from(bytes).unwrap_or(u64::MAX))
+    }
 }
 
 /// Like [`GetNodeReport`], but the node first writes to its disk, and returns the request too.
@@ -179,4 +199,26 @@ pub struct SnapshotUsage {
     pub retained_bytes: u64,
     /// The part that only one snapshot sees, by that snapshot's layer.
     pub exclusive_bytes: BTreeMap<LayerId, u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PoolUsage;
+
+    #[test]
+    fn estimates_pool_size_without_minority_that_is_catching_up() {
+        let reports =
+            [(40, false), (40, false), (10, true), (10, true)].map(|(bytes, is_catching_up)| {
+                PoolUsage {
+                    group_count: 16,
+                    pool_bytes: [("pool".into(), bytes)].into(),
+                    is_catching_up,
+                }
+            });
+
+        let sizes =
+            [0..3, 1..4, 0..0].map(|range| PoolUsage::estimate_bytes(&reports[range], "pool", 16));
+
+        assert_eq!(sizes, [Some(40), Some(20), None]);
+    }
 }

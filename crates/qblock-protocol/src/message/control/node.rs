@@ -139,6 +139,16 @@ impl NodeReport {
     pub const REPAIR_COUNTERS: [&str; 3] =
         ["repaired_bytes", "received_bytes_replacement", "received_bytes_early_replacement"];
 
+    /// Returns whether `pool_bytes` can omit over a twentieth of the blocks of the node's groups.
+    pub fn is_catching_up(&self) -> bool {
+        let backlog_bytes = self.repair_backlog_count.saturating_mul(crate::BLOCK_BYTES as u64);
+        self.member.is_none()
+            || self.needs_map
+            || self.abstaining_group_count > 0
+            || self.may_have_missed_writes
+            || backlog_bytes > self.space.required_bytes / 20
+    }
+
     pub fn sum_repaired_bytes(&self) -> u64 {
         let values = Self::REPAIR_COUNTERS.iter().filter_map(|&name| self.counters.get(name));
         values.copied().fold(0, u64::saturating_add)
