@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::{iter, mem};
 
 use bytes::Bytes;
+use miniz_oxide::deflate::{CompressionLevel, compress_to_vec};
+use miniz_oxide::inflate::decompress_to_vec;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupEpoch, GroupId, Member, NodeId, Revision, StateUpdate,
     StateUpdateV1, StateUpdateV2, VolumeId,
@@ -28,6 +30,8 @@ use crate::repair::ScrubCursor;
 use crate::rows::{LedgerChange, RowLedger};
 
 const JOURNAL_FORMAT_VERSION: u32 = 3;
+/// First byte of a snapshot whose remainder is compressed with DEFLATE. No format has version 0.
+const COMPRESSION_PREFIX: &[u8] = &[0];
 /// The size of a group's entry in a new map, and the size that the controllers assume.
 const MIN_GROUP_BYTES: u64 = 10;
 const ESTIMATED_GROUP_BYTES: u64 = 19;
@@ -256,7 +260,8 @@ impl Journal {
     ) -> Result<Self, NodeError> {
         let mut contents = Contents::default();
         let is_damaged = recovery.outcome == RecoveryOutcome::Damaged;
-        for record in recovery.journal_snapshot.iter().chain(&recovery.journal_records) {
+        let snapshot = recovery.journal_snapshot.clone().map(decompress_snapshot).transpose()?;
+        for record in snapshot.iter().chain(&recovery.journal_records) {
             let (stored_version, mut remainder) = postcard::take_from_bytes(record)?;
             if !(1..=JOURNAL_FORMAT_VERSION).contains(&stored_version) {
                 let supported_version = JOURNAL_FORMAT_VERSION;
@@ -388,7 +393,7 @@ impl Journal {
         let append_record = || store.append_journal(Bytes::copy_from_slice(&queue));
         self.sequence.set(match (!self.needs_snapshot.get()).then(append_record) {
             None | Some(Err(JournalError::SnapshotRequired { .. })) => {
-                store.replace_journal(self.encode_snapshot(state))?
+                self.write_snapshot(store, state)?
             }
             Some(result) => result?,
         });
@@ -411,7 +416,24 @@ impl Journal {
         }
     }
 
-    pub fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
+    /// Compresses a snapshot that exceeds the allocated space, because the filesystem may have no
+    /// more, and every reply waits for the journal.
+    pub fn write_snapshot(
+        &self,
+        store: &Store,
+        state: &ClusterState,
+    ) -> Result<LogSequence, JournalError> {
+        let snapshot = self.encode_snapshot(state);
+        match store.replace_journal(snapshot.clone()) {
+            Err(JournalError::SnapshotSpaceRequired { .. }) => {
+                let compressed = compress_to_vec(&snapshot, CompressionLevel::BestSpeed as u8);
+                store.replace_journal([COMPRESSION_PREFIX, &compressed].concat().into())
+            }
+            result => result,
+        }
+    }
+
+    fn encode_snapshot(&self, state: &ClusterState) -> Bytes {
         let mut snapshot = Vec::new();
         encode_item(&mut snapshot, &Item::State(&state.create_update(Revision::ZERO)));
         encode_item(&mut snapshot, &Item::Contents(&self.contents.borrow()));
@@ -425,6 +447,13 @@ impl Journal {
         encode_item(&mut self.queue.borrow_mut(), item);
         self.changed.notify_one();
     }
+}
+
+fn decompress_snapshot(snapshot: Bytes) -> Result<Bytes, NodeError> {
+    let Some(compressed) = snapshot.strip_prefix(COMPRESSION_PREFIX) else { return Ok(snapshot) };
+    decompress_to_vec(compressed)
+        .map(Bytes::from)
+        .map_err(|error| NodeError::MalformedSnapshot(error.status))
 }
 
 /// Returns the first item of `bytes` in its current form, and the remaining bytes.
@@ -629,6 +658,33 @@ mod tests {
         }
 
         assert_eq!(revisions, [0, 5, 0, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn recovers_snapshot_that_exceeds_allocated_space() {
+        let disk = MemoryDisk::new(1);
+        let open_store = async || {
+            let config = StoreConfig::with_slot_count(ClusterId::new(1), 1, 200, 1);
+            Store::open(Rc::new(disk.clone()), config).await.unwrap()
+        };
+        let (journal, state) = (Journal::default(), ClusterState::default());
+        let write_journal = async {
+            let (store, _) = open_store().await;
+            for index in 0..store.get_max_state_bytes() as u32 {
+                let (volume_id, group_id) = (VolumeId::new(index / 100), GroupId::new(index % 100));
+                journal.append(Change::Floor { volume_id, group_id, floor: FLOOR });
+            }
+            assert!(journal.encode_snapshot(&state).len() as u64 > store.get_max_state_bytes());
+            journal.write_queue(&store, &state).unwrap();
+            store.flush().await.unwrap();
+        };
+
+        LocalSet::new().run_until(write_journal).await;
+
+        disk.crash();
+        let (_, recovery) = LocalSet::new().run_until(open_store()).await;
+        let recovered = Journal::recover(&recovery, drop).unwrap();
+        assert_eq!(recovered.encode_snapshot(&state), journal.encode_snapshot(&state));
     }
 
     #[test]

@@ -140,9 +140,8 @@ impl DurableLog {
         suspend_on_error(self.store.verify_log().await).await;
         if self.store.is_snapshot_damaged() {
             self.wait_for_space(1, 0).await;
-            let snapshot = self.journal.encode_snapshot(&self.cluster.state());
             // After a refusal, the next call retries.
-            let result = self.store.replace_journal(snapshot);
+            let result = self.journal.write_snapshot(&self.store, &self.cluster.state());
             tracing::warn!(?result, "replacing the journal's damaged snapshot");
             self.wait_until_all_durable().await;
         }

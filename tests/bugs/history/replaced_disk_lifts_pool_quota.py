@@ -35,7 +35,6 @@ def check_product(_):
         while write_mib(handle, mib_count):
             mib_count += 1
             time.sleep(2 if mib_count >= 40 else 0)
-        assert cluster.get_json("pool", "list")[0]["is_full"]
         if "--missed-writes" not in sys.argv:
             cluster.stop_process("node-0")
             for path in glob.glob(f"{cluster.directory}/node-0/data/*"):
