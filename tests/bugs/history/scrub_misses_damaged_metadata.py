@@ -45,6 +45,10 @@ def wait_for_scrub_repairs(cluster, timeout=60):
         time.sleep(0.2)
 
 
+def list_damaged_nodes(cluster):
+    return [name for name in DAMAGED_SECTORS if "metadata is damaged" in cluster.read_log(name)]
+
+
 def check_product(_):
     with IsolatedCluster("--nodes", 3, "--groups", 16, "--quota", "64MiB") as cluster:
         write_metadata(cluster)
@@ -59,11 +63,15 @@ def check_product(_):
             cluster.run_qblock("config", "set", "scrub_interval", "2s")
             wait_for_scrub_repairs(cluster)
         for name in DAMAGED_SECTORS:
-            cluster.wait_until_healthy()
             cluster.stop_process(name, signal.SIGTERM)
+        for name in DAMAGED_SECTORS:
             cluster.start_process(name)
-        cluster.wait_until_healthy()
-        damaged_nodes = [name for name in DAMAGED_SECTORS if "metadata is damaged" in cluster.read_log(name)]
+        try:
+            cluster.wait_until_healthy()
+        except RuntimeError:
+            if not list_damaged_nodes(cluster):
+                raise
+        damaged_nodes = list_damaged_nodes(cluster)
         return not damaged_nodes, f"after a restart: {damaged_nodes=}"
 
 
