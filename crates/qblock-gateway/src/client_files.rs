@@ -25,6 +25,8 @@ const CLOSED_EXTENSION: &str = "closed";
 /// A connection waits this long for its file, and as long again for the removal of `COMPLETE_FILE`.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 
+pub type TaskSender = mpsc::Sender<Box<dyn FnOnce() + Send>>;
+
 /// The offset of a flag in a client's file, where it is the character `0` or `1`.
 #[derive(Clone, Copy)]
 pub enum ClientFlag {
@@ -53,7 +55,7 @@ pub struct ClientFiles {
     file_count: AtomicU64,
     has_timed_out: AtomicBool,
     /// A thread runs these in order, so that a hung system disk stops no established connection.
-    tasks: mpsc::Sender<Box<dyn FnOnce() + Send>>,
+    pub tasks: TaskSender,
 }
 
 impl ClientFiles {

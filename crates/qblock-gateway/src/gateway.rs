@@ -19,7 +19,7 @@ use crate::assignment::AssignmentTable;
 use crate::catalog::ConnectionCatalog;
 use crate::listener::bind_listener;
 use crate::local_clients::LocalClients;
-use crate::predecessors::Predecessors;
+use crate::predecessors::{Predecessors, read_current_time};
 use crate::worker::{Command, SESSION_DRAIN_TIMEOUT, WorkerHandle};
 use crate::{GatewayCounters, GatewayError};
 
@@ -68,12 +68,14 @@ impl Gateway {
             clients_directory,
         } = config;
         let has_tls = tls_directory.as_deref().map(load_tls_acceptor).transpose()?.is_some();
-        let predecessors = Arc::new(Predecessors::load(predecessors_path));
+        let start_time = read_current_time();
         let listeners =
             try_join_all(addresses.iter().map(|address| bind_listener(address, has_tls))).await?;
         let local_clients = LocalClients::load(clients_directory)
             .map(Arc::new)
             .map_err(|error| GatewayError::WorkerStart(error.into()))?;
+        let file_tasks = local_clients.files.tasks.clone();
+        let predecessors = Arc::new(Predecessors::load(predecessors_path, start_time, file_tasks));
         let shutdown = CancellationToken::new();
         let workers = (0..worker_count.get()).map(|index| {
             WorkerHandle::spawn(

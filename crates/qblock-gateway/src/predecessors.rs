@@ -11,6 +11,8 @@ use std::sync::{Mutex, MutexGuard};
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry};
 use qblock_rpc::write_private_file;
 
+use crate::client_files::TaskSender;
+
 /// Time since the boot, in the ticks of `/proc/PID/stat`: 10 ms.
 pub type BootTicks = u64;
 
@@ -26,12 +28,18 @@ pub struct Predecessors {
     own_session_ids: Mutex<BTreeSet<u64>>,
     /// For each displaced session, a boot ID and a time in that boot by which it had ended.
     end_times: Mutex<BTreeMap<u64, (String, BootTicks)>>,
+    /// Runs the writes of `path`, so that a hung disk blocks no worker.
+    file_tasks: TaskSender,
 }
 
 impl Predecessors {
-    /// Must be called directly before the listeners are bound, which shows that the previous
-    /// process has ended.
-    pub fn load(path: PathBuf) -> Self {
+    /// `start_time` must be read directly before the listeners are bound, which shows that the
+    /// previous process has ended.
+    pub fn load(
+        path: PathBuf,
+        start_time: Option<(String, BootTicks)>,
+        file_tasks: TaskSender,
+    ) -> Self {
         let text = fs::read_to_string(&path).unwrap_or_default();
         let end_times = text.lines().filter_map(|line| {
             let [session_id, boot_id, ticks] = Vec::from_iter(line.split(' '))[..] else {
@@ -41,9 +49,10 @@ impl Predecessors {
         });
         Self {
             path,
-            start_time: read_current_time(),
+            start_time,
             own_session_ids: Mutex::default(),
             end_times: Mutex::new(end_times.collect()),
+            file_tasks,
         }
     }
 
@@ -91,9 +100,12 @@ impl Predecessors {
         let text: String = (end_times.iter())
             .map(|(session_id, (boot_id, ticks))| format!("{session_id} {boot_id} {ticks}\n"))
             .collect();
-        if let Err(error) = write_private_file(&self.path, text.as_bytes()) {
-            tracing::warn!(path = ?self.path, %error, "cannot record the end of a displaced session");
-        }
+        let path = self.path.clone();
+        _ = self.file_tasks.send(Box::new(move || {
+            if let Err(error) = write_private_file(&path, text.as_bytes()) {
+                tracing::warn!(?path, %error, "cannot record the end of a displaced session");
+            }
+        }));
         start_time.1
     }
 }
@@ -173,11 +185,15 @@ mod tests {
                 sessions.iter().map(|session| (session.clone(), AttachEpoch::new(1))).collect();
             let entry = VolumeEntry { displaced_sessions, ..VolumeEntry::default() };
             let start_time = Some((boot_id.to_owned(), start_ticks));
+            let (file_tasks, receiver) = std::sync::mpsc::channel();
             let predecessors =
-                Predecessors { start_time, ..Predecessors::load(directory.path().join("file")) };
+                Predecessors::load(directory.path().join("file"), start_time, file_tasks);
             predecessors.add_own_session(&own);
             predecessors.add_own_session(&create_session("gateway-0", 4));
-            predecessors.may_be_stale(&entry, &own, client_start_ticks, |_| AttachEpoch::ZERO)
+            let may_be_stale =
+                predecessors.may_be_stale(&entry, &own, client_start_ticks, |_| AttachEpoch::ZERO);
+            receiver.try_iter().for_each(|task| task());
+            may_be_stale
         };
 
         assert!(!may_be_stale(&sessions[1..], "first", 50, None));

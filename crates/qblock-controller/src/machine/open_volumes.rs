@@ -92,7 +92,9 @@ impl OpenRecord {
 
     /// Returns whether an ended writer's record refuses other writers while its gateway runs.
     pub fn excludes_other_writers(&self) -> bool {
-        self.has_unobservable_guest() || (self.is_upgraded_writer && self.may_have_guest())
+        // A transfer supersedes the record although its guest may never migrate.
+        (self.client_state == ClientState::Unobservable && self.is_blocking(OpenTarget::Head))
+            || (self.is_upgraded_writer && self.may_have_guest())
     }
 
     pub fn get_target(&self) -> OpenTarget {
