@@ -28,6 +28,8 @@ pub struct VolumeDevice<'a> {
     timed_out_handles: &'a RefCell<Vec<Rc<Volume>>>,
     /// Whether the client can have reconnected to a name that another volume or snapshot has taken.
     pub is_target_replaced: bool,
+    /// See `Registration::is_former_user_running`.
+    pub is_former_user_running: bool,
     /// The start of the NBD client's process, if it is known.
     client_start_ticks: Option<BootTicks>,
     /// No takeover up to this epoch has made the client stale.
@@ -62,6 +64,7 @@ impl<'a> VolumeDevice<'a> {
             predecessors,
             timed_out_handles,
             is_target_replaced: false,
+            is_former_user_running: false,
             client_start_ticks: None,
             admitted_epoch: AttachEpoch::ZERO,
             admitted_epochs_by_session: BTreeMap::new(),
@@ -91,8 +94,8 @@ impl<'a> VolumeDevice<'a> {
 
     /// Returns whether the client can expect the data of the name's former target.
     async fn may_expect_other_target(&self) -> bool {
-        // An unlock declares that the old guest has stopped, which an identified one has not.
-        if !self.is_target_replaced || self.client_start_ticks.is_some() {
+        // An unlock declares that the old guest has stopped, which a running one has not.
+        if !self.is_target_replaced || self.is_former_user_running {
             return self.is_target_replaced;
         }
         if self.is_name_unlocked() {
@@ -112,12 +115,12 @@ impl<'a> VolumeDevice<'a> {
         if !self.may_expect_other_target().await {
             return Ok(());
         }
-        let message = if self.client_start_ticks.is_some() {
+        let message = if self.is_former_user_running {
             "this process had another volume or snapshot of this name open before the gateway's \
              restart; start the process again"
         } else {
-            "another volume or snapshot had this name before the gateway's restart, and this client \
-             can be its guest; stop that guest, then run `qblock volume unlock`"
+            "another volume or snapshot had this name before the gateway's restart or a disconnection, \
+             and this client can be its guest; stop that guest, then run `qblock volume unlock`"
         };
         Err(self.record_error(code, message.into()))
     }

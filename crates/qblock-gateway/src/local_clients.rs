@@ -160,7 +160,9 @@ impl LocalClient {
     }
 
     pub fn has_same_process_and_export(&self, other: &Self) -> bool {
-        (self.peer, &self.export_name) == (other.peer, &other.export_name)
+        // A forked process becomes its own `peer` when its parent exits.
+        (self.peer == other.peer || self.socket_owner == other.socket_owner)
+            && self.export_name == other.export_name
     }
 
     pub fn has_target(&self, volume: &Volume) -> bool {
@@ -191,16 +193,21 @@ impl EarlierClient {
 /// The result of `add_client`.
 pub struct Registration {
     path: PathBuf,
+    socket_owner: Peer,
     /// Indexes of the earlier clients whose reconnection this is.
     earlier_indexes: Vec<usize>,
     /// Whether the client can have been disconnected from another volume or snapshot of this name.
     pub is_target_replaced: bool,
+    /// Whether the process that had that other target open still runs, so that no unlock applies.
+    pub is_former_user_running: bool,
 }
 
 pub struct LocalClients {
     pub files: ClientFiles,
     processes: Vec<ProcessDirectory>,
     earlier_clients: Mutex<Vec<EarlierClient>>,
+    /// This process's TCP clients whose connections have ended without a close.
+    silent_clients: Mutex<Vec<LocalClient>>,
     state_changed: Notify,
     /// Set once the controllers have answered the first report on each process.
     is_reported: Arc<AtomicBool>,
@@ -231,8 +238,15 @@ impl LocalClients {
             }
             processes.push(process);
         }
-        let (state_changed, is_reported) = Default::default();
-        Ok(Self { files, processes, earlier_clients: clients.into(), state_changed, is_reported })
+        let (silent_clients, state_changed, is_reported) = Default::default();
+        Ok(Self {
+            files,
+            processes,
+            earlier_clients: clients.into(),
+            silent_clients,
+            state_changed,
+            is_reported,
+        })
     }
 
     fn lock_clients(&self) -> MutexGuard<'_, Vec<EarlierClient>> {
@@ -323,7 +337,8 @@ impl LocalClients {
         is_unlocked: bool,
     ) -> Registration {
         let path = self.files.add_file(client.clone()).await;
-        let (mut earlier_indexes, mut is_target_replaced) = (Vec::new(), false);
+        let mut is_target_replaced = self.match_silent_clients(client, is_unlocked);
+        let (mut earlier_indexes, mut is_former_user_running) = (Vec::new(), false);
         let mut matched_process_index = None;
         for (index, earlier) in self.lock_clients().iter_mut().enumerate() {
             if earlier.state >= ClientState::Running && earlier.client.target == client.target {
@@ -334,7 +349,10 @@ impl LocalClients {
                 continue;
             }
             if earlier.client.target != client.target {
-                match is_unlocked && !client.is_identified() {
+                // A forking proxy outlives its guests.
+                let is_running = client.is_identified() && earlier.client.socket_owner.is_running();
+                is_former_user_running |= is_running;
+                match is_unlocked && !is_running {
                     true => self.finish_client(earlier),
                     false => is_target_replaced = true,
                 }
@@ -353,14 +371,41 @@ impl LocalClients {
                 self.state_changed.notify_one();
             }
         }
-        Registration { path, earlier_indexes, is_target_replaced }
+        Registration {
+            path,
+            socket_owner: client.socket_owner,
+            earlier_indexes,
+            is_target_replaced,
+            is_former_user_running,
+        }
+    }
+
+    pub fn add_silent_client(&self, client: LocalClient) {
+        self.silent_clients.lock().expect("no holder of the lock panics").push(client);
+    }
+
+    /// Returns whether `client` can be a silent client of another target. Removes the one whose
+    /// reconnection it is and, with `is_unlocked`, those of other targets.
+    fn match_silent_clients(&self, client: &LocalClient, is_unlocked: bool) -> bool {
+        let mut clients = self.silent_clients.lock().expect("no holder of the lock panics");
+        let has_other_target = |other: &LocalClient| {
+            other.has_same_process_and_export(client) && other.target != client.target
+        };
+        clients.retain(|other| !(is_unlocked && has_other_target(other)));
+        if let Some(index) = clients.iter().position(|other| {
+            other.has_same_process_and_export(client) && other.target == client.target
+        }) {
+            clients.swap_remove(index);
+        }
+        clients.iter().any(has_other_target)
     }
 
     /// A client that `is_stale` by now can have reconnected before this gateway knew of a takeover.
     pub fn remove_client(&self, registration: Registration, is_stale: bool) {
         let mut clients = self.lock_clients();
         for index in registration.earlier_indexes {
-            match is_stale {
+            // Another child of a forking proxy can serve another guest.
+            match is_stale || clients[index].client.socket_owner != registration.socket_owner {
                 true => clients[index].state = ClientState::Disconnected,
                 false => self.finish_client(&mut clients[index]),
             }

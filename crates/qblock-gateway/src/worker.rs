@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
-use std::io::ErrorKind::{ConnectionReset, HostUnreachable, NetworkUnreachable, TimedOut};
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, TimedOut};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
@@ -325,6 +325,7 @@ impl Worker {
             .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
             .await;
         device.is_target_replaced = registration.is_target_replaced;
+        device.is_former_user_running = registration.is_former_user_running;
         let confirm_size = || self.local_clients.confirm_size(&registration);
         if volume.is_lookup_unconfirmed() {
             device.confirm_size.set(Some(&confirm_size));
@@ -338,10 +339,12 @@ impl Worker {
         if let Err(error) = result {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
             // Neither silence nor a reset, which a firewall can send, shows that the client has ended.
-            if matches!(
-                error.kind(),
-                ConnectionReset | TimedOut | HostUnreachable | NetworkUnreachable
-            ) {
+            // The kernel reports a timeout with the error number of the latest ICMP message.
+            if matches!(error.kind(), ConnectionReset | TimedOut)
+                || (error.raw_os_error().is_some()
+                    && !matches!(error.kind(), BrokenPipe | NotConnected))
+            {
+                self.local_clients.add_silent_client(client);
                 export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
                 self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
                 export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));

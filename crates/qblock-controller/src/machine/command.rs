@@ -147,6 +147,8 @@ pub(crate) enum Command {
     FinishUpgrade(UpgradeEvidence),
     /// Cancels the transfer that the request would complete, and displaces these sessions.
     DisplaceDestination(Attach, BTreeSet<Holder>),
+    /// Precedes a transfer. Sets `was_absent_at_transfer` for exactly these sessions.
+    MarkAbsentSessions(VolumeId, BTreeSet<Holder>),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -181,6 +181,9 @@ impl StateMachine {
                 self.attach_writer(request, is_gateway, silent_sessions, false)?
             }
             Command::CloseVolume(volume_id, sessions) => self.close_volume(volume_id, &sessions),
+            Command::MarkAbsentSessions(volume_id, sessions) => {
+                self.mark_absent_sessions(volume_id, &sessions)
+            }
             Command::SupersedeRecords(volume_id, sessions) => {
                 self.supersede_records(volume_id, |session| sessions.contains(session))
             }

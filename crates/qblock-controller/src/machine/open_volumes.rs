@@ -35,6 +35,8 @@ pub(crate) struct OpenRecord {
     pub is_transfer_source: bool,
     /// Whether the gateway had the head open at that time. A writer on any other is not the migrating guest.
     pub precedes_transfer: bool,
+    /// Whether the session was absent at that time, so that the transfer can be its replacement's.
+    pub was_absent_at_transfer: bool,
     /// Whether an attachment has ended uncleanly while the session awaited the pending transfer.
     pub has_failed_source: bool,
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
@@ -68,6 +70,7 @@ impl OpenRecord {
             former_name: None,
             is_transfer_source: false,
             precedes_transfer: false,
+            was_absent_at_transfer: false,
             has_failed_source: false,
             is_superseded: false,
             client_state: ClientState::Disconnected,

@@ -46,6 +46,41 @@ impl StateMachine {
             && open_revision > self.transfer_revisions.get(&volume_id).copied().unwrap_or_default()
     }
 
+    pub(super) fn mark_absent_sessions(
+        &mut self,
+        volume_id: VolumeId,
+        sessions: &BTreeSet<Holder>,
+    ) {
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            record.was_absent_at_transfer = sessions.contains(session);
+            true
+        });
+    }
+
+    /// Makes `writer` the transfer's source if the sources had failed, and it had the head open, before
+    /// the transfer was permitted.
+    pub(super) fn replace_absent_sources(
+        &mut self,
+        volume_id: VolumeId,
+        writer: &Holder,
+        silent_sessions: &BTreeSet<Holder>,
+    ) {
+        let sources = self.list_sessions(volume_id, |record| record.is_transfer_source);
+        let absent_sessions = self.list_sessions(volume_id, |record| record.was_absent_at_transfer);
+        if !sources.is_empty()
+            && sources.is_subset(&(&absent_sessions & silent_sessions))
+            && self
+                .open_volumes
+                .get_record(writer, volume_id)
+                .is_some_and(|record| record.precedes_transfer)
+        {
+            self.open_volumes.retain_records(volume_id, |session, record| {
+                record.is_transfer_source = session == writer;
+                true
+            });
+        }
+    }
+
     pub(super) fn record_source_failure(&mut self, volume_id: VolumeId) {
         let destination_name = self.transfers.get(&volume_id).filter(|_| self.is_version_3);
         let Some(destination_name) = destination_name else { return };

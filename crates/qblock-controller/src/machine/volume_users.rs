@@ -353,6 +353,7 @@ impl StateMachine {
             if !earlier_names.contains(&writer.name) {
                 self.transfers.remove(&volume_id);
             }
+            self.replace_absent_sources(volume_id, &writer, &silent_sessions);
             let permitted_name = self.transfers.get(&volume_id).cloned();
             let destination_name = self.find_destination(volume_id, &writer.name);
             self.open_volumes.retain_records(volume_id, |session, record| {

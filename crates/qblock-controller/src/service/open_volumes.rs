@@ -88,6 +88,7 @@ impl Leader {
             // A holder that has closed the volume is a destination, not the source.
             VolumeCommand::Transfer { gateway_name } => {
                 self.sessions.borrow_mut().clear_interruptions(volume.volume_id);
+                self.record_absent_sessions(volume.volume_id).await?;
                 let sessions = self.list_replaced_sessions(volume.volume_id);
                 let is_withdrawal = self
                     .borrow_machine()
@@ -116,6 +117,18 @@ impl Leader {
             return Ok(());
         }
         self.confirm_volume_closed(volume.volume_id, target, request.request_id).await
+    }
+
+    async fn record_absent_sessions(&self, volume_id: VolumeId) -> HandlerResult<()> {
+        let mut sessions =
+            self.borrow_machine().list_sessions(volume_id, |record| record.may_have_guest());
+        sessions.retain(|session| self.is_session_absent(session));
+        let marked_sessions =
+            self.borrow_machine().list_sessions(volume_id, |record| record.was_absent_at_transfer);
+        if sessions != marked_sessions {
+            self.commit(Command::MarkAbsentSessions(volume_id, sessions)).await?;
+        }
+        Ok(())
     }
 
     /// Lists the absent sessions that have the head open, and whose gateway runs.

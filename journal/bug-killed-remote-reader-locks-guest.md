@@ -1,0 +1,20 @@
+# A killed remote reader locks out a migrated TCP guest
+
+Found by an independent model-run test of the control plane. No release has it.
+
+## Symptom
+
+A remote TCP reader ended with an unread reply. A guest then started on another gateway and migrated to the reader's over TCP. Each write got `EPERM`.
+
+## Cause
+
+The reader's kernel sends a reset, which [counts like a timeout](bug-tcp-guest-replays-write.md). The guest's first attachment displaces the resulting record.
+
+## Still open
+
+The gateway sees the same when a firewall resets a guest that has yet to write. Counting the reset as a close would let that guest overwrite its replacement's data,
+which is worse, so the rule stays. Limiting the refusal to the reader's address would help only guests on other hosts, and was not built.
+
+## Test
+
+`tests/bugs/clients/killed_remote_reader_locks_guest.py` is an expected failure.

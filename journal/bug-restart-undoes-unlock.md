@@ -1,0 +1,20 @@
+# A gateway's restart undoes an unlock
+
+Found by an independent model-run test of the control plane. This release introduced it.
+
+## Symptom
+
+A TCP guest connected without a leader and later wrote. After a failover and `volume unlock`, its gateway returned, and a guest that migrated back got `EPERM`.
+
+## Cause
+
+The process that reports the open does not clear the file's `Unreported` flag. Its successor reports it again, and `add_unreported_client` recreates the displaced session.
+
+## Still open
+
+The flag should be cleared when the controllers have acknowledged the handle, of which the gateway is not informed. That was not built, for lack of time.
+Without the flag, a stale guest could overwrite data.
+
+## Test
+
+`tests/bugs/clients/restart_undoes_unlock.py` is an expected failure.

@@ -1,0 +1,41 @@
+#!/usr/bin/env python3
+"""A remote TCP reader (a backup) on gateway-1 is killed with an unread reply. A guest then starts on gateway-0, writes, and
+migrates to gateway-1 over TCP. There is no fault and no failover.
+
+Expected (V12): the migrated guest writes. --control: the reader has read its reply.
+"""
+
+import select
+import subprocess
+import time
+
+import nbd
+from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
+from tcp_guest import TcpQemuIo
+
+
+def test_migration():
+    with LocalCluster(quota="64MiB") as cluster:
+        subprocess.run("ip address add 192.0.2.1 dev lo".split(), check=True)
+        host = cluster.get_listen_address("gateway-1").split(":")[0]
+        subprocess.run(f"ip route replace local {host} dev lo table local src 192.0.2.1".split(), check=True)
+        reader = nbd.NBD()
+        reader.connect_uri(f"nbd://{cluster.get_listen_address('gateway-1')}/quickstart")
+        reader.pread(4096, 0)
+        if not IS_CONTROL:
+            reader.aio_pread(nbd.Buffer(4096), 0)
+            assert select.select([reader.aio_get_fd()], [], [], 90)[0]
+        del reader
+        time.sleep(2)
+        print(cluster.describe_volume("quickstart"))
+        source = TcpQemuIo(cluster, 0, "quickstart")
+        source.check_command("write -P 1 0 4k")
+        print(cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1").stdout.strip())
+        destination = TcpQemuIo(cluster, 1, "quickstart")
+        source.process.communicate(b"quit\n")
+        errors = [destination.run_command("write -P 2 0 4k") for _ in range(3)]
+        return any(errors), f"the migrated guest's {errors=}; {cluster.describe_volume('quickstart')}"
+
+
+enter_network_namespace()
+run_test(test_migration)
