@@ -30,6 +30,9 @@ use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, Network, PeerIdentity, RpcEr
 
 /// A call fails with [`RpcError::QueueFull`] while at least this much is waiting to be sent.
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A sent request expires after this multiple of a queued call's timeout, regardless of that call's
+/// age. Otherwise a lost request keeps its windows while each call is cancelled before its timeout.
+const EXPIRY_TIMEOUT_FACTOR: u32 = 3;
 
 /// A connection to a server. Clones share it; it closes when all clones and [`Call`]s are dropped.
 ///
@@ -423,6 +426,8 @@ impl State {
             // The call may wait for the window of a lost request whose caller has left.
             if flow.is_some() && now >= start_time + timeout {
                 flow_timeout = flow_timeout.min(timeout);
+            } else if flow.is_some() && !self.scheduler.is_in_flight(call_id) {
+                flow_timeout = flow_timeout.min(timeout.saturating_mul(EXPIRY_TIMEOUT_FACTOR));
             }
         }
         if !is_silent && flow_timeout < Duration::MAX {

@@ -300,3 +300,30 @@ fn reports_no_hole_for_dropped_block_of_snapshot_whose_deletion_gateway_missed()
         cluster.is_hole("gateway-1", "disk@first", 0).await.unwrap_err();
     });
 }
+
+/// Each purge of the resent tombstone raises the group epoch, which cancels the writer's calls.
+#[test]
+fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
+    let options = ClusterOptions {
+        max_window_bytes: 1,
+        configure_node: |config, _| {
+            config.pending_timeout = Duration::from_millis(200);
+            config.membership.purge_interval = Duration::from_millis(500);
+        },
+        ..create_options()
+    };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        cluster.wait_until_healed().await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_request::<Accept>() && !message.is_to("node-2")
+        });
+        let discard = cluster.discard("gateway-0", "disk", 0..16);
+        cluster.network().wait_for_message(Message::is_reply::<Accept>).await;
+
+        cluster.network().remove_rule(rule_id);
+
+        discard.await.expect("the discard completes after the message loss has ended");
+    });
+}
