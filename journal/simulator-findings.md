@@ -196,3 +196,14 @@ The fault harness for real processes still frees space before it checks healing.
 Of 8,000 such schedules on 090ae00, seed 2000107949 fails, and nothing was changed for it. A partition of 1 s loses the reply to a holder's poll. The holder does not poll again while it
 awaits that reply, and is fenced as silent 2.5 s after the faults have ended. One write of the check that follows the round then gets `Fenced`, which that check does not allow.
 TCP would probably have retransmitted the reply; the simulated network does not.
+
+## Two failures on dd7846f
+
+| Seed | Symptom | Diagnosis |
+| --- | --- | --- |
+| 2110002386 | A discard timed out 65 s after the faults had ended | A bug of the product: [a lost request kept its window](bug-lost-request-keeps-window.md). Fixed |
+| 2110006672 | An open failed with `ClusterUnreachable` | An error of the check. Corrected |
+
+In 2110006672, all processes lost power, and a gateway restarted while every controller and registered node was still down. The schedule then added a node, which could not register.
+The check counted that node as reachable, but neither the gateway's configuration nor the catalog had its address, and it had no catalog to supply.
+For this error, the check now considers only the nodes in the committed catalog. `allows_failed_open_while_only_unregistered_node_is_reachable` runs the seed.

@@ -75,3 +75,8 @@ fn sends_same_messages_for_same_seed_on_another_thread() {
         );
     }
 }
+
+#[test]
+fn allows_failed_open_while_only_unregistered_node_is_reachable() {
+    run_schedule(2_110_006_672);
+}

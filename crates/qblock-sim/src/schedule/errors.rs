@@ -171,9 +171,10 @@ impl ErrorChecker {
                 may_use_other_volume
                     || current.is_some_and(|entry| entry.attach_epoch > *attach_epoch)
             }
-            // An open does not wait if neither a node nor a controller replies.
+            // An open does not wait if neither a node nor a controller replies. A gateway cannot
+            // learn the address of a node that has never registered.
             (VolumeError::ClusterUnreachable(_), _) => {
-                !self.cluster.list_node_names().iter().any(|name| is_reachable(name))
+                !state.iter_nodes().any(|node| is_reachable(&node.name))
             }
             (VolumeError::NameUnconfirmed { .. }, _) => {
                 !self.cluster.list_controller_names().iter().all(|name| is_reachable(name))
