@@ -10,6 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::completion::WriteRunner;
+use crate::leader_contact::LeaderContact;
 use crate::read::{ListingLimit, ReadCache};
 use crate::write::{NodeSpaces, VersionCache};
 use crate::{ClientConfig, ClientCounters};
@@ -18,6 +19,7 @@ pub(crate) struct ClientContext {
     pub cluster: Rc<Cluster>,
     pub config: ClientConfig,
     pub holder: Holder,
+    pub leader_contact: LeaderContact,
     /// Notified when the controllers' record of the open volumes may be outdated.
     pub open_volumes_changed: Notify,
     pub write_runner: WriteRunner,
@@ -33,6 +35,7 @@ impl ClientContext {
         let session_id = cluster.generate_random();
         Rc::new(Self {
             holder: Holder { name: config.name.clone(), session_id },
+            leader_contact: LeaderContact::new(),
             open_volumes_changed: Notify::new(),
             write_runner: WriteRunner::new(),
             listing_limit: ListingLimit::default(),

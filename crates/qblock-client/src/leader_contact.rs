@@ -14,6 +14,7 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_PAUSE_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
 
 pub(crate) struct LeaderContact {
+    reply_time: Cell<Instant>,
     /// The latest reply, or the end of the latest pause.
     silence_start_time: Cell<Instant>,
     /// The latest reply of a leader that the nodes have not confirmed, which counts as silent.
@@ -26,6 +27,7 @@ impl LeaderContact {
     pub fn new() -> Self {
         let now = Instant::now();
         Self {
+            reply_time: now.into(),
             silence_start_time: now.into(),
             unconfirmed_reply_time: now.into(),
             last_tick_time: now.into(),
@@ -34,7 +36,13 @@ impl LeaderContact {
     }
 
     pub fn record_reply(&self) {
+        self.reply_time.set(Instant::now());
         self.silence_start_time.set(Instant::now());
+    }
+
+    /// Unlike [`Self::is_silent`], this counts the time of a pause.
+    pub fn has_recent_reply(&self) -> bool {
+        self.reply_time.get().elapsed() < LEADER_SILENCE_TIMEOUT
     }
 
     pub fn record_unconfirmed_reply(&self) {

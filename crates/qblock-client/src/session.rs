@@ -20,7 +20,6 @@ use crate::VolumeError;
 use crate::announcement::{ANNOUNCEMENT_INTERVAL, Announcer};
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
-use crate::leader_contact::LeaderContact;
 use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
@@ -34,7 +33,6 @@ pub(crate) struct Session {
     pub context: Rc<ClientContext>,
     /// The volumes that are open, attached or recently closed.
     pub volumes: RefCell<BTreeMap<VolumeId, Rc<VolumeState>>>,
-    leader_contact: LeaderContact,
     /// The number of this process's pauses that preceded the latest lookup.
     checked_pause_count: Cell<u64>,
     running_request_ids: RefCell<BTreeSet<u64>>,
@@ -65,7 +63,6 @@ impl Session {
         Rc::new(Self {
             context,
             volumes: RefCell::default(),
-            leader_contact: LeaderContact::new(),
             checked_pause_count: Cell::new(0),
             running_request_ids: RefCell::default(),
             lookup: SharedCall::default(),
@@ -97,7 +94,7 @@ impl Session {
         self.lookup
             .run_call(async {
                 self.context.cluster.wait_for_transfers().await;
-                let pause_count = self.leader_contact.count_pauses();
+                let pause_count = self.context.leader_contact.count_pauses();
                 let has_leader =
                     !self.is_leader_silent() && fetch_latest_state(&self.context.cluster).await;
                 self.checked_pause_count.set(pause_count);
@@ -108,20 +105,20 @@ impl Session {
 
     /// Returns whether the cached state can lack what happened while this process was paused.
     pub fn has_unchecked_pause(&self) -> bool {
-        self.leader_contact.count_pauses() > self.checked_pause_count.get()
+        self.context.leader_contact.count_pauses() > self.checked_pause_count.get()
     }
 
     /// Returns whether the reply to a poll is overdue.
     pub fn is_leader_silent(&self) -> bool {
-        self.leader_contact.is_silent()
+        self.context.leader_contact.is_silent()
     }
 
     pub async fn wait_until_leader_silent(&self) {
-        self.leader_contact.wait_until_silent().await;
+        self.context.leader_contact.wait_until_silent().await;
     }
 
     pub async fn wait_until_leader_unreachable(&self) {
-        self.leader_contact.wait_until_unreachable().await;
+        self.context.leader_contact.wait_until_unreachable().await;
     }
 
     /// Runs until `ended`, and then reports the closes. The connection can outlast the session, so
@@ -143,7 +140,7 @@ impl Session {
             biased;
             () = self.ended.notified() => {}
             _ = join4(self.poll_controllers(), report_changes, repeat_announcements,
-                self.leader_contact.run_ticks()) => {}
+                self.context.leader_contact.run_ticks()) => {}
             never = self.run_pool_measurements() => match never {},
             never = self.context.cluster.inform_removed_nodes() => match never {},
         }
@@ -255,10 +252,10 @@ impl Session {
                     requests = reply.requests;
                     requests.iter().for_each(|&request| self.start_request(request));
                     if reply.is_unconfirmed {
-                        self.leader_contact.record_unconfirmed_reply();
+                        self.context.leader_contact.record_unconfirmed_reply();
                         continue;
                     }
-                    self.leader_contact.record_reply();
+                    self.context.leader_contact.record_reply();
                     self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     self.expire_closed_volumes();

@@ -46,8 +46,10 @@ struct WitnessQueue {
     senders: Vec<oneshot::Sender<()>>,
     /// `None` while no task serves the queue.
     batch_start_time: Option<Instant>,
-    /// Total duration of the latest batches, back to the last fast one.
+    /// Total duration of the latest batches, back to the last fast one or idle `MAX_SLOW_DURATION`.
     slow_duration: Duration,
+    /// When the latest task ended.
+    idle_start_time: Option<Instant>,
     /// Whether the latest batch has failed. No write waits until a retry succeeds.
     has_failed: bool,
 }
@@ -132,6 +134,9 @@ impl Cluster {
             queue.senders.push(sender);
         }
         if queue.batch_start_time.is_none() {
+            if queue.idle_start_time.is_some_and(|time| time.elapsed() >= MAX_SLOW_DURATION) {
+                queue.slow_duration = Duration::ZERO;
+            }
             queue.batch_start_time = Some(Instant::now());
             spawn_local(serve_queue(Rc::downgrade(self), destination));
         }
@@ -202,7 +207,7 @@ async fn serve_queue(cluster: Weak<Cluster>, destination: Destination) -> Option
         if queue.witnesses.is_empty() {
             // These writes have queued only witnesses that the last batch contained.
             queue.senders.drain(..).for_each(|sender| _ = sender.send(()));
-            queue.batch_start_time = None;
+            (queue.batch_start_time, queue.idle_start_time) = (None, Some(Instant::now()));
             return Some(());
         }
     }

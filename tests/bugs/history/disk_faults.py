@@ -19,5 +19,5 @@ def delay_calls(process, calls, delay_ms):
             assert "attached" in line, line
             yield
         finally:
-            tracer.terminate()
+            tracer.kill()
             tracer.communicate()

@@ -157,10 +157,12 @@ impl Reader<'_> {
         };
         // Every read of a snapshot follows its seal, so one confirmation is final. Only a flatten
         // replaces an absent record. A volume that was deleted during the read may have had one.
+        // Without a leader, only the members can report a group rebuild.
         let is_flattened =
             || self.context.get_volume(self.volume_id).map_or(true, |volume| volume.is_flattened);
         let confirmed_record = plan.expected_record.filter(|(_, record)| {
             self.target != ReadTarget::Head
+                && self.context.leader_contact.has_recent_reply()
                 && !(record.kind == RecordKind::Absent && is_flattened())
         });
         BlockRead { block_index, plan, confirmed_record, source }

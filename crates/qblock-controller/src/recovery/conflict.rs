@@ -8,12 +8,22 @@ use std::sync::Arc;
 use qblock_protocol::{ClusterState, NodeEntry, Revision, StateUpdate, VolumeEntry};
 
 /// Returns the entries of `backup` to merge into `observed`. A volume that the nodes list takes only
-/// its size from `backup`, so it keeps its attachment, its displaced sessions and its unclean mark.
+/// its size and the fields that only add restrictions, so it keeps its attachment and unclean mark.
 pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterState) -> StateUpdate {
     let mut update = backup.create_update(Revision::ZERO);
     for saved in &mut update.volumes {
         let Some(volume) = observed.get_volume(saved.volume_id) else { continue };
+        let mut displaced_sessions = volume.displaced_sessions.clone();
+        for (session, &epoch) in &saved.displaced_sessions {
+            let known_epoch = displaced_sessions.entry(session.clone()).or_insert(epoch);
+            *known_epoch = epoch.max(*known_epoch);
+        }
         *saved = Arc::new(VolumeEntry {
+            displaced_sessions,
+            revert_epoch: saved.revert_epoch.max(volume.revert_epoch),
+            forced_detach_epoch: saved.forced_detach_epoch.max(volume.forced_detach_epoch),
+            rebuilt_layer_id: saved.rebuilt_layer_id.max(volume.rebuilt_layer_id),
+            group_rebuild_count: saved.group_rebuild_count.max(volume.group_rebuild_count),
             revision: saved.revision,
             size_bytes: saved.size_bytes,
             attach_epoch: saved.attach_epoch.max(volume.attach_epoch),
