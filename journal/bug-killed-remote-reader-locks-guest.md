@@ -18,3 +18,8 @@ which is worse, so the rule stays. Limiting the refusal to the reader's address 
 ## Test
 
 `tests/bugs/clients/killed_remote_reader_locks_guest.py` is an expected failure.
+
+## Review
+
+An independent model-run review could not refute that the two resets are identical. The later connection can differ, by its address or TLS certificate,
+so the argument covers only clients that share both.

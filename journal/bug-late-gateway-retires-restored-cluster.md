@@ -32,3 +32,8 @@ down too, or had not confirmed its last rows. It cannot tell that from a rollbac
 
 `tests/bugs/history/late_gateway_retires_restored_cluster.py`, also with `--node-down` and `--gateway-first`; all failed before.
 `--node-down --without-controllers` is the expected failure.
+
+## Review
+
+An independent model-run review agreed that the gateway cannot tell the two cases apart while those processes are down. But that requires only that the nodes abstain,
+which is reversible, until a partner or the controllers return. Ending their incarnations after a timeout is a choice, so a fix seems possible.

@@ -69,3 +69,5 @@ resolver reached only A and B. It would also discard an acknowledged write whose
 
 An independent model-run review found no error in the four steps, and no fix that is simpler than generations within an attachment. They show that a fix needs a
 protocol change, not that none exists.
+
+A second such review agreed with the rejection of resolutions that abort: a resolver of A and B cannot exclude that C has accepted the write.

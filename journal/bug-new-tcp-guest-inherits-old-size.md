@@ -17,3 +17,8 @@ The gateway cannot tell the two apart, and without the check a reconnected copy 
 ## Test
 
 `tests/bugs/clients/new_tcp_guest_inherits_old_size.py` is an expected failure.
+
+## Review
+
+An independent model-run review could not refute this for two clients with one address: NBD's handshake has no client identifier and no previous size.
+Distinct TLS certificates would tell them apart.

@@ -17,3 +17,7 @@ Admitting the guest would also admit the reader, which can be a stale guest. On 
 ## Test
 
 `tests/bugs/clients/reader_locks_guest_in_other_pid_namespace.py` is an expected failure.
+
+## Review
+
+An independent model-run review found no impossibility here. The kernel distinguishes the two processes; only the gateway's use of process IDs does not.

@@ -58,7 +58,7 @@ equals a move of the current files to a new machine, after which promise 3 requi
 If the block is read before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
 write, a read of any unwritten block of its group does that. Without a commit mark, B holds exactly the bytes of an execution in which the write reached only B,
 and there R5 forbids its appearance. With a mark, B could propose the record again, and a durable mark before each acknowledgement would cover all writes, for
-another round trip and sync. Neither is built: the old read would remain, a client may have built on it, and overruling a committed ballot conflicts with R17 and rebuilds.
+another round trip and sync. Only the durable mark is built: the old read would remain, a client may have built on it, and overruling a committed ballot conflicts with R17 and rebuilds.
 
 ## Test
 
@@ -70,3 +70,9 @@ another round trip and sync. Neither is built: the old read would remain, a clie
 An independent model-run review could not refute the argument for the case in which every process that saw A's later position is unreachable. But the product chooses
 those processes, so the argument does not cover a restarted Rust client, a gateway that continued without its table, or controllers that were reachable during both
 the write and the read, as with `--without-writer`. The controllers' tables were added for these.
+
+A second independent model-run review, by reading, could not refute it either if the controllers are down during the write. It does not cover these cases:
+
+- A writer skips reachable controllers once they have been slow for 1 s, and after a failed batch until a retry succeeds. C9 does not require that.
+- The permanent loss after B's return. B now [syncs its commit mark](bug-forced-removal-gives-up-acknowledged-write.md) before the acknowledgement, so it no longer has the bytes
+  of a write that reached only B. It could report the conflict, or keep its copy. Only the old read is unavoidable.

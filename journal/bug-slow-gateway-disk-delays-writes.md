@@ -25,3 +25,7 @@ Without a majority of the controllers, the table is the only third record, so wr
 ## Test
 
 `tests/bugs/history/slow_gateway_disk_delays_writes.py`, also with `--stalled`; both failed before. `--without-controllers` is an expected failure.
+
+## Review
+
+An independent model-run review agreed for three nodes. In a larger cluster, a node outside the group could store the positions, so a fix seems possible there.

@@ -34,3 +34,7 @@ Counting each close without `NBD_CMD_DISC` as a timeout would fix it, but every 
 `tests/bugs/clients/tcp_guest_replays_write.py`, `tcp_guest_survives_command.py`, `tcp_reset_admits_stale_guest.py`, also with `--remote`, and `killed_tcp_guest_closes_volume.py`.
 The third waited for the volume to close, which was the bug; it now waits for the connection's end.
 `proxy_close_admits_stale_guest.py` is an expected failure.
+
+## Review
+
+An independent model-run review agreed that a proxy's FIN equals a killed guest's. The fix above costs only availability, so this overwrite is open by choice, without an attempt.
