@@ -20,6 +20,9 @@ The reasons for the changes are in the files on [bug scripts](intermittent-bug-s
 | Seven expected failures that became `is_intermittent` | That the script has stopped showing its bug | Remove the flag, and raise `PreconditionError` for a missed setup |
 | `unforced_remove_ignores_uncommitted_copy.py`, `transient_read_error_loses_block.py --crash` | A voter without its commit mark, which the product's fix prevents there. The simulator's `damaged_write` tests have that state, but no `node remove` | Write with the previous release |
 
+Applied afterwards: the timeouts of the clone trims, the btrfs case and `run_cases.py` are restored. The MTU case requires a group's move every 30 s;
+its whole script took 66 to 70 s, so 75 s for detection and copying together left no margin. The other corrections are not applied.
+
 ## As strict, or stricter
 
 - `repeat_setup` repeats no verdict, and fails after eight attempts. It would hide a product fault that only sometimes breaks a precondition, such as the joining node's

@@ -21,7 +21,7 @@ DIRECTORY = Path(__file__).resolve().parent
 LOW_LOAD_JOB_COUNT = 5
 # The shell stays as PID 1 and reaps the detached processes.
 ISOLATION_COMMAND = [
-    *("timeout", "--signal=KILL", "1200", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
+    *("timeout", "--signal=KILL", "600", "unshare", "--net", "--pid", "--mount-proc", "--kill-child"),
     *("bash", "-c", 'ip link set lo up && "$@"; exit $?', "bash", sys.executable),
 ]
 

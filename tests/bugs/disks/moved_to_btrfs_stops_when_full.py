@@ -26,7 +26,7 @@ def run_scenario():
         subprocess.run(["mkfs.btrfs", "-q", image_path], check=True, stdout=subprocess.DEVNULL)
         mount_options = "loop,nodatacow" if options.control else "loop"
         with mount_node_filesystem(cluster, "-o", mount_options, image_path) as mount_path:
-            connection = cluster.open_volume()
+            connection = cluster.open_volume(timeout_seconds=30)
             write_pages(connection, 0, 16 * BLOCK_COUNT, 1)
             for write_id in range(2, 7):
                 # The sync frees the extents that the previous overwrites have replaced.

@@ -23,8 +23,6 @@ def test_trims():
         for index in range(CLONE_COUNT):
             cluster.run_command("volume", "clone", "image@golden", f"clone-{index}")
             clones.append(cluster.open_volume(f"clone-{index}"))
-            # Contending large trims run one at a time, so the last one waits for all others.
-            clones[-1].socket.settimeout(900)
         start_time = time.monotonic()
         with ThreadPoolExecutor(1 if IS_CONTROL else CLONE_COUNT) as executor:
             trims = [executor.submit(clone.trim_bytes, 0, IMAGE_BYTES) for clone in clones]
