@@ -207,3 +207,12 @@ TCP would probably have retransmitted the reply; the simulated network does not.
 In 2110006672, all processes lost power, and a gateway restarted while every controller and registered node was still down. The schedule then added a node, which could not register.
 The check counted that node as reachable, but neither the gateway's configuration nor the catalog had its address, and it had no catalog to supply.
 For this error, the check now considers only the nodes in the committed catalog. `allows_failed_open_while_only_unregistered_node_is_reachable` runs the seed.
+
+## Two failures on da91c36
+
+Both come from 201,000 schedules. Only their logs were read, and nothing was changed.
+
+| Seed | Symptom | Probable cause |
+| --- | --- | --- |
+| 1320011110 | A write got `Fenced` directly after two outages of single methods | A late fence, as for seed 2000107949 |
+| 1320060668 | A write got `NotFound` after the faults | The check wrote through a handle of a deleted volume, so the error is right |

@@ -405,8 +405,12 @@ impl StateMachine {
             for takeovers in volume.rebuild_takeovers.values_mut() {
                 let sessions =
                     self.open_volumes.iter_records(volume_id).map(|(session, _)| session);
-                let session_ids = sessions.chain([&writer]).map(|session| session.session_id);
-                takeovers.add_writer(&writer.name, session_ids);
+                // A later record cannot exempt the guests that an earlier writer has made stale.
+                let session_ids: Vec<_> = (sessions.chain([&writer]))
+                    .filter(|session| !takeovers.has_other_writer(&session.name))
+                    .map(|session| session.session_id)
+                    .collect();
+                takeovers.add_writer(&writer.name, session_ids.into_iter());
             }
         }
         self.open_volumes.mark_writer(&writer, volume_id);

@@ -18,7 +18,15 @@ pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterSta
             let known_epoch = displaced_sessions.entry(session.clone()).or_insert(epoch);
             *known_epoch = epoch.max(*known_epoch);
         }
+        let mut rebuild_takeovers = volume.rebuild_takeovers.clone();
+        for (&epoch, takeovers) in &saved.rebuild_takeovers {
+            let known = rebuild_takeovers.entry(epoch).or_default();
+            if known.count_writers() < takeovers.count_writers() {
+                known.clone_from(takeovers);
+            }
+        }
         *saved = Arc::new(VolumeEntry {
+            rebuild_takeovers,
             displaced_sessions,
             revert_epoch: saved.revert_epoch.max(volume.revert_epoch),
             forced_detach_epoch: saved.forced_detach_epoch.max(volume.forced_detach_epoch),

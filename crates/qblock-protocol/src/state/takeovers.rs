@@ -19,6 +19,14 @@ pub struct Takeovers {
 }
 
 impl Takeovers {
+    pub fn count_writers(&self) -> usize {
+        self.writer_names.len()
+    }
+
+    pub fn has_other_writer(&self, gateway_name: &str) -> bool {
+        self.writer_names.iter().any(|name| name != gateway_name)
+    }
+
     pub fn add_writer(&mut self, name: &str, recorded_session_ids: impl Iterator<Item = u64>) {
         if self.writer_names.len() < MAX_WRITER_COUNT && self.writer_names.insert(name.into()) {
             self.recorded_session_ids.extend(recorded_session_ids);
@@ -38,8 +46,7 @@ impl VolumeEntry {
         self.rebuild_takeovers.iter().any(|(&rebuild_epoch, takeovers)| {
             admitted_epoch < rebuild_epoch
                 && takeovers.recorded_session_ids.is_disjoint(session_ids)
-                && (rebuild_epoch < self.revert_epoch
-                    || takeovers.writer_names.iter().any(|name| name != gateway_name))
+                && (rebuild_epoch < self.revert_epoch || takeovers.has_other_writer(gateway_name))
         })
     }
 }
