@@ -58,7 +58,7 @@ impl StateMachine {
     }
 
     /// Makes `writer` the transfer's source if the sources had failed, and it had the head open, before
-    /// the transfer was permitted.
+    /// the transfer was permitted. A destination that was already open can have a failed source's guest.
     pub(super) fn replace_absent_sources(
         &mut self,
         volume_id: VolumeId,
@@ -67,7 +67,9 @@ impl StateMachine {
     ) {
         let sources = self.list_sessions(volume_id, |record| record.is_transfer_source);
         let absent_sessions = self.list_sessions(volume_id, |record| record.was_absent_at_transfer);
+        let earlier_names = self.list_names(volume_id, |record| record.precedes_transfer);
         if !sources.is_empty()
+            && self.transfers.get(&volume_id).is_none_or(|name| !earlier_names.contains(name))
             && sources.is_subset(&(&absent_sessions & silent_sessions))
             && self
                 .open_volumes

@@ -1,0 +1,16 @@
+# A TCP guest that has reconnected and quit still counts as silent
+
+Found by an independent model-run test of earlier fixes.
+
+## Symptom and cause
+
+A firewall reset only the guest's end. The gateway recorded the old connection as silent at its timeout, after the reconnection that would have cleared it.
+After the guest had quit, deletion needed `--force`, and a new volume of that name gave `EIO` and `EPERM` to its address.
+
+## Fix
+
+Open; none was attempted.
+
+## Test
+
+`tests/bugs/clients/reconnected_guest_locks_reimaged_volume.py`, an expected failure.
