@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""B1, C12, O18: `fsck` and the scrub repair or report damaged superblocks before a restart formats the store.
+"""B1, C12, O18: `fsck` repairs damaged superblocks before a restart formats the store.
 
-On each node in turn, one superblock copy loses a sector, and then the other. A scrub interval and `fsck` follow each fault.
+On each node in turn, one superblock copy loses a sector, and then the other. `fsck` follows each fault.
 The nodes then restart. --control: only the first copy is damaged.
 """
 
@@ -9,37 +9,41 @@ import os
 import signal
 import time
 
-import nbd
 from exports import MIB, open_export
 from isolated_cluster import IsolatedCluster, run_reproduction
 
 SUPERBLOCK_OFFSETS = [0, 32768]
+DAMAGED_SECTOR = b"\x55" * 512
+
+
+def run_fsck_until_repaired(cluster, file, offset, timeout=60):
+    """Repeats `fsck`, because a node skips its metadata shortly after a verification. Returns False at the timeout."""
+    deadline = time.monotonic() + timeout
+    while os.pread(file.fileno(), len(DAMAGED_SECTOR), offset) == DAMAGED_SECTOR:
+        if time.monotonic() > deadline:
+            return False
+        cluster.run_qblock("fsck", check=False)
+    return True
 
 
 def check_product(is_control):
     with IsolatedCluster("--nodes", 3, "--groups", 16, "--quota", "64MiB") as cluster:
         handle = open_export("quickstart")
         handle.pwrite(b"\1" * MIB, 0)
-        cluster.run_qblock("config", "set", "scrub_interval", "1s")
         time.sleep(3)
         names = cluster.list_names("node")
         for name in names:
             for offset in SUPERBLOCK_OFFSETS[: 1 if is_control else 2]:
                 with open(f"{cluster.directory}/{name}/data/store.data", "r+b") as file:
-                    os.pwrite(file.fileno(), b"\x55" * 512, offset)
+                    os.pwrite(file.fileno(), DAMAGED_SECTOR, offset)
                     os.fsync(file.fileno())
-                time.sleep(2.5)
-                if cluster.run_qblock("fsck", check=False).returncode:
-                    return True, "fsck reported the damage"
+                    if not run_fsck_until_repaired(cluster, file, offset):
+                        return False, f"fsck leaves the superblock of {name} at {offset=} damaged"
         for name in names:
             cluster.stop_process(name, signal.SIGTERM)
         for name in names:
             cluster.start_process(name)
-        try:
-            return handle.pread(MIB, 0) == b"\1" * MIB, "the read returned data"
-        except nbd.Error as error:
-            print(cluster.read_log("node-0")[-1500:])
-            return False, f"after six clean runs of fsck and a restart, the read gets {error.errno}"
+        return handle.pread(MIB, 0) == b"\1" * MIB, "the read returned data"
 
 
 run_reproduction(check_product)

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,7 +68,8 @@ pub(crate) struct Log {
     extents: LogExtents,
     /// Total length of `extents`.
     capacity_bytes: u64,
-    /// No frame may extend beyond this position, from which the superblock has other `extents`.
+    /// No frame may extend beyond this position, from which the superblock has other `extents` or
+    /// the free space is being formatted.
     max_end_position: u64,
     salt: u64,
     /// The start of every frame from the tail to the open frame. Never empty.
@@ -214,6 +216,19 @@ impl Log {
             self.max_end_position = tail + unchanged_bytes;
             extents
         })
+    }
+
+    /// Returns the file ranges of the free part of `positions`. Frames that would reach it wait until
+    /// [`Self::unlock_free_space`], and the extents must not change before that.
+    pub fn lock_free_space(&mut self, positions: Range<u64>) -> Vec<Range<u64>> {
+        let (tail, start) =
+            (self.get_tail().position, positions.start.max(self.get_head().position));
+        self.max_end_position = start;
+        self.extents.locate_bytes(start - tail..positions.end.max(start) - tail).collect()
+    }
+
+    pub fn unlock_free_space(&mut self) {
+        self.max_end_position = u64::MAX;
     }
 
     /// Returns the length of the entries that still fit in the open frame.

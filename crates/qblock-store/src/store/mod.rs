@@ -105,9 +105,9 @@ impl Store {
         self.engine.flush().await
     }
 
-    /// Reads the log and the row map, rewrites from memory what is damaged there, and updates
-    /// [`Self::is_snapshot_damaged`]. Does nothing shortly after an earlier call, which bounds its
-    /// share of the disk's time.
+    /// Reads the superblock, the log and the row map, rewrites from memory what is damaged there,
+    /// and updates [`Self::is_snapshot_damaged`]. Does nothing shortly after an earlier call, which
+    /// bounds its share of the disk's time. Must not be cancelled.
     pub async fn verify_log(&self) -> Result<(), StoreFailed> {
         self.engine.verify_log().await
     }

@@ -1,6 +1,7 @@
 //! Bit flips, garbage, zeroed pages and unreadable pages in every part of the files.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use qblock_disk::{AlignedBuffer, Disk, Durability, MemoryDisk};
 use qblock_protocol::{Content, PAGE_BYTES, PageMask, PayloadStatus, RecordKind};
@@ -11,6 +12,7 @@ use qblock_store::{
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
+use tokio::time::sleep;
 
 use crate::support::{
     accept_content, cache_block, create_block, create_config, create_key, create_patch,
@@ -140,6 +142,57 @@ fn rewrites_damaged_log_from_memory_when_verified() {
 }
 
 #[test]
+fn rewrites_damaged_superblock_copies_when_verified() {
+    run_test(async {
+        let ((store, disk), key) = (create_store(32).await, create_key(0));
+        write_block(&store, key, 1).await.unwrap();
+        // The paused clock advances only once the files have grown, which updates the superblock.
+        sleep(Duration::from_secs(5)).await;
+        disk.zero_sector(DATA_FILE_NAME, 0);
+        disk.make_page_unreadable(DATA_FILE_NAME, 32 << 10);
+
+        store.verify_log().await.unwrap();
+
+        for offset_bytes in [0, 32 << 10] {
+            let disk = MemoryDisk::from_snapshot(1, disk.take_snapshot());
+            disk.zero_sector(DATA_FILE_NAME, offset_bytes);
+            let (store, recovery) = open_store(&disk, create_config(32)).await;
+            assert_eq!(recovery.outcome, RecoveryOutcome::Intact, "offset_bytes={offset_bytes}");
+            assert_eq!(read_block(&store, key, 1).await, Some(create_block(key, 1)));
+        }
+    });
+}
+
+#[test]
+fn formats_damaged_free_log_pages_when_verified_during_writes() {
+    run_seeded_test(200, async |seed| {
+        let disk = MemoryDisk::new(seed);
+        let (store, _) = open_store(&disk, create_config(32)).await;
+        sleep(Duration::from_secs(5)).await;
+        store.append_journal("record".into()).unwrap();
+        store.flush().await.unwrap();
+        let (_, frame) = disk.list_last_writes().pop().unwrap();
+        for page_index in 0..20 {
+            disk.make_page_unreadable(DATA_FILE_NAME, frame.end + page_index * PAGE_BYTES as u64);
+        }
+        disk.set_latency(Duration::ZERO..=Duration::from_millis(5));
+        let record_count = seed as usize % 10;
+        let append_records = async {
+            for _ in 0..record_count {
+                let sequence = store.append_journal("record".into()).unwrap();
+                store.wait_until_durable(sequence).await.unwrap();
+            }
+        };
+
+        tokio::join!(store.verify_log(), append_records).0.unwrap();
+
+        let (_, recovery) = restart_store(store, &disk).await;
+        assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
+        assert_eq!(recovery.journal_records.len(), 1 + record_count);
+    });
+}
+
+#[test]
 fn restores_damaged_tombstone_rows_and_row_map_when_verified() {
     run_test(async {
         let (store, disk) = create_store_with_table_rows().await;
@@ -153,7 +206,7 @@ fn restores_damaged_tombstone_rows_and_row_map_when_verified() {
         store.verify_rows(entries.len()).await.unwrap();
 
         // The paused clock advances only once the row restorer is idle.
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        sleep(Duration::from_secs(1)).await;
         store.flush().await.unwrap();
         let (store, recovery) = restart_store(store, &disk).await;
         assert_eq!(recovery.outcome, RecoveryOutcome::Intact);
