@@ -34,9 +34,25 @@ After an unclean end of the source's attachment, the destination's `Attach` now 
 or has changed its leader since the permission. A model-run review proposed to cancel at every unclean end. That would refuse a migrated guest after one crash of its source.
 
 A migrated guest thus gets `EPERM` if both gateways fail before its first write, or the source fails after an election. A new guest on the destination can then get it once.
-By the code, a guest that failed while its gateway stayed in contact, or that had moved without a transfer, is not covered in this sequence.
+
+## A guest that hangs while its gateway runs
+
+That rule sees no failure if only the guest hangs, or if it has moved without a transfer.
+
+An open that reaches the leader asks the holder to release the volume, so a holder that keeps it knows of that client. It also learns of earlier clients from
+its `AttachReply`, and asks after each poll whether they have left. While one remains, a new writer waits for its `Reattach` instead of deferring it.
+
+The cost is availability: without a leader, a new connection cannot write to a volume that another gateway has open, and gets `EIO` after 60 s. Its waiting write
+also delays later writes to the volume. Recording the replacement's open on the controllers was rejected, because that open can lack a leader too.
+
+## What remains
+
+If the stale guest's own open reached no leader, neither the holder nor the controllers know of it. When the holder then fails, the controllers see the same messages as
+in a failover from that holder to this guest, which must succeed. Only the holder could prevent the loss, by refusing every new writer without a leader, and so every
+guest that reconnects during an outage. "Attached volumes keep working" forbids that. No fix was found that keeps both promises.
 
 ## Test
 
-`tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer`, `--unwritten` and `--kill-source`, and `snapshot_cancels_reattachment.py`. `--kill-source --hang` is an expected failure.
-`completes_transfer_unless_both_source_and_destination_have_failed` in `crates/qblock-sim/tests/client/open_volumes.rs`.
+`tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer`, `--unwritten`, `--kill-source` and `--hang`, and `snapshot_cancels_reattachment.py`.
+`failover_within_outage.py` is an expected failure for what remains.
+`completes_transfer_unless_both_source_and_destination_have_failed` and `delays_new_writer_without_leader_only_while_another_client_has_volume_open` in `crates/qblock-sim/tests/client/open_volumes.rs`.

@@ -148,21 +148,26 @@ impl VolumeState {
             let attachment = match self.get_attachment() {
                 Some(attachment) => attachment,
                 // Boxed to keep the future of the common case small.
-                None => Box::pin(self.attach_within_timeout(stamps)).await?,
+                None => {
+                    Box::pin(self.attach_within_timeout(stamps, || self.request_attachment(stamps)))
+                        .await?
+                }
             };
             if !stamps.iter().any(|stamp| self.is_new_writer(&stamp.handle)) {
                 return Ok((attachment, guard));
             }
             drop(guard);
-            Box::pin(self.check_new_writers(stamps)).await;
+            Box::pin(self.check_new_writers(stamps)).await?;
         }
     }
 
-    /// The timeout includes the time for which the requests have waited behind failing attempts.
-    async fn attach_within_timeout(
+    /// Runs `attempts` for `quorum_timeout`, which includes the time for which the requests have waited
+    /// behind failing attempts.
+    async fn attach_within_timeout<T>(
         &self,
         stamps: &[&RequestStamp],
-    ) -> Result<Rc<Attachment>, VolumeError> {
+        attempts: impl AsyncFnOnce() -> Result<T, VolumeError>,
+    ) -> Result<T, VolumeError> {
         let timeout = self.context.cluster.config().quorum_timeout;
         let period = self.attachment.unanswered_period.get().filter(FailurePeriod::is_current);
         let deadline = match period.zip(stamps.iter().map(|stamp| stamp.arrival_time).max()) {
@@ -171,7 +176,7 @@ impl VolumeState {
         };
         tokio::select! {
             biased;
-            result = self.request_attachment(stamps) => result,
+            result = attempts() => result,
             () = RetryDeadline::new(deadline).wait_for_expiry() => {
                 Err(VolumeError::AttachTimedOut { timeout })
             }
@@ -235,6 +240,9 @@ impl VolumeState {
     /// Only an epoch above `previous_epoch` is certain to have no versions yet.
     fn install_attachment(&self, reply: AttachReply, previous_epoch: AttachEpoch) {
         self.context.cluster.merge_signed_state(reply.update);
+        if reply.has_other_users {
+            self.attachment.reattach.record_other_user();
+        }
         if let Ok(entry) = self.context.get_volume(self.volume_id)
             && reply.attach_epoch == Some(entry.attach_epoch)
             && entry.attach_epoch > previous_epoch

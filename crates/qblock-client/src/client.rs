@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::request_stamp::HandleState;
 use crate::session::{Session, add_open_target};
 use crate::volume_state::VolumeState;
 use crate::{ClientConfig, ClientCounters, Volume, VolumeError};
@@ -139,6 +140,10 @@ impl Client {
             volume.volume_id(),
             target,
         );
+    }
+
+    pub(crate) fn add_undated_handle(&self, handle: &Rc<HandleState>) {
+        self.session.undated_handles.borrow_mut().push(Rc::downgrade(handle));
     }
 
     pub(crate) fn context(&self) -> &Rc<ClientContext> {

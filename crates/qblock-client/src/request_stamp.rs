@@ -23,10 +23,10 @@ const STAMP_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct HandleState {
     /// The volume's attach epoch when the handle was opened.
     pub open_epoch: AttachEpoch,
-    /// The leader's revision at that time. It is the maximum if that is unknown, and zero for a user that
-    /// has only reconnected.
+    /// The leader's revision at that time, or else at the next poll, until which it is the maximum. It is
+    /// zero for a user that has only reconnected.
     pub open_revision: Cell<Revision>,
-    /// Whether the volume had no other handle at that time, or its user has only reconnected.
+    /// Whether the leader knows that the volume had no other handle at that time, or its user has only reconnected.
     pub is_first: Cell<bool>,
     /// Whether nobody waits for the results of the handle's requests any more.
     pub is_abandoned: Cell<bool>,

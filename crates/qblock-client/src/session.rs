@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::future::join4;
@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     DeclineRelease, FetchLatestState, HandleOrigin, HolderAction, HolderRequest, MAX_CONTROL_WAIT,
     OpenTarget, OpenTargets, PollReply, PollSession, RenewSession, ReportOpenVolumes,
 };
-use qblock_protocol::{NodeMode, VolumeEntry, VolumeId};
+use qblock_protocol::{NodeMode, Revision, VolumeEntry, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
@@ -20,6 +20,7 @@ use crate::VolumeError;
 use crate::announcement::{ANNOUNCEMENT_INTERVAL, Announcer};
 use crate::attachment::DetachMode;
 use crate::context::ClientContext;
+use crate::request_stamp::HandleState;
 use crate::shared_call::SharedCall;
 use crate::volume_state::VolumeState;
 
@@ -46,6 +47,8 @@ pub(crate) struct Session {
     announcer: Announcer,
     /// Whether a volume was opened without the leader since its records were last seen to be complete.
     has_unreported_open: Cell<bool>,
+    /// The handles that were opened without the leader, and have no `open_revision` yet.
+    pub undated_handles: RefCell<Vec<Weak<HandleState>>>,
     /// Notified when the last handle of the client is dropped.
     pub ended: Notify,
 }
@@ -76,6 +79,7 @@ impl Session {
             confirmed_check_id: Cell::new(0),
             announcer: Announcer::default(),
             has_unreported_open: Cell::new(false),
+            undated_handles: RefCell::default(),
             ended: Notify::new(),
         })
     }
@@ -240,6 +244,10 @@ impl Session {
     async fn poll_controllers(self: &Rc<Self>) {
         let mut requests = Vec::new();
         loop {
+            self.undated_handles.borrow_mut().retain(|handle| {
+                handle.upgrade().is_some_and(|handle| handle.open_revision.get() == Revision::MAX)
+            });
+            let undated_handles = self.undated_handles.borrow().clone();
             match self.send_poll(&requests).await {
                 Ok(reply) => {
                     let revision = self.context.cluster.merge_signed_state(reply.update);
@@ -256,6 +264,11 @@ impl Session {
                         continue;
                     }
                     self.context.leader_contact.record_reply();
+                    // The poll followed these opens, so no earlier transfer has a higher revision.
+                    let known_revision = self.context.cluster.state().revision();
+                    for handle in undated_handles.iter().filter_map(Weak::upgrade) {
+                        handle.open_revision.update(|revision| revision.min(known_revision));
+                    }
                     self.context.cluster.schedule_proof_renewal();
                     self.check_recorded_volumes(reply.open_targets, reply.check_id);
                     self.expire_closed_volumes();
@@ -312,6 +325,7 @@ impl Session {
         let target = volume.get_open_target().max(retained_target);
         let mode = match action {
             HolderAction::ReleaseIfClosed if target == Some(OpenTarget::Head) => {
+                volume.attachment.reattach.record_other_user();
                 return self.decline_release(request_id, Vec::new()).await;
             }
             HolderAction::ReleaseIfUnused if target.is_some() => {

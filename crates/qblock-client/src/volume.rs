@@ -184,6 +184,13 @@ impl Volume {
             .map_err(|_| VolumeError::AttachTimedOut { timeout: quorum_timeout })
     }
 
+    /// Waits until the controllers have recorded that this client has the volume open.
+    pub async fn wait_until_reported(&self) {
+        while self.state.attachment.has_unreported_handle.get() {
+            sleep(POLL_RETRY_DELAY).await;
+        }
+    }
+
     /// Returns whether the name and size come from a cached catalog, and no read has confirmed them.
     pub fn is_lookup_unconfirmed(&self) -> bool {
         self.handle.unconfirmed_name.borrow().is_some()
@@ -392,7 +399,10 @@ impl Volume {
     /// Makes each request confirm `name`, which the leader has not.
     pub(crate) fn mark_name_unconfirmed(&self, name: &str) {
         self.handle.unconfirmed_name.replace(Some(name.to_owned()));
+        // The controllers can have missed the close that preceded this open.
+        self.handle.is_first.set(false);
         self.handle.open_revision.set(Revision::MAX);
+        self.client.add_undated_handle(&self.handle);
         self.state.attachment.has_unreported_handle.set(true);
     }
 

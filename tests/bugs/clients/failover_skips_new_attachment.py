@@ -5,11 +5,12 @@ source, where a reader has had the volume open throughout. The old guest's waiti
 --election: no reader; the leader is paused between the new guest's open and its first write. --control: neither.
 --single-write: the new guest does not write again after the election.
 --writer: that reader has written before the migration. --unwritten: nobody has written before the migration.
---kill-source: the source's gateway is killed after the new guest's first write.
+--kill-source: all controllers are paused, and the source's gateway is killed after that write has ended or waited for 5 s.
 --hang: the migrated guest is idle and its gateway keeps running.
 """
 
 import json
+import select
 import signal
 import sys
 import time
@@ -38,12 +39,15 @@ def test_failover():
             names = [item["name"] for item in controllers if item["is_leader"] or "--kill-source" in sys.argv]
             for name in names:
                 cluster.send_signal(name, signal.SIGSTOP)
-        guest.check_command("write -P 0xbb 0 64k")
+        guest.process.stdin.write(b"write -P 0xbb 0 64k\n")
         if "--kill-source" in sys.argv:
+            select.select([guest.process.stdout], [], [], 5)
             cluster.stop_gateway(0, signal.SIGKILL)
             for name in names:
                 cluster.send_signal(name, signal.SIGCONT)
             cluster.start_gateway(0)
+        output = guest.read_output(60)
+        assert "wrote 65536" in output, output
         time.sleep(6)
         if "--single-write" not in sys.argv:
             guest.check_command("write -P 0xbb 0 64k")

@@ -1,22 +1,24 @@
 //! The rule that the controllers learn of each new writer before its attachment passes to another client.
 //!
 //! A handle that writes under another handle's attachment can be the replacement of a guest that has
-//! run elsewhere since. Only a new attachment makes that guest stale.
+//! run elsewhere since. Only a new attachment makes that guest stale. Without a leader, such a handle
+//! therefore writes only if no other client is known to have the volume open.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use qblock_protocol::Revision;
 use qblock_protocol::message::control::CheckSilentUsers;
+use qblock_quorum::FailurePeriod;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::RequestStamp;
 use crate::attachment::{COMMIT_PROBE_TIMEOUT, DetachMode};
 use crate::request_stamp::HandleState;
-use crate::session::fetch_latest_state;
+use crate::session::{POLL_RETRY_DELAY, fetch_latest_state};
 use crate::volume_state::VolumeState;
+use crate::{RequestStamp, VolumeError};
 
 #[derive(Default)]
 pub(crate) struct ReattachState {
@@ -24,6 +26,8 @@ pub(crate) struct ReattachState {
     is_required: Cell<bool>,
     /// The highest `open_revision` of the new writers that the controllers have yet to check.
     pub open_revision: Cell<Revision>,
+    /// Counts the signs of another user since the leader last found none.
+    other_user_event_count: Cell<u64>,
     /// Held during each attempt.
     lock: Mutex<()>,
 }
@@ -36,6 +40,16 @@ impl ReattachState {
     pub fn clear_requirement(&self) {
         self.is_required.set(false);
     }
+
+    /// Records that another client may have the volume open. An open that reaches the leader causes
+    /// this call, or the end of the attachment, before it returns.
+    pub fn record_other_user(&self) {
+        self.other_user_event_count.update(|count| count + 1);
+    }
+
+    fn may_have_other_users(&self) -> bool {
+        self.other_user_event_count.get() > 0
+    }
 }
 
 impl VolumeState {
@@ -45,8 +59,7 @@ impl VolumeState {
             return false;
         }
         // After another handle's open, the controllers can take an `Attach` for that of a transfer's source.
-        // So they can after an open without the leader, which can have missed the preceding close.
-        let is_first = handle.is_first.get() && handle.open_revision.get() != Revision::MAX;
+        let is_first = handle.is_first.get();
         let is_new = self.context.get_volume(self.volume_id).is_ok_and(|entry| {
             !entry.is_multi_attach && (!is_first || self.is_attachment_older(handle))
         });
@@ -61,8 +74,9 @@ impl VolumeState {
             .is_ok_and(|entry| entry.writer_epoch <= handle.open_epoch)
     }
 
-    /// Attaches again if necessary. Without a leader that is deferred, so that no write waits for one.
-    pub async fn check_new_writers(&self, stamps: &[&RequestStamp]) {
+    /// Attaches again if necessary. Without a leader that is deferred, and the write waits for one only
+    /// if the volume may have another user.
+    pub async fn check_new_writers(&self, stamps: &[&RequestStamp]) -> Result<(), VolumeError> {
         let state = &self.attachment.reattach;
         for RequestStamp { handle, .. } in stamps {
             if !state.is_required() {
@@ -75,8 +89,27 @@ impl VolumeState {
                 }
             }
             state.open_revision.update(|revision| revision.max(handle.open_revision.get()));
+            if !handle.is_writer() && state.is_required() && state.may_have_other_users() {
+                self.attach_within_timeout(stamps, || self.wait_for_reattach(stamps)).await?;
+                if state.is_required() {
+                    return Ok(());
+                }
+            }
             self.add_writer(handle);
         }
+        Ok(())
+    }
+
+    /// Waits for `resume_reattach`, or for the end of the attachment.
+    async fn wait_for_reattach(&self, stamps: &[&RequestStamp]) -> Result<(), VolumeError> {
+        let period = &self.attachment.unanswered_period;
+        while self.attachment.reattach.is_required() && self.get_attachment().is_some() {
+            self.check_stamps(stamps)?;
+            period.set(Some(FailurePeriod::add_attempt(period.get())));
+            sleep(POLL_RETRY_DELAY).await;
+        }
+        period.take();
+        Ok(())
     }
 
     /// Returns whether it has succeeded.
@@ -102,7 +135,16 @@ impl VolumeState {
             holder: self.context.holder.clone(),
             open_revision: self.attachment.reattach.open_revision.get(),
         };
-        timeout(COMMIT_PROBE_TIMEOUT, cluster.call_controller(&request)).await.ok()?.ok()?.ok()
+        let event_count = &self.attachment.reattach.other_user_event_count;
+        let previous_count = event_count.get();
+        let reply = timeout(COMMIT_PROBE_TIMEOUT, cluster.call_controller(&request)).await;
+        let check = reply.ok()?.ok()?.ok()?;
+        if check.has_other_users {
+            self.attachment.reattach.record_other_user();
+        } else if event_count.get() == previous_count {
+            event_count.set(0);
+        }
+        Some(check.is_reattach_required)
     }
 
     /// Returns whether it has succeeded.
@@ -112,9 +154,11 @@ impl VolumeState {
             && self.has_later_writer(attach_epoch)
     }
 
-    /// Starts a deferred `Reattach`, if the leader can commit.
+    /// Starts a deferred `Reattach`, if the leader can commit. Also learns whether the other users have left.
     pub fn resume_reattach(self: &Rc<Self>) {
-        if !self.attachment.reattach.is_required() || self.get_held_epoch().is_none() {
+        let state = &self.attachment.reattach;
+        if !(state.is_required() || state.may_have_other_users()) || self.get_held_epoch().is_none()
+        {
             return;
         }
         let volume = Rc::clone(self);
@@ -122,6 +166,7 @@ impl VolumeState {
             let Ok(_guard) = volume.attachment.reattach.lock.try_lock() else { return };
             // Neither call delays the running writes.
             if volume.check_silent_users().await.is_some()
+                && volume.attachment.reattach.is_required()
                 && volume.probe_commit().await
                 && volume.attachment.reattach.is_required()
             {

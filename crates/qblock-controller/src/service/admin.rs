@@ -67,6 +67,13 @@ impl Leader {
             },
             result => result?,
         };
+        if let (
+            AdminCommand::Volume { command: VolumeCommand::ForceDetach, .. },
+            Output::Volume(volume_id),
+        ) = (&command, &output)
+        {
+            self.wait_for_detach_delivery(*volume_id, request_id).await?;
+        }
         // A forced revert detaches and locks before its fence.
         let needs_fence = matches!(output, Output::FenceRequired(_));
         if !needs_fence

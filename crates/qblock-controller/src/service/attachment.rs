@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
     Attach, AttachReply, CheckSilentUsers, ClientState, ControlError, Detach, FenceSilentHolder,
-    HolderAction, MAX_CONTROL_WAIT, OpenTarget, Reattach, RenewAttachment,
+    HolderAction, MAX_CONTROL_WAIT, OpenTarget, Reattach, RenewAttachment, UserCheck,
 };
-use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Role, SignedUpdate, VolumeEntry, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::time::Instant;
 
@@ -140,14 +140,34 @@ impl Leader {
         &self,
         connection: &ServerConnection,
         CheckSilentUsers { volume_id, holder, open_revision }: CheckSilentUsers,
-    ) -> HandlerResult<bool> {
+    ) -> HandlerResult<UserCheck> {
         self.authenticate_holder(connection, &holder)?;
         self.confirm_state().await?;
         let sessions = self.list_silent_users(volume_id, &holder).await?;
         let machine = self.borrow_machine();
-        let displaced_sessions = &machine.get_volume(volume_id)?.displaced_sessions;
-        Ok(machine.follows_transfer(volume_id, open_revision)
-            || sessions.iter().any(|session| !displaced_sessions.contains_key(session)))
+        let volume = machine.get_volume(volume_id)?;
+        Ok(UserCheck {
+            is_reattach_required: machine.follows_transfer(volume_id, open_revision)
+                || sessions.iter().any(|session| !volume.displaced_sessions.contains_key(session)),
+            has_other_users: self.has_other_users(volume, &holder),
+        })
+    }
+
+    /// A displaced session counts while it can have opened a new handle, which is not stale.
+    fn has_other_users(&self, volume: &VolumeEntry, holder: &Holder) -> bool {
+        let machine = self.borrow_machine();
+        let may_attach = |session: &Holder| {
+            !volume.displaced_sessions.contains_key(session)
+                || !self.is_session_absent(session)
+                || machine.is_transfer_permitted(volume.volume_id, &session.name)
+        };
+        !volume.is_multi_attach
+            && machine.open_volumes().iter_records(volume.volume_id).any(|(session, record)| {
+                session.name != holder.name
+                    && record.is_blocking(OpenTarget::Head)
+                    && record.client_state != ClientState::Ended
+                    && may_attach(session)
+            })
     }
 
     pub async fn handle_reattach(
@@ -380,6 +400,7 @@ impl Leader {
         Ok(AttachReply {
             attach_epoch: is_granted.then_some(volume.attach_epoch),
             update: self.select_volume(volume_id),
+            has_other_users: self.has_other_users(volume, holder),
         })
     }
 }

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use qblock_protocol::VolumeId;
 use qblock_protocol::message::control::{ControlError, MAX_CONTROL_WAIT, OpenTarget};
+use qblock_protocol::{Holder, VolumeId};
 use tokio::time::{Instant, timeout};
 
 use super::HandlerResult;
@@ -68,6 +68,39 @@ impl Leader {
         }
         let (name, gateway_names) = (volume.name, Vec::from_iter(names));
         Err(ControlError::GatewaysSilent { name, gateway_names }.into())
+    }
+
+    /// Waits until the unlocked sessions that have the head open know the volume's entry, for at most
+    /// `holder_timeout` from the request's first arrival. A session refuses each write that arrives
+    /// before it knows of a forced detach.
+    pub async fn wait_for_detach_delivery(
+        &self,
+        volume_id: VolumeId,
+        request_id: u64,
+    ) -> HandlerResult<()> {
+        let Some(volume) = self.borrow_machine().cluster().get_volume(volume_id).cloned() else {
+            return Ok(());
+        };
+        let sessions = (self.borrow_machine())
+            .list_sessions(volume_id, |record| record.is_blocking(OpenTarget::Head));
+        let is_delivered = |session: &Holder| {
+            volume.locked_gateways.contains(&session.name)
+                || self.is_session_absent(session)
+                || self.sessions.borrow().has_revision(session, volume.revision)
+        };
+        let (_, start_time) = self.sessions.borrow_mut().checks.get_or_start_check(request_id);
+        let confirmed = self.sessions.borrow().check_confirmed.clone();
+        let waiting = async {
+            while !sessions.iter().all(is_delivered) {
+                confirmed.notified().await;
+            }
+        };
+        if timeout(MAX_CONTROL_WAIT, waiting).await.is_err()
+            && start_time.elapsed() < self.replica.config.holder_timeout
+        {
+            return Err(self.create_retry_error());
+        }
+        Ok(())
     }
 
     /// Removes from `names` the gateways that confirm `check_id` within `MAX_CONTROL_WAIT`, and

@@ -10,7 +10,7 @@ use qblock_protocol::message::control::{
     ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
     PollSession, RenewSession,
 };
-use qblock_protocol::{AttachEpoch, Holder, Role, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
 use qblock_rpc::ServerConnection;
 use tokio::select;
 use tokio::sync::Notify;
@@ -32,7 +32,7 @@ pub(super) struct Sessions {
     last_request_id: u64,
     pub attach_queues: AttachQueues,
     pub checks: ReportChecks,
-    /// Notified when a session confirms a later check.
+    /// Notified when a session confirms a later check or revision.
     pub check_confirmed: Rc<Notify>,
 }
 
@@ -47,6 +47,8 @@ struct Session {
     /// The latest check that the session was sent, and the latest that it has confirmed.
     sent_check_id: u64,
     confirmed_check_id: u64,
+    /// From the session's latest poll.
+    known_revision: Revision,
     /// The volumes that the session had open when it last returned from silence, or found this leader.
     interrupted_ids: BTreeSet<VolumeId>,
 }
@@ -129,6 +131,17 @@ impl Sessions {
         }
     }
 
+    fn record_revision(&mut self, holder: &Holder, revision: Revision) {
+        let session = self.get_session(holder);
+        if std::mem::replace(&mut session.known_revision, revision) < revision {
+            self.check_confirmed.notify_waiters();
+        }
+    }
+
+    pub fn has_revision(&self, holder: &Holder, revision: Revision) -> bool {
+        self.sessions.get(holder).is_some_and(|session| session.known_revision >= revision)
+    }
+
     fn has_unsent_check(&self, holder: &Holder) -> bool {
         self.checks
             .is_awaiting(self.sessions.get(holder).map_or(0, |session| session.sent_check_id))
@@ -174,6 +187,7 @@ impl Leader {
     ) -> HandlerResult<PollReply> {
         self.authenticate_holder(connection, &holder)?;
         self.sessions.borrow_mut().record_confirmation(&holder, confirmed_check_id);
+        self.sessions.borrow_mut().record_revision(&holder, known_revision);
         let known_request_ids = BTreeSet::from_iter(known_request_ids);
         let request_added = self.sessions.borrow_mut().get_session(&holder).request_added.clone();
         let wait_for_request = async {

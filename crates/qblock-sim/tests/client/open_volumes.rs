@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use futures::future::join;
 use qblock_client::admin::AdminError;
-use qblock_client::{ErrorKind, Volume};
+use qblock_client::{ErrorKind, Volume, VolumeError};
 use qblock_protocol::Role;
 use qblock_protocol::message::control::{
-    AdminCommand, ControlError, ProcessReport, ReportOpenVolumes, ReportProcess, VolumeCommand,
+    AdminCommand, ControlError, PollSession, ProcessReport, ReportOpenVolumes, ReportProcess,
+    VolumeCommand,
 };
 use qblock_protocol::message::session::AnnounceOpenVolumes;
 use qblock_sim::{Cluster, ClusterOptions, RuleAction};
@@ -17,8 +18,8 @@ use tokio::time::sleep;
 use crate::attachment::{assert_writes_not_permitted, kill_controllers};
 use crate::fencing::create_revert;
 use crate::support::{
-    BLOCK, assert_content, create_config, create_snapshot, get_entry, open_as, run_on_three_nodes,
-    write_data,
+    BLOCK, assert_content, create_config, create_snapshot, generate_data, get_entry, open_as,
+    run_on_three_nodes, write_data,
 };
 
 const DELETE: VolumeCommand = VolumeCommand::Delete { is_forced: false };
@@ -226,6 +227,72 @@ fn cancels_transfer_only_for_writer_that_opened_volume_after_permission() {
             }
         });
     }
+}
+
+#[test]
+fn delays_new_writer_without_leader_only_while_another_client_has_volume_open() {
+    for (is_transferred, is_closed) in [(true, false), (false, false), (false, true)] {
+        run_on_three_nodes(async |cluster, client, volume| {
+            let data = write_data(&volume, 0, BLOCK, 1).await;
+            let other = match is_transferred {
+                true => open_destination(cluster).await,
+                false => open_as(cluster, "second", "disk").await,
+            };
+            let other = (!is_closed).then_some(other);
+            drop(volume);
+            sleep(Duration::from_secs(5)).await;
+            kill_controllers(cluster);
+            let replacement = client.open_volume("disk").await.unwrap();
+
+            let result = replacement.write(0, generate_data(2, BLOCK)).await;
+
+            let Some(other) = other else { return result.unwrap() };
+            assert!(matches!(result, Err(VolumeError::AttachTimedOut { .. })), "result={result:?}");
+            assert_content(&replacement, 0, &data).await;
+            let start_controllers = async {
+                sleep(Duration::from_secs(2)).await;
+                cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+            };
+            join(write_data(&replacement, 0, BLOCK, 3), start_controllers).await;
+            assert_writes_not_permitted(&other).await;
+        });
+    }
+}
+
+#[test]
+fn keeps_transfer_at_first_write_of_handle_that_was_opened_without_leader() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        volume.close().await;
+        kill_controllers(cluster);
+        let source = client.open_volume("disk").await.unwrap();
+        cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        sleep(Duration::from_secs(10)).await;
+        let destination = open_destination(cluster).await;
+
+        write_data(&source, 0, BLOCK, 1).await;
+
+        write_data(&destination, 0, BLOCK, 2).await;
+    });
+}
+
+#[test]
+fn admits_write_directly_after_forced_detach_of_another_client() {
+    run_with_writer(false, async |cluster| {
+        let volume = open_as(cluster, "second", "disk").await;
+        let rule = cluster.network().add_rule(RuleAction::Hold, |message| {
+            message.is_to("second") && message.is_reply::<PollSession>()
+        });
+        let write_after_detach = async {
+            cluster.administer_volume("disk", VolumeCommand::ForceDetach).await.unwrap();
+            write_data(&volume, 0, BLOCK, 1).await;
+        };
+        let deliver_replies = async {
+            sleep(Duration::from_millis(1500)).await;
+            cluster.network().remove_rule(rule);
+        };
+
+        join(write_after_detach, deliver_replies).await;
+    });
 }
 
 #[test]

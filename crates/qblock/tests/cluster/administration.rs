@@ -71,8 +71,6 @@ fn lets_second_gateway_write_only_after_transfer_or_forced_detach() {
     assert_eq!(cluster.run_json("volume info disk")["holder"], "gateway-1");
     cluster.assert_fails("volume delete disk --yes", "gateway-1");
     cluster.run("volume detach disk --force");
-    // A gateway refuses a write that arrives before it knows of the detach. An open fetches the entry.
-    cluster.open_volume(0, "disk").disconnect();
     first.write(8192, &data).unwrap();
 }
 

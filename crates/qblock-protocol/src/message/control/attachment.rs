@@ -158,6 +158,8 @@ pub struct AttachReply {
     pub attach_epoch: Option<AttachEpoch>,
     /// Current entries of the volume and its parents.
     pub update: SignedUpdate,
+    /// As in [`UserCheck`].
+    pub has_other_users: bool,
 }
 
 /// Ends an attachment if it is still current. The reply has the volume's current entry.
@@ -188,12 +190,20 @@ pub struct Reattach {
     pub open_revision: Revision,
 }
 
-/// Returns whether a `Reattach` of `holder` would displace a session or cancel a transfer.
+/// Asks for the other users of a volume that `holder` has attached.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckSilentUsers {
     pub volume_id: VolumeId,
     pub holder: Holder,
     pub open_revision: Revision,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UserCheck {
+    /// Whether a `Reattach` would displace a silent session or cancel a transfer.
+    pub is_reattach_required: bool,
+    /// Whether a client of another name has the head open, and could take the volume over.
+    pub has_other_users: bool,
 }
 
 /// Ends `attach_epoch` without starting another attachment: uncleanly if its holder is silent, and

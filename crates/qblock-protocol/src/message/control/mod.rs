@@ -25,7 +25,7 @@ pub use self::attachment::{
     Attach, AttachReply, CheckSilentUsers, ClientState, DeclineRelease, Detach, FenceHolder,
     FenceSilentHolder, HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget,
     OpenTargets, OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
-    ReportEndedSessions, ReportOpenVolumes,
+    ReportEndedSessions, ReportOpenVolumes, UserCheck,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -70,7 +70,7 @@ define_methods! {
     124: ReportResolved => ControlReply<()>, [Node];
 
     127: ReportEndedSessions => ControlReply<()>, [Admin, Gateway];
-    128: CheckSilentUsers => ControlReply<bool>, [Admin, Gateway];
+    128: CheckSilentUsers => ControlReply<UserCheck>, [Admin, Gateway];
     129: Reattach => ControlReply<AttachReply>, [Admin, Gateway];
     130: PollSession => ControlReply<PollReply>, [Admin, Gateway];
     131: Attach => ControlReply<AttachReply>, [Admin, Gateway];
