@@ -31,6 +31,12 @@ None of these failed in the runs above.
 - `umount` followed a node's kill, although its io_uring can keep files open. libfaketime names objects in `/dev/shm` by process ID, which repeats in PID namespaces.
 - Expected failures whose symptom depends on a sleep are marked `is_intermittent`, so CI does not notice when their bug is fixed.
 
+## Duration of CI
+
+A run took 25 to 28 minutes, of which about five had one test or build running alone: a cluster test of 200 s that started last, two long cases at the end of
+`cases.toml`, and the mutants' build. That test now starts first, the cases are sorted, and the mutants run beside the first build. No test's limits changed.
+Installing the packages beside the build was rejected, since that can replace a library during a link.
+
 ## Remaining
 
 Many scripts still sleep in their setup, and some limits are promises that a stalled machine can miss, such as 8 s for a gateway's exit.
