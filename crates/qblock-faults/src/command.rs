@@ -87,7 +87,7 @@ pub fn iter_items(array: &Value) -> impl Iterator<Item = &Value> {
     array.as_array().unwrap_or_else(|| panic!("expected a JSON array, but found {array}")).iter()
 }
 
-async fn retry_until_success<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+pub async fn retry_until_success<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     loop {
         match attempt().await {

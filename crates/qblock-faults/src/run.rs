@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use qblock_nbd::Address;
 use serde::Serialize;
@@ -12,7 +12,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep};
 use tokio::try_join;
 
-use crate::command::CommandLine;
+use crate::command::{CommandLine, iter_items, retry_until_success};
 use crate::recorder::Recorder;
 use crate::workload::{Workload, WorkloadOptions};
 
@@ -111,16 +111,37 @@ pub async fn run_and_check(
     Ok(Report::new(recorder, seed, load_seconds, Some(fsck)))
 }
 
-/// Returns the first `fsck` report without findings.
+/// Returns the first `fsck` report without findings. Frees space only once repair has ended or lacks it.
 async fn check_healing(workload: &Workload<'_>) -> Result<Value> {
     workload.read_all_blocks(0).await?;
-    workload.free_space().await?;
     let is_clean = |report: &Value| FSCK_FINDINGS.iter().all(|finding| report[finding] == 0);
+    let event_name = retry_until_success(async || {
+        let status = workload.command_line.run_command("status").await?;
+        if is_repair_out_of_space(&status) {
+            return Ok("repairs_out_of_space");
+        }
+        let report = workload.command_line.run_command("fsck").await?;
+        ensure!(is_clean(&report), "`qblock fsck` printed {report}, and `qblock status` {status}");
+        Ok("repairs_without_added_space")
+    })
+    .await
+    .context("repair did not finish, although its receivers have free space")?;
+    workload.recorder.count_events(event_name, 1);
+    workload.free_space().await?;
     let fsck = workload.command_line.wait_for_output("fsck", is_clean).await;
     for gateway_index in 0..workload.get_gateway_count() {
         workload.read_all_blocks(gateway_index).await?;
     }
     fsck.context("the cluster did not heal")
+}
+
+/// Whether a node that lacks copies is full, or a lost member waits while any node is full.
+fn is_repair_out_of_space(status: &Value) -> bool {
+    iter_items(&status["nodes"]).any(|node| {
+        node["state"] == "up"
+            && node["available_bytes"] == 0
+            && (node["repair_backlog_count"] != 0 || status["missing_member_count"] != 0)
+    })
 }
 
 fn parse_address(text: &str) -> Result<Address> {
