@@ -21,7 +21,12 @@ The reasons for the changes are in the files on [bug scripts](intermittent-bug-s
 | `unforced_remove_ignores_uncommitted_copy.py`, `transient_read_error_loses_block.py --crash` | A voter without its commit mark, which the product's fix prevents there. The simulator's `damaged_write` tests have that state, but no `node remove` | Write with the previous release |
 
 Applied afterwards: the timeouts of the clone trims, the btrfs case and `run_cases.py` are restored. The MTU case requires a group's move every 30 s;
-its whole script took 66 to 70 s, so 75 s for detection and copying together left no margin. The other corrections are not applied.
+its whole script took 66 to 70 s, so 75 s for detection and copying together left no margin.
+
+Also applied: `stop_processes` has each harness's former timeout for SIGTERM, the two disconnect scripts and the maintenance script have their former checks,
+`trim_hangs_after_snapshot_deletion.py --slow-trim` is an expected failure, `unforced_remove_ignores_uncommitted_copy.py --upgrade` writes with 0.1.0, and
+`replaces_rack_that_is_killed_with_requests_in_flight` kills a rack under load. With the former 200 ms per disk call, that trim can end within the snapshot's 10 s, so the new case has 800 ms.
+The seven `is_intermittent` flags stay: a script that depends on timing must not fail CI when its bug does not show.
 
 ## As strict, or stricter
 

@@ -4,12 +4,11 @@
 The newer one has written only elsewhere, so the writes must apply. --control: the newer one has not written.
 """
 
-import contextlib
 import signal
 import time
 
 import nbd
-from local_cluster import IS_CONTROL, MIB, LocalCluster, run_test, wait_until
+from local_cluster import IS_CONTROL, MIB, LocalCluster, run_test
 
 
 def test_disconnect():
@@ -30,8 +29,6 @@ def test_disconnect():
         time.sleep(0.1)
         cluster.gateways[0].send_signal(signal.SIGCONT)
         time.sleep(2)
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: all(second.pread(16, 0)))
         applied_count = second.pread(16, 0).count(b"y")
         return applied_count < 16, f"{applied_count} of 16 writes before NBD_CMD_DISC were applied"
 

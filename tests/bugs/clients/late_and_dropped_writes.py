@@ -9,7 +9,6 @@
 --control does not pause the proxy, and reads the replies.
 """
 
-import contextlib
 import signal
 import socket
 import struct
@@ -76,10 +75,7 @@ def test_disconnect(cluster):
         pass
     connection.close()
     time.sleep(2)
-    reader = cluster.open_export(0, "disconnect")
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: all(reader.pread(WRITE_COUNT * 512, 0)))
-    applied_count = reader.pread(WRITE_COUNT * 512, 0).count(1) // 512
+    applied_count = cluster.open_export(0, "disconnect").pread(WRITE_COUNT * 512, 0).count(1) // 512
     if applied_count < WRITE_COUNT:
         return f"25: {applied_count} of {WRITE_COUNT} writes were applied"
 

@@ -3,10 +3,12 @@
 
 Expected (S2): reads of that volume and overwrites of others continue, and deleting the snapshot ends the trim.
 A node is killed before the deletion; --control leaves it running. The snapshot can miss the trim (is_trim_done=True).
+With --slow-trim, the disks are slower, and stay so until the snapshot ends, which must succeed or name a node (V5).
 """
 
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -14,6 +16,7 @@ from pressure_support import IS_CONTROL, MIB, LocalCluster, NbdError, fill_volum
 from preconditions import PreconditionError, repeat_setup
 
 TRIM_BYTES = 96 * MIB
+IS_TRIM_SLOW = "--slow-trim" in sys.argv
 os.environ["QBLOCK_DISK_BACKEND"] = "thread_pool"
 
 
@@ -47,14 +50,14 @@ def test_trim():
         fill_volume(writer, end_offset=TRIM_BYTES + MIB)
         fill_cluster(cluster)
         calls = "pwrite64,pwritev,pwritev2,fdatasync"
-        command = ["strace", "-qq", "-f", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter=200ms"]
+        command = ["strace", "-qq", "-f", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:delay_enter={800 if IS_TRIM_SLOW else 200}ms"]
         tracer = subprocess.Popen(command + [f"-p{cluster.get_pid(f'node-{index}')}" for index in range(3)])
         time.sleep(1)
         trim = executor.submit(writer.trim_bytes, 0, TRIM_BYTES)
         time.sleep(0.1)
         snapshot = executor.submit(cluster.run_command, "snapshot", "create", "guest@backup")
         # The snapshot waits at most 10 s for a trim that would lack rows, and the tracer slows that trim.
-        wait([snapshot], 5)
+        wait([snapshot], None if IS_TRIM_SLOW else 5)
         tracer.terminate()
         try:
             snapshot.result()
@@ -64,6 +67,8 @@ def test_trim():
             check_request("large trim after the refused snapshot", trim, 70)
             if failures:
                 return False, str(failures)
+            if IS_TRIM_SLOW:
+                return False, f"the snapshot was refused with all nodes up: {str(error).strip()!r}"
             raise PreconditionError("the snapshot timed out behind the trim") from error
         wait([trim], 8)
         print(f"is_trim_done={trim.done()}")

@@ -134,7 +134,7 @@ class LocalCluster:
                 os.kill(pid, signal_number)
 
     def kill_processes(self, *names, signal_number=signal.SIGKILL):
-        stop_processes(list(filter(None, map(self.get_pid, names))), signal_number)
+        stop_processes(list(filter(None, map(self.get_pid, names))), signal_number, timeout_seconds=20)
         time.sleep(0.2)
 
     def start_processes(self, *names):

@@ -6,13 +6,14 @@ With --control, node-1 is killed before the command.
 
 import time
 
-from local_cluster import IS_CONTROL, LocalCluster, run_scenario, wait_until
+from local_cluster import IS_CONTROL, LocalCluster, run_scenario
 
 
 def run_test():
     with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, "--gateways", 2) as cluster:
         arguments = ("maintenance", "check", "--host", "node-0")
-        assert wait_until(lambda: not cluster.run_command(*arguments, check=False).returncode, 90), "no approval in 90 s"
+        cluster.wait_until_healthy()
+        cluster.run_command(*arguments)
         cluster.kill_processes("gateway-1", *(["node-1"] if IS_CONTROL else []))
         check = cluster.spawn_command(*arguments)
         time.sleep(2)

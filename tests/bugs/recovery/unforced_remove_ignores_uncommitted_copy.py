@@ -5,6 +5,7 @@ queued commit marks. node-1's copies are damaged, and node-0, which has the only
 Expected (`node remove --help`): without --force, node-0 is not removed. fsck reports the block.
 With --control, node-1 stores the commit mark before the crash. --no-remove leaves out the command.
 With --force, node-0 is removed, and the read must fail instead of returning other content.
+With --upgrade, QBLOCK_PREVIOUS takes the write, since only earlier releases acknowledge it without a durable mark.
 """
 
 import json
@@ -18,10 +19,12 @@ from local_cluster import BLOCK_BYTES, IS_CONTROL, HarnessError, LocalCluster, p
 
 BLOCK_COUNT = 16
 IS_FORCED = "--force" in sys.argv
+IS_UPGRADE = "--upgrade" in sys.argv
 
 
 def run_test():
-    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
+    binary = os.environ["QBLOCK_PREVIOUS"] if IS_UPGRADE else None
+    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, binary=binary) as cluster:
         handle = cluster.open_volume("quickstart")
         other_content, blocks = b"o" * BLOCK_COUNT * BLOCK_BYTES, [os.urandom(BLOCK_BYTES) for _ in range(BLOCK_COUNT)]
         handle.pwrite(other_content, len(other_content))
@@ -38,6 +41,11 @@ def run_test():
         with open(cluster.directory / "node-1/data/store.data", "r+b") as file:
             file.seek(file.read().index(blocks[8]))
             file.write(bytes(16))
+        if IS_UPGRADE:
+            controller_names = [f"controller-{index}" for index in range(3)]
+            cluster.kill_processes(*controller_names)
+            cluster.binary = os.environ["QBLOCK"]
+            cluster.start_processes(*controller_names)
         cluster.start_processes("node-1", "node-2", "gateway-0")
         if not wait_until(
             lambda: [node["state"] for node in cluster.get_status()["nodes"]] == ["down", "up", "up"], 20

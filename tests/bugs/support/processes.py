@@ -4,15 +4,20 @@ import contextlib
 import os
 import select
 import signal
+import time
 
-TIMEOUT_SECONDS = 120
+KILL_TIMEOUT_SECONDS = 120
 
 
-def stop_processes(process_ids: list[int], signal_number: int = signal.SIGKILL) -> None:
+def stop_processes(process_ids: list[int], signal_number: int = signal.SIGKILL, timeout_seconds: int = 30) -> None:
     """Signals all of `process_ids`, then waits until their last threads have exited.
 
     /proc/PID/cmdline is empty earlier, while the process still has its ports and locks.
+    `timeout_seconds` does not apply to SIGKILL, after which only the kernel runs.
     """
+    if signal_number == signal.SIGKILL:
+        timeout_seconds = KILL_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     with contextlib.ExitStack() as cleanup:
         descriptors = {}
         for process_id in process_ids:
@@ -21,5 +26,5 @@ def stop_processes(process_ids: list[int], signal_number: int = signal.SIGKILL) 
                 cleanup.callback(os.close, descriptors[process_id])
                 os.kill(process_id, signal_number)
         for process_id, descriptor in descriptors.items():
-            if not select.select([descriptor], [], [], TIMEOUT_SECONDS)[0]:
-                raise TimeoutError(f"{process_id=} still runs {TIMEOUT_SECONDS} s after {signal_number=}")
+            if not select.select([descriptor], [], [], max(deadline - time.monotonic(), 0))[0]:
+                raise TimeoutError(f"{process_id=} still runs {timeout_seconds} s after {signal_number=}")

@@ -8,7 +8,7 @@ use std::thread;
 use qblock_nbd::ErrorCode;
 use serde_json::Value;
 
-use crate::support::{MIB, TestCluster, TestVolume, generate_data, wait_until};
+use crate::support::{MIB, TestCluster, TestVolume, VerifiedVolume, generate_data, wait_until};
 
 const WRITER_COUNT: usize = 4;
 
@@ -155,6 +155,20 @@ fn finishes_repair_of_lost_rack_only_after_nodes_are_added() {
         cluster.run("cluster add-node --quota 512MiB --rack spare");
         cluster.wait_for_replacement();
     });
+}
+
+#[test]
+fn replaces_rack_that_is_killed_with_requests_in_flight() {
+    let cluster = TestCluster::start("--nodes 10 --racks 5 --quota 64MiB");
+    cluster.run("config set replacement_grace_period 10s");
+    let mut volume = VerifiedVolume::create(&cluster, "disk", 16);
+
+    volume.run_load(|_| {
+        ["node-0", "node-5"].iter().for_each(|name| cluster.kill_process(name));
+        cluster.wait_for_replacement();
+    });
+
+    volume.verify_content();
 }
 
 #[test]
