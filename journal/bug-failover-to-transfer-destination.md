@@ -1,6 +1,6 @@
 # A failover to a transfer's destination is taken for a migration
 
-Found by an independent model-run test of this release's fixes. Fixed, except with another TCP client of the guest's address.
+Found by an independent model-run test of this release's fixes.
 
 ## Symptom
 
@@ -23,17 +23,18 @@ A first fix took any open or close in a later session for the reconnection, so t
 If a TCP guest sends no request between its gateway's restart and its migration, the ended session is displaced. A later TCP guest
 on that gateway needs `volume unlock`. That also holds for a guest that has not written since the upgrade.
 
-## Still open
+## Another client of the guest's address
 
-A TCP connection from the guest's address counts as its reconnection. If it is another client's, the stale write is applied.
-The gateway sees the same events as in `tcp_migration_refused_after_restart.py`, where the last writer is the guest that has migrated back and must be admitted.
+Over TCP, a reader's connection counted as the reconnection, and the stale write was applied. This was first taken for indistinguishable from
+`tcp_migration_refused_after_restart.py`. An independent model-run review refuted that: in the migration, a second `volume transfer` names the source before the guest returns.
+
+The gateway now keeps a [record of a lost client](lost-clients.md) until that address writes, and refuses it after another gateway's attachment unless a transfer names this gateway.
+A TCP guest that has only read between its gateway's restart and its migration thus returns by a transfer, or with `volume unlock`.
+
+## What remains, and why
+
+A stale guest that outlives a transfer back can write before the migrating guest does. Both have one address and send the same bytes, and V12 promises the second one's write.
 
 ## Test
 
-`tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`, `--reader` and `--tcp`. `--tcp --tcp-reader` is an expected failure.
-
-## Review
-
-An independent model-run review refuted that the two scripts are indistinguishable: in the migration, a second `volume transfer` names the source before the guest
-returns, and the failover has none. Keeping the ended TCP session displaced until such a transfer should pass both, at the cost of `volume unlock` for a TCP guest
-that starts there without one. That was not attempted, and a stale guest that outlives a transfer back would remain ambiguous.
+`tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`, `--reader`, `--tcp` and `--tcp-reader`.

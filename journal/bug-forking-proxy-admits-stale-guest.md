@@ -14,11 +14,19 @@ The gateway identified the client as the proxy's child. The old child had exited
 
 A process that has not called `exec` counts as its parent, if that has the same command name. It has ended only when both have exited.
 
+A proxy that executes a program for each connection, or is restarted, still hid its guest. A process with the command name of a known proxy, such as `socat`, `nc` or `sshd`,
+now counts as unidentified, like a TCP client.
+
 ## Cost
 
-After such a failover, a new guest behind the same proxy process needs `volume unlock`. By the code, a proxy that executes a program for each
-connection, such as `sshd`, still hides its guest, as does [any proxy's close](bug-tcp-guest-replays-write.md).
+After such a failover, a new guest behind the same proxy process, or behind any known proxy, needs `volume unlock`.
+
+## What remains, and why
+
+An unknown program that is executed for each connection hides its guest. The gateway sees one process exit and a later one connect, as when a guest is started again,
+and it may not read another user's descriptors. Refusing both would lock every guest on the Unix socket that returns after a failover, which
+`moved_back_guest_refused_after_restart.py` forbids.
 
 ## Test
 
-`tests/bugs/clients/forking_proxy_admits_stale_guest.py`.
+`tests/bugs/clients/forking_proxy_admits_stale_guest.py`, also with `--exec --socat`. `--exec` alone is an expected failure.

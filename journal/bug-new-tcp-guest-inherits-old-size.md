@@ -10,15 +10,16 @@ A TCP guest connected without a leader, sent no request, and was killed with its
 
 `add_client` takes any connection from that address for the reconnection, and restores the unconfirmed size.
 
-## Still open
+## Fix
 
-The gateway cannot tell the two apart, and without the check a reconnected copy would be truncated. No fix was tried, for lack of time.
+Only a read or block status request that ends exactly at the outdated size fails. A truncated copy must send one. A request that ends above it shows that the client has
+the new size, and ends the check. The client's file keeps the size until then.
+
+## What remains, and why
+
+A new guest's read that ends at the old size gets `EIO` until it has read beyond it. That read is byte for byte the last read of a reconnected copy, from the same address.
+An independent model-run review confirmed that NBD's handshake has no client identifier and no previous size. Serving it would let that copy succeed truncated.
 
 ## Test
 
-`tests/bugs/clients/new_tcp_guest_inherits_old_size.py` is an expected failure.
-
-## Review
-
-An independent model-run review could not refute this for two clients with one address: NBD's handshake has no client identifier and no previous size.
-Distinct TLS certificates would tell them apart.
+`tests/bugs/clients/new_tcp_guest_inherits_old_size.py`. `--old-end` is an expected failure.

@@ -10,14 +10,14 @@ A guest migrated to a gateway with its own PID namespace, on which an older read
 
 The reader keeps the session displaced, and the gateway can identify neither process, [as over TCP](bug-reader-locks-migrated-tcp-guest.md).
 
-## Still open
+## Fix
 
-Admitting the guest would also admit the reader, which can be a stale guest. On Linux 6.9 or later, the inode of `SO_PEERPIDFD` might tell them apart. That was not tried.
+The client's file has the inode of `SO_PEERPIDFD`, which identifies a process in any PID namespace. That process keeps the epoch in which it was admitted.
+
+## Limit
+
+Before Linux 6.9 all processes share that inode, so the guest still needs `volume unlock`.
 
 ## Test
 
-`tests/bugs/clients/reader_locks_guest_in_other_pid_namespace.py` is an expected failure.
-
-## Review
-
-An independent model-run review found no impossibility here. The kernel distinguishes the two processes; only the gateway's use of process IDs does not.
+`tests/bugs/clients/reader_locks_guest_in_other_pid_namespace.py`.

@@ -9,8 +9,8 @@ After the guest had quit, deletion needed `--force`, and a new volume of that na
 
 ## Fix
 
-Open; none was attempted.
+A connection leaves no [record of a lost client](lost-clients.md), in the gateway or the controllers, if another one from its address began to write after its last acknowledgement (`TCP_INFO`).
 
 ## Test
 
-`tests/bugs/clients/reconnected_guest_locks_reimaged_volume.py`, an expected failure.
+`tests/bugs/clients/reconnected_guest_locks_reimaged_volume.py`.

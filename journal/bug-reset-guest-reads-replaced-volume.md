@@ -12,13 +12,12 @@ The gateway compared a connection's volume only with those of earlier processes'
 
 ## Fix
 
-It also remembers each client whose connection has timed out or was reset, until a connection from that address opens the same volume or the name is unlocked.
+It also keeps a [record of a lost client](lost-clients.md) for each connection that has timed out or was reset. The first fix had it only in memory, so that a restart admitted the guest.
 
-## Cost and limits
+## Cost
 
 If a remote client is killed with unread replies and its export's name is reused, that address needs `volume unlock`.
-Still open: the list is in memory, so a gateway that restarts after the reset serves the read. `--restart` shows that as an expected failure.
 
 ## Test
 
-`tests/bugs/clients/reset_guest_reads_replaced_volume.py`.
+`tests/bugs/clients/reset_guest_reads_replaced_volume.py`, also with `--restart`.

@@ -12,7 +12,7 @@ An open without the leader confirmed only the name.
 
 ## Fix
 
-Every read and block status request of the connection fails if the confirmed size is larger, unless the client holds the volume.
+If the confirmed size is larger, every read and block status request that [ends at the outdated size](bug-new-tcp-guest-inherits-old-size.md) fails, unless the client holds the volume.
 
 The first fix reported the error once. An independent model-run test of the connectors then got a successful `blockdev-backup` of 8 of 16 MiB,
 because QEMU ignores a failed block status request. Failing one read as well would leave a client that retries, or a guest that is backed up later.
@@ -22,7 +22,7 @@ unconfirmed size until a read or write succeeds, and the next process checks tha
 
 ## Cost
 
-A client that connected without the leader gets `EIO` until it connects again if the volume grew before its first read.
+A client that connected without the leader gets `EIO` for its last block until it connects again if the volume grew before its first read.
 
 ## Test
 

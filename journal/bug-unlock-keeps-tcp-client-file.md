@@ -1,6 +1,6 @@
 # `volume unlock` keeps a TCP client's file
 
-Found by an independent model-run test of failover. Open.
+Found by an independent model-run test of failover.
 
 ## Symptom
 
@@ -11,10 +11,10 @@ address got `EPERM`. Release 0.2.0 accepts the write.
 
 The unlock ends the controllers' record but not the gateway's file, so the new client counts as one that expects the name's former volume.
 
-## Options
+## Fix
 
-Not attempted: the gateway could remove the file when it sees the unlock. The entry does not date an unlock, so an earlier one would then admit a stale guest to the new volume.
+The entry dates each unlock, and a running gateway ends the [record of a lost client](lost-clients.md) when it sees a later one.
 
 ## Test
 
-`tests/bugs/clients/unlock_keeps_tcp_client_file.py` is expected to fail.
+`tests/bugs/clients/unlock_keeps_tcp_client_file.py`.

@@ -53,7 +53,7 @@ pub struct Volume {
     last_change_list: Cell<Option<ChangeList>>,
     is_placeholder: Cell<bool>,
     is_reconnected: Cell<bool>,
-    /// Whether reads fail, because the volume may have grown before this handle's lookup.
+    /// Whether the user can have `initial_size_bytes`, although the volume had grown before its lookup.
     is_size_outdated: Cell<bool>,
 }
 
@@ -194,6 +194,11 @@ impl Volume {
     /// Returns whether the name and size come from a cached catalog, and no read has confirmed them.
     pub fn is_lookup_unconfirmed(&self) -> bool {
         self.handle.unconfirmed_name.borrow().is_some()
+    }
+
+    /// Returns whether a read has found that this handle's user can have an outdated size.
+    pub fn is_size_outdated(&self) -> bool {
+        self.is_size_outdated.get()
     }
 
     /// Declares that this handle's reconnected user keeps `size_bytes` from an unconfirmed lookup.
@@ -419,8 +424,10 @@ impl Volume {
         if is_first_read && size_bytes < self.size_bytes() && self.state.get_held_epoch().is_none()
         {
             // A client can ignore one error. One that has reconnected keeps its earlier size anyway.
-            self.is_size_outdated.set(!self.is_reconnected.get());
-            return Err(VolumeError::OutdatedSize { size_bytes });
+            if self.is_reconnected.get() {
+                return Err(VolumeError::OutdatedSize { size_bytes });
+            }
+            self.is_size_outdated.set(true);
         }
         Ok(())
     }
@@ -435,7 +442,11 @@ impl Volume {
         }
         if self.is_size_outdated.get() {
             let size_bytes = compute_device_bytes(self.initial_size_bytes.get());
-            return Err(VolumeError::OutdatedSize { size_bytes });
+            // A truncated copy needs a request that ends at that size, and has none that ends above it.
+            if range.end == size_bytes {
+                return Err(VolumeError::OutdatedSize { size_bytes });
+            }
+            self.is_size_outdated.set(range.end < size_bytes);
         }
         let reader = Reader {
             is_parent_expected: Some(&self.is_parent_expected),

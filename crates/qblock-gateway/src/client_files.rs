@@ -156,13 +156,20 @@ impl ClientFiles {
     }
 
     fn start_task(&self, task: impl FnOnce() -> io::Result<()> + Send + 'static) {
-        let directory = self.directory.clone();
-        _ = self.tasks.send(Box::new(move || {
-            if let Err(error) = task() {
-                tracing::warn!(?directory, %error, "cannot update the records of the NBD clients");
-            }
-        }));
+        start_file_task(&self.tasks, self.directory.clone(), task);
     }
+}
+
+pub fn start_file_task(
+    tasks: &TaskSender,
+    directory: PathBuf,
+    task: impl FnOnce() -> io::Result<()> + Send + 'static,
+) {
+    _ = tasks.send(Box::new(move || {
+        if let Err(error) = task() {
+            tracing::warn!(?directory, %error, "cannot update the records of the NBD clients");
+        }
+    }));
 }
 
 type EndedProcess = (ProcessDirectory, Vec<ClientFile>);

@@ -40,8 +40,12 @@ pub struct VolumeDevice<'a> {
     pub earlier_admission: Option<(AttachEpoch, BTreeSet<u64>)>,
     /// Whether the cached entry can lack the effect of the report on an earlier process's clients.
     pub is_report_pending: Cell<bool>,
-    /// Called after the first successful read or write.
+    /// Called after the first successful read or write with a size that is not outdated.
     pub confirm_size: Cell<Option<&'a dyn Fn()>>,
+    /// Taken and called after the first successful write or discard.
+    pub record_first_write: Cell<Option<&'a dyn Fn()>>,
+    /// Returns the result of `LostClients::may_be_stale` for an unidentified client.
+    pub may_be_lost_guest: Option<&'a dyn Fn() -> bool>,
     counters: &'a RefCell<NbdCounters>,
     poller: &'a RequestPoller,
     last_error_log_time: Cell<Option<Instant>>,
@@ -71,6 +75,8 @@ impl<'a> VolumeDevice<'a> {
             earlier_admission: None,
             is_report_pending: Cell::new(false),
             confirm_size: Cell::new(None),
+            record_first_write: Cell::new(None),
+            may_be_lost_guest: None,
             counters,
             poller,
             last_error_log_time: Cell::new(None),
@@ -161,10 +167,12 @@ impl<'a> VolumeDevice<'a> {
             result.map_err(|error| self.report_error(&error))?;
             self.is_report_pending.set(false);
         }
-        if self.may_be_stale() {
+        let may_be_stale =
+            || self.may_be_stale() || self.may_be_lost_guest.is_some_and(|check| check());
+        if may_be_stale() {
             // An unlock applies to the next write.
             Box::pin(self.client.fetch_leader_state()).await;
-            if self.may_be_stale() {
+            if may_be_stale() {
                 let message = "another gateway took the volume over from this one before its restart or \
                     during a disconnection, and this client can be the old guest; stop the old guest, \
                     then run `qblock volume unlock`";
@@ -187,8 +195,16 @@ impl<'a> VolumeDevice<'a> {
     }
 
     fn record_success(&self) {
-        if let Some(confirm_size) = self.confirm_size.take() {
+        if !self.volume.is_size_outdated()
+            && let Some(confirm_size) = self.confirm_size.take()
+        {
             confirm_size();
+        }
+    }
+
+    fn record_modification(&self) {
+        if let Some(record_first_write) = self.record_first_write.take() {
+            record_first_write();
         }
     }
 
@@ -255,6 +271,7 @@ impl BlockDevice for VolumeDevice<'_> {
             .write_stamped(stamp, offset, data)
             .await
             .map(|()| self.record_success())
+            .map(|()| self.record_modification())
             .map_err(|error| self.report_error(&error))
     }
 
@@ -267,7 +284,7 @@ impl BlockDevice for VolumeDevice<'_> {
         self.volume.correct_stamp(&mut stamp, offset).await;
         self.check_client().await?;
         let result = self.volume.discard_stamped(stamp, offset, length.into()).await;
-        result.map_err(|error| self.report_error(&error))
+        result.map(|()| self.record_modification()).map_err(|error| self.report_error(&error))
     }
 
     async fn list_extents(&self, offset: u64, length: u32) -> Result<Vec<Extent>, RequestError> {

@@ -13,6 +13,7 @@ mod error;
 mod gateway;
 mod listener;
 mod local_clients;
+mod lost_clients;
 mod polling;
 mod predecessors;
 mod worker;

@@ -14,15 +14,18 @@ use std::time::Duration;
 use qblock_client::{Client, Volume};
 use qblock_nbd::{Session, query_peer_inode};
 use qblock_protocol::message::control::{ClientState, ReportEndedSessions};
-use qblock_protocol::{AttachEpoch, Holder, LayerId, VolumeId};
+use qblock_protocol::{AttachEpoch, ClusterState, Holder, LayerId, VolumeId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::client_files::{ClientFile, ClientFiles, ClientFlag, ProcessDirectory};
+use crate::lost_clients::LostClients;
 use crate::predecessors::{
-    BootTicks, find_program_process, has_process_exited, read_process_start,
+    BootTicks, Predecessors, find_program_process, has_process_exited, is_known_proxy,
+    read_process_start,
 };
 
+const PROXY_RECORD: &str = "proxy";
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A rebuild of the controllers loses the reported states.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
@@ -35,6 +38,8 @@ enum Peer {
     },
     /// The clients of one address cannot be told apart. `None` is another PID namespace.
     Address(Option<IpAddr>),
+    /// A proxy on the Unix socket. The start and exit of its process show nothing about its guest.
+    Proxy,
 }
 
 impl Peer {
@@ -46,12 +51,17 @@ impl Peer {
         match self {
             Self::Process { process_id, start_ticks } => format!("{process_id}@{start_ticks}"),
             Self::Address(address) => format_field(address),
+            Self::Proxy => PROXY_RECORD.into(),
         }
     }
 
     fn parse_record(text: &str) -> Option<Self> {
         let Some((process_id, ticks)) = text.split_once('@') else {
-            return Some(Self::Address(text.parse().ok()));
+            return Some(if text == PROXY_RECORD {
+                Self::Proxy
+            } else {
+                Self::Address(text.parse().ok())
+            });
         };
         Some(Self::Process {
             process_id: process_id.parse().ok()?,
@@ -76,8 +86,13 @@ pub struct LocalClient {
     unconfirmed_size_bytes: Option<u64>,
     /// Known for a process in the gateway's network namespace.
     socket_inode: Option<u32>,
+    /// Known for a process in another PID namespace.
+    process_inode: Option<u64>,
     /// The latest attach epoch in which the client is known not to have been stale.
     pub admitted_epoch: AttachEpoch,
+    pub open_epoch: AttachEpoch,
+    /// The volume's count when the client was last known to be connected.
+    pub unlock_count: u32,
     /// The volume, and the layer of a snapshot.
     target: (VolumeId, Option<LayerId>),
     pub export_name: String,
@@ -86,8 +101,13 @@ pub struct LocalClient {
 impl LocalClient {
     pub fn from_session(session: &mut Session, export_name: &str, volume: &Volume) -> Self {
         let process_id = session.get_peer_process_id();
+        let is_proxy = process_id.is_some_and(is_known_proxy);
+        let process_id = process_id.filter(|_| !is_proxy);
         let process = process_id.and_then(Peer::from_process);
-        let socket_owner = process.unwrap_or_else(|| Peer::Address(session.get_peer_address()));
+        let socket_owner = process.unwrap_or_else(|| match is_proxy {
+            true => Peer::Proxy,
+            false => Peer::Address(session.get_peer_address()),
+        });
         Self {
             peer: process_id
                 .map(find_program_process)
@@ -97,7 +117,12 @@ impl LocalClient {
             is_unreported: false,
             unconfirmed_size_bytes: None,
             socket_inode: process.and_then(|_| session.find_peer_inode()),
+            process_inode: (socket_owner == Peer::Address(None))
+                .then(|| session.find_peer_process_inode())
+                .flatten(),
             admitted_epoch: AttachEpoch::ZERO,
+            open_epoch: volume.open_epoch(),
+            unlock_count: 0,
             target: (volume.volume_id(), volume.snapshot_layer_id()),
             export_name: export_name.into(),
         }
@@ -105,28 +130,37 @@ impl LocalClient {
 
     /// Returns a line in which an absent field is empty.
     pub fn format_record(&self) -> String {
-        let Self { admitted_epoch, target: (volume_id, layer_id), export_name, .. } = self;
-        let (peer, owner) = (self.peer.format_record(), self.socket_owner.format_record());
+        let Self { admitted_epoch, open_epoch, unlock_count, .. } = self;
         let flags = [self.is_unreported, self.unconfirmed_size_bytes.is_some()];
         let flags = String::from_iter(flags.map(|is_set| if is_set { '1' } else { '0' }));
         let size = format_field(self.unconfirmed_size_bytes);
-        let (inode, layer_id) = (format_field(self.socket_inode), format_field(*layer_id));
-        let lookup = format!("{admitted_epoch} {volume_id} {layer_id} {export_name}");
-        format!("{flags} {size} {peer} {owner} {inode} {lookup}\n")
+        let inodes = [format_field(self.socket_inode), format_field(self.process_inode)].join(" ");
+        let key = self.format_key();
+        format!("{flags} {size} {inodes} {admitted_epoch} {open_epoch} {unlock_count} {key}\n")
+    }
+
+    /// Returns the fields that a client's connections to one volume or snapshot share.
+    pub fn format_key(&self) -> String {
+        let Self { target: (volume_id, layer_id), export_name, .. } = self;
+        let (peer, owner) = (self.peer.format_record(), self.socket_owner.format_record());
+        format!("{peer} {owner} {volume_id} {} {export_name}", format_field(*layer_id))
     }
 
     pub fn parse_record(text: &str) -> Option<Self> {
-        let mut fields = text.strip_suffix('\n')?.splitn(9, ' ');
+        let mut fields = text.strip_suffix('\n')?.splitn(12, ' ');
         let flags = fields.next()?.as_bytes();
         let has_flag = |flag: ClientFlag| flags.get(flag as usize) == Some(&b'1');
         Some(Self {
             is_unreported: has_flag(ClientFlag::Unreported),
             unconfirmed_size_bytes: (fields.next()?.parse().ok())
                 .filter(|_| has_flag(ClientFlag::UnconfirmedSize)),
+            socket_inode: fields.next()?.parse().ok(),
+            process_inode: fields.next()?.parse().ok(),
+            admitted_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
+            open_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
+            unlock_count: fields.next()?.parse().ok()?,
             peer: Peer::parse_record(fields.next()?)?,
             socket_owner: Peer::parse_record(fields.next()?)?,
-            socket_inode: fields.next()?.parse().ok(),
-            admitted_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
             target: (
                 VolumeId::new(fields.next()?.parse().ok()?),
                 fields.next()?.parse().ok().map(LayerId::new),
@@ -163,6 +197,22 @@ impl LocalClient {
         // A forked process becomes its own `peer` when its parent exits.
         (self.peer == other.peer || self.socket_owner == other.socket_owner)
             && self.export_name == other.export_name
+    }
+
+    /// Returns whether `other` can be this client, although their export's name has another target.
+    pub fn is_former_user(&self, other: &Self) -> bool {
+        self.has_same_process_and_export(other) && self.target != other.target
+    }
+
+    /// Returns whether a close shows only that some proxy or guest has closed its socket.
+    pub fn may_be_proxy(&self) -> bool {
+        matches!(self.peer, Peer::Address(Some(_)) | Peer::Proxy)
+    }
+
+    pub fn update_unlock_count(&mut self, state: &ClusterState) {
+        if let Some(entry) = state.get_volume(self.target.0) {
+            self.unlock_count = entry.unlock_count;
+        }
     }
 
     pub fn has_target(&self, volume: &Volume) -> bool {
@@ -206,8 +256,7 @@ pub struct LocalClients {
     pub files: ClientFiles,
     processes: Vec<ProcessDirectory>,
     earlier_clients: Mutex<Vec<EarlierClient>>,
-    /// This process's TCP clients whose connections have ended without a close.
-    silent_clients: Mutex<Vec<LocalClient>>,
+    pub lost_clients: LostClients,
     state_changed: Notify,
     /// Set once the controllers have answered the first report on each process.
     is_reported: Arc<AtomicBool>,
@@ -216,11 +265,15 @@ pub struct LocalClients {
 impl LocalClients {
     pub fn load(directory: PathBuf) -> io::Result<Self> {
         let (files, ended) = ClientFiles::open(&directory)?;
+        let lost_clients = LostClients::load(directory, files.tasks.clone());
         let (mut processes, mut clients) = (Vec::new(), Vec::new());
         for (process_index, (process, client_files)) in ended.into_iter().enumerate() {
             for ClientFile { path, client, is_closed } in client_files {
                 if !process.is_same_boot && !client.is_remote() {
                     continue;
+                }
+                if !is_closed && !client.is_identified() {
+                    lost_clients.add_record(&client, false);
                 }
                 let state = match (is_closed, client.socket_inode, client.target) {
                     (true, ..) => ClientState::Reconnected,
@@ -238,12 +291,12 @@ impl LocalClients {
             }
             processes.push(process);
         }
-        let (silent_clients, state_changed, is_reported) = Default::default();
+        let (state_changed, is_reported) = Default::default();
         Ok(Self {
             files,
             processes,
             earlier_clients: clients.into(),
-            silent_clients,
+            lost_clients,
             state_changed,
             is_reported,
         })
@@ -261,7 +314,11 @@ impl LocalClients {
     pub fn find_admitted_epoch(&self, client: &LocalClient) -> Option<AttachEpoch> {
         let clients = self.lock_clients();
         (clients.iter().map(|earlier| &earlier.client))
-            .filter(|other| client.is_identified() && other.has_same_process_and_export(client))
+            .filter(|other| other.has_same_process_and_export(client))
+            .filter(|other| {
+                client.is_identified()
+                    || client.process_inode.is_some_and(|inode| other.process_inode == Some(inode))
+            })
             .map(|other| (other.target == client.target).then_some(other.admitted_epoch))
             .min()?
     }
@@ -337,7 +394,10 @@ impl LocalClients {
         is_unlocked: bool,
     ) -> Registration {
         let path = self.files.add_file(client.clone()).await;
-        let mut is_target_replaced = self.match_silent_clients(client, is_unlocked);
+        if is_unlocked {
+            self.lost_clients.remove_records(|other, _| other.is_former_user(client));
+        }
+        let mut is_target_replaced = self.lost_clients.may_expect_other_target(client);
         let (mut earlier_indexes, mut is_former_user_running) = (Vec::new(), false);
         let mut matched_process_index = None;
         for (index, earlier) in self.lock_clients().iter_mut().enumerate() {
@@ -380,24 +440,36 @@ impl LocalClients {
         }
     }
 
-    pub fn add_silent_client(&self, client: LocalClient) {
-        self.silent_clients.lock().expect("no holder of the lock panics").push(client);
+    /// Ends the unidentified clients that an unlock of their volume has declared stopped.
+    pub fn apply_unlocks(&self, client: &Client, predecessors: &Predecessors) {
+        let state = client.cluster().state();
+        let is_ended_session = |session: &Holder| {
+            session.name == client.holder().name && !predecessors.is_own_session(session)
+        };
+        // A remaining record shows that the unlock preceded the disconnection, or was for another gateway.
+        let is_unlocked = |other: &LocalClient| {
+            state.get_volume(other.target.0).is_some_and(|entry| {
+                entry.unlock_count > other.unlock_count
+                    && !entry.sessions_open_at_unlock.iter().any(is_ended_session)
+            })
+        };
+        self.lost_clients.remove_records(|other, is_closed| {
+            is_unlocked(other) || (is_closed && state.is_volume_deleted(other.target.0))
+        });
+        for earlier in self.lock_clients().iter_mut() {
+            if !earlier.client.is_identified() && is_unlocked(&earlier.client) {
+                self.finish_client(earlier);
+            }
+        }
     }
 
-    /// Returns whether `client` can be a silent client of another target. Removes the one whose
-    /// reconnection it is and, with `is_unlocked`, those of other targets.
-    fn match_silent_clients(&self, client: &LocalClient, is_unlocked: bool) -> bool {
-        let mut clients = self.silent_clients.lock().expect("no holder of the lock panics");
-        let has_other_target = |other: &LocalClient| {
-            other.has_same_process_and_export(client) && other.target != client.target
-        };
-        clients.retain(|other| !(is_unlocked && has_other_target(other)));
-        if let Some(index) = clients.iter().position(|other| {
-            other.has_same_process_and_export(client) && other.target == client.target
-        }) {
-            clients.swap_remove(index);
+    /// Calls `apply_unlocks` for every state, because a deletion can directly follow an unlock.
+    pub async fn watch_unlocks(&self, client: &Client, predecessors: &Predecessors) {
+        loop {
+            let state_change = client.cluster().wait_for_state_change();
+            self.apply_unlocks(client, predecessors);
+            state_change.await;
         }
-        clients.iter().any(has_other_target)
     }
 
     /// A client that `is_stale` by now can have reconnected before this gateway knew of a takeover.
@@ -420,7 +492,10 @@ impl LocalClients {
         if !std::mem::replace(&mut earlier.is_final, true) {
             match is_identified {
                 true => self.files.remove_file(earlier.path.clone()),
-                false => self.files.mark_closed(earlier.path.clone()),
+                false => {
+                    self.lost_clients.store_record(&earlier.client);
+                    self.files.mark_closed(earlier.path.clone());
+                }
             }
             self.state_changed.notify_one();
         }

@@ -19,6 +19,25 @@ pub type BootTicks = u64;
 /// The kernel's flag for a process that has not called `exec` since its `fork`.
 const PF_FORKNOEXEC: u32 = 0x40;
 
+/// The command names, of at most 15 bytes, of programs that forward connections.
+const PROXY_COMMAND_NAMES: [&str; 15] = [
+    "haproxy",
+    "nc",
+    "nc.openbsd",
+    "nc.traditional",
+    "ncat",
+    "netcat",
+    "nginx",
+    "socat",
+    "ssh",
+    "sshd",
+    "sshd-session",
+    "stunnel",
+    "stunnel4",
+    "systemd-socket-",
+    "virt-ssh-helper",
+];
+
 pub struct Predecessors {
     /// Without this file, every session counts as having ended when this process started.
     path: PathBuf,
@@ -64,7 +83,7 @@ impl Predecessors {
         self.lock_own_sessions().insert(session.session_id);
     }
 
-    fn is_own_session(&self, session: &Holder) -> bool {
+    pub fn is_own_session(&self, session: &Holder) -> bool {
         self.lock_own_sessions().contains(&session.session_id)
     }
 
@@ -119,6 +138,11 @@ pub fn read_current_time() -> Option<(String, BootTicks)> {
 
 pub fn read_process_start(process_id: i32) -> Option<BootTicks> {
     Some(read_process_status(process_id)?.start_ticks)
+}
+
+pub fn is_known_proxy(process_id: i32) -> bool {
+    read_process_status(process_id)
+        .is_some_and(|status| PROXY_COMMAND_NAMES.contains(&&*status.name))
 }
 
 /// Returns the process that has executed the program of `process_id`. A proxy forks for each

@@ -3,18 +3,20 @@
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::error::Error;
+use std::io;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, TimedOut};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_nbd::{ExportInfo, Session, WriteTracker};
 use qblock_protocol::VolumeId;
 use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::assignment::Assignment;
@@ -30,6 +32,8 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time that a client has between the close of its old socket and its next open.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
 const REOPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The kernel dates an acknowledgement in ticks of at most this length.
+const KERNEL_TICK: Duration = Duration::from_millis(10);
 pub const SESSION_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An export that a worker keeps open until it receives the session or `session_sender` is dropped.
@@ -139,6 +143,8 @@ struct Export {
     write_tracker: WriteTracker,
     /// The handles of connections that have timed out or were reset, until the controllers have recorded them.
     timed_out_handles: RefCell<Vec<Rc<Volume>>>,
+    /// For each unidentified client's `format_key`, the latest first write of a connection.
+    first_write_times: RefCell<HashMap<String, Instant>>,
     /// The writable handles of `keep_export_open` that no connection has taken yet.
     placeholders: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
 }
@@ -218,9 +224,10 @@ impl Worker {
                 self.keep_export_open(assignment, &client).await;
             }
             Command::ReportEndedSessions => {
-                self.shutdown
-                    .run_until_cancelled(self.local_clients.report_states(&self.client))
-                    .await;
+                let report_states = self.local_clients.report_states(&self.client);
+                let watch_unlocks =
+                    self.local_clients.watch_unlocks(&self.client, &self.predecessors);
+                self.shutdown.run_until_cancelled(join(report_states, watch_unlocks)).await;
             }
             Command::ListExports(reply) => drop(reply.send(self.client.list_exports().await)),
             Command::GetCounters(reply) => {
@@ -239,6 +246,7 @@ impl Worker {
                 volume_id: volume_id.into(),
                 write_tracker,
                 timed_out_handles: RefCell::default(),
+                first_write_times: RefCell::default(),
                 placeholders: RefCell::default(),
             })
         });
@@ -291,6 +299,23 @@ impl Worker {
         )
     }
 
+    fn may_be_lost_guest(&self, client: &LocalClient, volume_id: VolumeId) -> bool {
+        let may_be_stale = || {
+            (self.client.cluster().state().get_volume(volume_id)).is_some_and(|entry| {
+                self.local_clients.lost_clients.may_be_stale(
+                    client,
+                    entry,
+                    &self.client.holder().name,
+                )
+            })
+        };
+        // This worker can know of an unlock before the one that watches for them.
+        may_be_stale() && {
+            self.local_clients.apply_unlocks(&self.client, &self.predecessors);
+            may_be_stale()
+        }
+    }
+
     async fn serve_export(
         &self,
         export: &Export,
@@ -311,6 +336,8 @@ impl Worker {
         let volume = &placeholder.inspect(|handle| handle.copy_lookup(&volume)).unwrap_or(volume);
         let mut device = self.create_device(export, volume);
         let mut client = LocalClient::from_session(&mut session, export_name, volume);
+        client.update_unlock_count(&self.client.cluster().state());
+        self.local_clients.apply_unlocks(&self.client, &self.predecessors);
         device.admitted_epoch = self.local_clients.find_admitted_epoch(&client).unwrap_or_default();
         device.admitted_epochs_by_session = self.local_clients.list_tcp_admitted_epochs(&client);
         device.earlier_admission = self.local_clients.find_earlier_admission(&client);
@@ -331,24 +358,47 @@ impl Worker {
             device.confirm_size.set(Some(&confirm_size));
         }
 
+        let (lost_clients, first_write_time) = (&self.local_clients.lost_clients, Cell::new(None));
+        let record_first_write = || {
+            let time = Instant::now();
+            first_write_time.set(Some(time));
+            export.first_write_times.borrow_mut().insert(client.format_key(), time);
+            lost_clients.remove_record(&client);
+        };
+        let may_be_lost_guest = || self.may_be_lost_guest(&client, volume.volume_id());
+        if !client.is_identified() {
+            device.record_first_write.set(Some(&record_first_write));
+            device.may_be_lost_guest = Some(&may_be_lost_guest);
+        }
+
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
         let shutdown = self.shutdown.child_token().cancelled_owned();
         let result = session.serve(&device, &export.write_tracker, shutdown).await;
         self.counters.borrow_mut().open_connection_count -= 1;
+        // The client can have reconnected long before this connection's timeout.
+        let has_successor = (export.first_write_times.borrow().get(&client.format_key()))
+            .is_some_and(|&time| {
+                Some(time) != first_write_time.get()
+                    && time.elapsed() < session.measure_silence() + KERNEL_TICK
+            });
+        let is_silent = result.as_ref().is_err_and(is_silent_end);
+        let may_be_proxy_close =
+            client.may_be_proxy() && session.may_reconnect() && first_write_time.get().is_some();
+        drop(session);
+        if (is_silent || may_be_proxy_close) && !has_successor {
+            let mut client = client.clone();
+            client.update_unlock_count(&self.client.cluster().state());
+            lost_clients.add_record(&client, !is_silent);
+            lost_clients.store_record(&client);
+        }
         if let Err(error) = result {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
-            // Neither silence nor a reset, which a firewall can send, shows that the client has ended.
-            // The kernel reports a timeout with the error number of the latest ICMP message.
-            if matches!(error.kind(), ConnectionReset | TimedOut)
-                || (error.raw_os_error().is_some()
-                    && !matches!(error.kind(), BrokenPipe | NotConnected))
-            {
-                self.local_clients.add_silent_client(client);
-                export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
-                self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
-                export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));
-            }
+        }
+        if is_silent && !has_successor {
+            export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
+            self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
+            export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));
         }
         if self.shutdown.is_cancelled() {
             self.client.retain_open_volume(volume);
@@ -357,4 +407,11 @@ impl Worker {
             self.local_clients.remove_client(registration, is_stale);
         }
     }
+}
+
+/// Neither silence nor a reset, which a firewall can send, shows that the client has ended. The kernel
+/// reports a timeout with the error number of the latest ICMP message.
+fn is_silent_end(error: &io::Error) -> bool {
+    matches!(error.kind(), ConnectionReset | TimedOut)
+        || (error.raw_os_error().is_some() && !matches!(error.kind(), BrokenPipe | NotConnected))
 }

@@ -1,5 +1,6 @@
 //! TCP and Unix stream sockets behind one type.
 
+use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::PathBuf;
@@ -102,6 +103,40 @@ pub(crate) fn count_unacknowledged_bytes(stream: &TcpStream) -> io::Result<usize
     match unsafe { libc::ioctl(stream.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
         0 => Ok(byte_count as usize),
         _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Returns the time since the peer's latest acknowledgement. It is also known after a reset or timeout.
+#[allow(unsafe_code)]
+pub(crate) fn measure_silence(stream: &TcpStream) -> io::Result<Duration> {
+    // SAFETY: `tcp_info` consists of integers.
+    let info: libc::tcp_info =
+        unsafe { read_socket_option(stream.as_fd(), libc::IPPROTO_TCP, libc::TCP_INFO)? };
+    Ok(Duration::from_millis(info.tcpi_last_ack_recv.into()))
+}
+
+/// # Safety
+///
+/// Every bit pattern must be a valid `T`.
+#[allow(unsafe_code)]
+pub(crate) unsafe fn read_socket_option<T>(
+    descriptor: BorrowedFd<'_>,
+    level: libc::c_int,
+    name: libc::c_int,
+) -> io::Result<T> {
+    let (mut value, mut length) = (MaybeUninit::<T>::zeroed(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: The kernel writes at most `length` bytes to `value`, whose other bytes are zeros.
+    unsafe {
+        match libc::getsockopt(
+            descriptor.as_raw_fd(),
+            level,
+            name,
+            value.as_mut_ptr().cast(),
+            &raw mut length,
+        ) {
+            0 => Ok(value.assume_init()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 }
 

@@ -2,14 +2,16 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, FromRawFd};
 use std::os::unix::fs::MetadataExt;
 
 use bytes::{Buf, BufMut};
 use tokio::net::UnixStream;
 
+use crate::socket::read_socket_option;
 use crate::socket_diagnostics::query_socket;
 
+const PID_FS_MAGIC: rustix::fs::FsWord = 0x5049_4446;
 const UDIAG_SHOW_PEER: u32 = 4;
 const UNIX_DIAG_PEER: u16 = 2;
 /// `nlmsghdr` and `unix_diag_msg`.
@@ -19,6 +21,18 @@ const REPLY_HEADER_BYTES: usize = 32;
 pub(crate) fn find_peer_inode(stream: &UnixStream) -> io::Result<Option<u32>> {
     let inode = File::from(stream.as_fd().try_clone_to_owned()?).metadata()?.ino();
     query_peer_inode(inode as u32)
+}
+
+/// Returns a number that only the process which has connected has in this boot, in any PID namespace.
+/// Before Linux 6.9, all processes share one inode, so there is none.
+#[allow(unsafe_code)]
+pub(crate) fn find_peer_process_inode(stream: &UnixStream) -> io::Result<Option<u64>> {
+    // SAFETY: The option's value is a new descriptor, which nothing else owns.
+    let process = unsafe {
+        File::from_raw_fd(read_socket_option(stream.as_fd(), libc::SOL_SOCKET, libc::SO_PEERPIDFD)?)
+    };
+    let is_unique = rustix::fs::fstatfs(&process)?.f_type == PID_FS_MAGIC;
+    Ok(is_unique.then_some(process.metadata()?.ino()))
 }
 
 /// Returns the peer of the socket `inode`, or `None` if that peer has closed. Fails if this network

@@ -3,14 +3,17 @@
 killed, a replacement writes on gateway-1 and stops, and the gateway restarts.
 
 Expected (B1, docs/nbd.md#failover): the stale guest gets EPERM. --control: no proxy.
+--exec: the proxy executes a program for each connection. --socat: the gateway knows the proxy's command name.
 """
 
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, QemuIo, run_test, wait_until
+from tcp_guest import get_unknown_proxy
 
 
 def test_failover():
@@ -18,7 +21,11 @@ def test_failover():
         socket_path = cluster.get_socket_path(0)
         if not IS_CONTROL:
             socket_path = f"{cluster.directory}/proxy.sock"
-            command = ["socat", f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{cluster.get_socket_path(0)}"]
+            program = "socat" if "--socat" in sys.argv else get_unknown_proxy(cluster)
+            destination = f"UNIX-CONNECT:{cluster.get_socket_path(0)}"
+            if "--exec" in sys.argv:
+                destination = f"EXEC:{program} STDIO {cluster.get_socket_path(0)}"
+            command = [program, f"UNIX-LISTEN:{socket_path},fork", destination]
             cluster.clients.append(subprocess.Popen(command))
             wait_until(lambda: os.path.exists(socket_path))
         stale_guest = QemuIo(socket_path, "quickstart")

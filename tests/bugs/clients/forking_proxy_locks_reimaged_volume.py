@@ -11,11 +11,12 @@ import time
 from pathlib import Path
 
 from local_cluster import IS_CONTROL, LocalCluster, QemuIo, run_test, wait_until
+from tcp_guest import get_unknown_proxy
 
 
 def start_proxy(cluster):
     socket_path = f"{cluster.directory}/proxy.sock"
-    command = ["socat", f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{cluster.get_socket_path(0)}"]
+    command = [get_unknown_proxy(cluster), f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{cluster.get_socket_path(0)}"]
     cluster.clients.append(subprocess.Popen(command))
     wait_until(lambda: os.path.exists(socket_path))
     return socket_path

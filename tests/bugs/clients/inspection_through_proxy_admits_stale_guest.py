@@ -10,12 +10,13 @@ import time
 
 import os
 from local_cluster import IS_CONTROL, LocalCluster, QemuIo, run_test, wait_until
+from tcp_guest import get_unknown_proxy
 
 
 def test_failover():
     with LocalCluster(quota="64MiB") as cluster:
         socket_path = f"{cluster.directory}/proxy.sock"
-        command = ["socat", f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{cluster.get_socket_path(0)}"]
+        command = [get_unknown_proxy(cluster), f"UNIX-LISTEN:{socket_path},fork", f"UNIX-CONNECT:{cluster.get_socket_path(0)}"]
         cluster.clients.append(subprocess.Popen(command))
         wait_until(lambda: os.path.exists(socket_path))
         stale_guest = QemuIo(socket_path, "quickstart")

@@ -6,19 +6,16 @@ Expected (V12): the migrated guest writes. --control: the reader has read its re
 """
 
 import select
-import subprocess
 import time
 
 import nbd
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
-from tcp_guest import TcpQemuIo
+from tcp_guest import TcpQemuIo, use_remote_address
 
 
 def test_migration():
     with LocalCluster(quota="64MiB") as cluster:
-        subprocess.run("ip address add 192.0.2.1 dev lo".split(), check=True)
-        host = cluster.get_listen_address("gateway-1").split(":")[0]
-        subprocess.run(f"ip route replace local {host} dev lo table local src 192.0.2.1".split(), check=True)
+        use_remote_address(cluster, 1)
         reader = nbd.NBD()
         reader.connect_uri(f"nbd://{cluster.get_listen_address('gateway-1')}/quickstart")
         reader.pread(4096, 0)

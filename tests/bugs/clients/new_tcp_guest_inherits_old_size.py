@@ -3,9 +3,11 @@
 The volume grows, the gateway restarts with all controllers reachable, and a new TCP guest starts.
 
 Expected (B4, V11): the new guest, which has the new size, reads and writes. --control: the first guest connects with a leader.
+--old-end: its reads end at the old size.
 """
 
 import signal
+import sys
 
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test
 from tcp_guest import TcpQemuIo
@@ -25,7 +27,8 @@ def test_size():
         cluster.run_qblock("volume", "resize", "quickstart", "--size", "2G")
         cluster.start_gateway(0)
         guest = TcpQemuIo(cluster, 0, "quickstart")
-        errors = [guest.run_command(f"{command} 0 4k") for command in ("read", "read", "write", "read")]
+        offset = (1 << 30) - 4096 if "--old-end" in sys.argv else 0
+        errors = [guest.run_command(f"{command} {offset} 4k") for command in ("read", "read", "write", "read")]
         return any(errors), f"the new guest's {errors=}"
 
 

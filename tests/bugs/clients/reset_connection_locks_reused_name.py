@@ -6,18 +6,17 @@ Expected (N1, N5, B4): the next backup reads it. --control: the first backup has
 """
 
 import select
-import subprocess
 import time
 
 import nbd
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, wait_until
+from tcp_guest import use_remote_address
 
 
 def test_backup():
     with LocalCluster(quota="64MiB") as cluster:
         address = cluster.get_listen_address("gateway-1")
-        subprocess.run("ip address add 192.0.2.1 dev lo".split(), check=True)
-        subprocess.run(f"ip route replace local {address.split(':')[0]} dev lo table local src 192.0.2.1".split(), check=True)
+        use_remote_address(cluster, 1)
         guest = cluster.start_qemu(0, "quickstart")
         guest.check_command("write -P 1 0 4k")
         cluster.run_qblock("snapshot", "create", "quickstart@nightly")

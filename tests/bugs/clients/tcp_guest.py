@@ -1,9 +1,14 @@
 """qemu-io over a gateway's TCP listener, and a partition between such clients and the gateway."""
 
+import os
+import shutil
+import socket
 import subprocess
 import sys
 
 from local_cluster import QemuIo
+
+REMOTE_ADDRESS = "192.0.2.1"
 
 
 class TcpQemuIo(QemuIo):
@@ -26,6 +31,22 @@ class TcpQemuIo(QemuIo):
 
 def start_guest(cluster, index, export):
     return TcpQemuIo(cluster, index, export) if "--tcp" in sys.argv else cluster.start_qemu(index, export)
+
+
+def use_remote_address(cluster, index):
+    """Gives later connections to the gateway's NBD listener a source address that is not a loopback address."""
+    host, port = cluster.get_listen_address(f"gateway-{index}").split(":")
+    subprocess.run(f"ip address add {REMOTE_ADDRESS} dev lo".split(), check=True)
+    subprocess.run(f"ip route replace local {host} dev lo table local src {REMOTE_ADDRESS}".split(), check=True)
+    with socket.create_connection((host, int(port))) as connection:
+        assert connection.getsockname()[0] == REMOTE_ADDRESS
+
+
+def get_unknown_proxy(cluster):
+    """Returns the path of socat under a command name that the gateway does not know as a proxy's."""
+    path = f"{cluster.directory}/unknown-proxy"
+    os.symlink(shutil.which("socat"), path)
+    return path
 
 
 def partition_clients(cluster, index):

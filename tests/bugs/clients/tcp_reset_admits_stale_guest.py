@@ -9,15 +9,14 @@ import sys
 from pathlib import Path
 
 from local_cluster import LocalCluster, enter_network_namespace, run_test, wait_until
-from tcp_guest import TcpQemuIo
+from tcp_guest import TcpQemuIo, use_remote_address
 
 
 def test_reset():
     with LocalCluster(quota="64MiB") as cluster:
         port = cluster.get_listen_address("gateway-0").split(":")[1]
         if "--remote" in sys.argv:
-            subprocess.run("ip address add 192.0.2.1 dev lo".split(), check=True)
-            subprocess.run("ip route replace local 127.0.0.1 dev lo table local src 192.0.2.1".split(), check=True)
+            use_remote_address(cluster, 0)
         stale_guest = TcpQemuIo(cluster, 0, "quickstart")
         stale_guest.check_command("write -P 1 0 4k")
         rules = (

@@ -122,6 +122,11 @@ impl StateMachine {
                 volume.displaced_sessions.clear();
                 volume.rebuild_takeovers.clear();
                 volume.has_unrecorded_guests = false;
+                if self.is_version_3 {
+                    volume.unlock_count = volume.unlock_count.saturating_add(1);
+                    volume.sessions_open_at_unlock =
+                        self.list_sessions(volume.volume_id, |record| record.is_gateway);
+                }
                 // A remaining record is that of a running gateway, whose guest has not stopped.
                 let is_unlocked =
                     self.is_version_3 && self.iter_former_users(&volume).next().is_none();

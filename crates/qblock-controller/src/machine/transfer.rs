@@ -20,6 +20,12 @@ impl StateMachine {
         let volume_id = volume.volume_id;
         if self.is_transfer_source(volume, &gateway_name) {
             self.transfers.remove(&volume_id);
+            if volume.transfer_destination.is_some() {
+                self.state.publish_volumes([VolumeEntry {
+                    transfer_destination: None,
+                    ..volume.clone()
+                }]);
+            }
             return Ok(if self.is_version_3 { Output::Done } else { Output::Volume(volume_id) });
         }
         if self.is_version_3 {
@@ -27,7 +33,8 @@ impl StateMachine {
             self.mark_transfer_sources(volume, &gateway_name);
             // The new revision distinguishes the later handles from the earlier ones.
             self.transfer_revisions.insert(volume_id, self.cluster().revision());
-            self.state.publish_volumes([volume.clone()]);
+            let transfer_destination = Some(gateway_name.clone());
+            self.state.publish_volumes([VolumeEntry { transfer_destination, ..volume.clone() }]);
         }
         self.transfers.insert(volume_id, gateway_name);
         Ok(Output::Volume(volume_id))

@@ -414,6 +414,7 @@ impl StateMachine {
             }
         }
         self.open_volumes.mark_writer(&writer, volume_id);
+        volume.transfer_destination = self.transfers.get(&volume_id).cloned();
         if is_gateway {
             self.client_attached_ids.remove(&volume_id);
         } else {

@@ -32,6 +32,7 @@ pub(super) fn select_backup_entries(observed: &ClusterState, backup: &ClusterSta
             forced_detach_epoch: saved.forced_detach_epoch.max(volume.forced_detach_epoch),
             rebuilt_layer_id: saved.rebuilt_layer_id.max(volume.rebuilt_layer_id),
             group_rebuild_count: saved.group_rebuild_count.max(volume.group_rebuild_count),
+            unlock_count: saved.unlock_count.max(volume.unlock_count),
             revision: saved.revision,
             size_bytes: saved.size_bytes,
             attach_epoch: saved.attach_epoch.max(volume.attach_epoch),

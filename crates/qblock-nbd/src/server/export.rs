@@ -29,6 +29,7 @@ pub struct SessionParameters {
     pub export: ExportInfo,
     pub has_structured_replies: bool,
     pub contexts: Vec<MetadataContext>,
+    pub has_requested_block_sizes: bool,
 }
 
 impl SessionParameters {

@@ -256,7 +256,12 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
             Some((selected_name, contexts)) if selected_name == name => contexts.clone()?,
             _ => Vec::new(),
         };
-        Ok(SessionParameters { export, has_structured_replies, contexts })
+        Ok(SessionParameters {
+            export,
+            has_structured_replies,
+            contexts,
+            has_requested_block_sizes: false,
+        })
     }
 
     async fn select_export(&mut self, name: &[u8]) -> Result<Transition<'a>, OptionError> {
@@ -278,7 +283,10 @@ impl<'a, C: ExportCatalog> Negotiation<'a, C> {
         if payload.len() != usize::from(request_count) * size_of::<u16>() {
             return Err(OptionError::new_malformed());
         }
-        let parameters = self.find_export(name).await?;
+        let mut parameters = self.find_export(name).await?;
+        parameters.has_requested_block_sizes = payload
+            .chunks(size_of::<u16>())
+            .any(|request| request == info::BLOCK_SIZE.to_be_bytes());
 
         // Clients ignore information that they did not request.
         let export = [&info::EXPORT.to_be_bytes()[..], &parameters.encode_export()].concat();

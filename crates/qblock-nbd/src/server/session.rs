@@ -8,6 +8,7 @@ use std::io;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::future::{Fuse, LocalBoxFuture, try_join_all};
@@ -23,10 +24,12 @@ use super::reply::{ReplyQueue, Response};
 use super::request::{Request, RequestDecoder, is_modification, validate_request};
 use super::tls::{Stream, get_socket};
 use super::write_tracker::{TrackedConnection, WriteRegistration, WriteTracker};
-use crate::socket::{reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready};
+use crate::socket::{
+    measure_silence, reregister_socket, shut_down_input, wait_for_hangup, wait_until_ready,
+};
 use crate::tcp_peer::LoopbackPeer;
 use crate::transport::{OutputQueue, poll_input};
-use crate::unix_peer::find_peer_inode;
+use crate::unix_peer::{find_peer_inode, find_peer_process_inode};
 use crate::wire::{RequestHeader, command};
 use crate::{BlockDevice, ErrorCode, RequestError, Socket};
 
@@ -105,6 +108,26 @@ impl Session {
         find_peer_inode(stream).ok()?
     }
 
+    /// Identifies the process that connected to a Unix socket, also in another PID namespace.
+    pub fn find_peer_process_inode(&mut self) -> Option<u64> {
+        let Socket::Right(stream) = get_socket(&mut self.stream) else { return None };
+        find_peer_process_inode(stream).ok()?
+    }
+
+    /// Returns the time since a TCP client's latest acknowledgement, also after `serve`.
+    pub fn measure_silence(&mut self) -> Duration {
+        let Socket::Left(stream) = get_socket(&mut self.stream) else { return Duration::ZERO };
+        measure_silence(stream).unwrap_or_default()
+    }
+
+    /// Returns whether the client has sent no `CMD_DISC`, and can be QEMU, which reconnects and resends its
+    /// requests by itself. QEMU always asks for the block sizes and a metadata context.
+    pub fn may_reconnect(&self) -> bool {
+        !self.has_disconnect_command
+            && self.parameters.has_requested_block_sizes
+            && !self.parameters.contexts.is_empty()
+    }
+
     /// Serves requests until the client disconnects or `shutdown` completes. Every started request
     /// has finished on return, also on error.
     ///
@@ -117,7 +140,7 @@ impl Session {
     ///
     /// It fails with `ConnectionReset` only if nothing shows that the client has closed the connection.
     pub async fn serve<D: BlockDevice>(
-        mut self,
+        &mut self,
         device: &D,
         write_tracker: &WriteTracker,
         shutdown: impl Future<Output = ()>,

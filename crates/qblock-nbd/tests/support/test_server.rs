@@ -103,7 +103,7 @@ impl TestServer {
 
     async fn serve_connection(self: Rc<Self>, socket: Socket) -> io::Result<()> {
         let tls_acceptor = self.tls_acceptor.borrow().clone();
-        let Some(session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
+        let Some(mut session) = negotiate(socket, &*self, tls_acceptor.as_ref()).await? else {
             return Ok(());
         };
         session.serve(&self.device, &self.write_tracker, self.shutdown.cancelled()).await

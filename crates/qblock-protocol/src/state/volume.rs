@@ -99,6 +99,11 @@ pub struct VolumeEntry {
     pub has_unrecorded_guests: bool,
     /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.
     pub rebuild_takeovers: BTreeMap<AttachEpoch, Takeovers>,
+    pub unlock_count: u32,
+    /// The gateway sessions whose records the latest unlock has not ended.
+    pub sessions_open_at_unlock: BTreeSet<Holder>,
+    /// The destination of the transfer that was pending after the latest transfer or attachment.
+    pub transfer_destination: Option<String>,
 }
 
 /// Returns the size with which a volume or snapshot of `size_bytes` is served. Clients address

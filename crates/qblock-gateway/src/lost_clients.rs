@@ -1,0 +1,137 @@
+//! The unidentified clients whose connections have ended without `NBD_CMD_DISC`, so that they can return.
+//!
+//! Any connection from such a client's address can be its own or another's, so a connection proves
+//! nothing. A record ends only when that address writes to the volume again, or with `volume unlock`.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Mutex, MutexGuard};
+
+use qblock_protocol::VolumeEntry;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::client_files::{TaskSender, start_file_task};
+use crate::local_clients::LocalClient;
+use crate::predecessors::read_current_time;
+
+const FILE_PREFIX: &str = "lost-";
+
+#[derive(Clone)]
+struct LostClient {
+    client: LocalClient,
+    /// Whether the peer has closed the connection, which a killed guest and a proxy both do. The name
+    /// of such a client's export can be reused.
+    is_closed: bool,
+}
+
+pub struct LostClients {
+    directory: PathBuf,
+    boot_id: String,
+    /// Keyed by the path of the record's file. The clients of one address and target share a record.
+    records: Mutex<BTreeMap<PathBuf, LostClient>>,
+    file_tasks: TaskSender,
+}
+
+impl LostClients {
+    pub fn load(directory: PathBuf, file_tasks: TaskSender) -> Self {
+        let (boot_id, _) = read_current_time().unwrap_or_default();
+        let read_record = |entry: fs::DirEntry| {
+            entry.file_name().to_str()?.strip_prefix(FILE_PREFIX)?;
+            let text = fs::read_to_string(entry.path()).ok()?;
+            let [file_boot_id, is_closed, client] = Vec::from_iter(text.splitn(3, ' '))[..] else {
+                return None;
+            };
+            let (client, is_closed) = (LocalClient::parse_record(client)?, is_closed.parse().ok()?);
+            (file_boot_id == boot_id || client.is_remote())
+                .then(|| (entry.path(), LostClient { client, is_closed }))
+        };
+        let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+        let records = Mutex::new(entries.filter_map(read_record).collect());
+        Self { directory, boot_id, records, file_tasks }
+    }
+
+    fn lock_records(&self) -> MutexGuard<'_, BTreeMap<PathBuf, LostClient>> {
+        self.records.lock().expect("no holder of the lock panics")
+    }
+
+    fn get_path(&self, client: &LocalClient) -> PathBuf {
+        let hash = xxh3_128(client.format_key().as_bytes());
+        self.directory.join(format!("{FILE_PREFIX}{hash:032x}"))
+    }
+
+    /// The record is only in memory until `store_record`.
+    pub fn add_record(&self, client: &LocalClient, is_closed: bool) {
+        let mut records = self.lock_records();
+        let record = (records.entry(self.get_path(client)))
+            .or_insert_with(|| LostClient { client: client.clone(), is_closed });
+        record.is_closed &= is_closed;
+        record.client.open_epoch = client.open_epoch.min(record.client.open_epoch);
+        record.client.unlock_count = client.unlock_count.max(record.client.unlock_count);
+    }
+
+    /// Writes the record of `client`, if it has one. This must precede the removal of its connection's file.
+    pub fn store_record(&self, client: &LocalClient) {
+        let (records, path) = (self.lock_records(), self.get_path(client));
+        let Some(LostClient { client, is_closed }) = records.get(&path) else { return };
+        let text = format!("{} {is_closed} {}", self.boot_id, client.format_record());
+        let (directory, is_remote) = (self.directory.clone(), client.is_remote());
+        self.start_task(move || {
+            // The rename keeps the previous record if this process ends during the write.
+            let temporary_path = directory.join(format!("temporary-{}", std::process::id()));
+            fs::write(&temporary_path, text)?;
+            let sync_path = |path| is_remote.then(|| File::open(path)?.sync_all()).transpose();
+            sync_path(&temporary_path)?;
+            fs::rename(&temporary_path, path)?;
+            sync_path(&directory).map(drop)
+        });
+    }
+
+    /// Ends the record of `client`, which has written.
+    pub fn remove_record(&self, client: &LocalClient) {
+        let (mut records, path) = (self.lock_records(), self.get_path(client));
+        if records.remove(&path).is_some() {
+            self.remove_file(path);
+        }
+    }
+
+    /// Ends the records for which `has_ended` holds, given the client and `LostClient::is_closed`.
+    pub fn remove_records(&self, has_ended: impl Fn(&LocalClient, bool) -> bool) {
+        let mut records = self.lock_records();
+        let ended = records.extract_if(.., |_, lost| has_ended(&lost.client, lost.is_closed));
+        ended.for_each(|(path, _)| self.remove_file(path));
+    }
+
+    /// Returns whether `client` can be one that had another volume or snapshot open under its export's name.
+    pub fn may_expect_other_target(&self, client: &LocalClient) -> bool {
+        (self.lock_records().values())
+            .any(|lost| !lost.is_closed && lost.client.is_former_user(client))
+    }
+
+    /// Returns whether `client` can be one that opened the volume before its last attachment, which another
+    /// gateway than `gateway_name` has made. A transfer declares that a new guest is expected.
+    pub fn may_be_stale(
+        &self,
+        client: &LocalClient,
+        entry: &VolumeEntry,
+        gateway_name: &str,
+    ) -> bool {
+        !entry.is_multi_attach
+            && entry.get_last_attachment().is_some_and(|(writer, _)| writer.name != gateway_name)
+            && entry.transfer_destination.as_deref() != Some(gateway_name)
+            && (self.lock_records().get(&self.get_path(client)))
+                .is_some_and(|lost| lost.client.open_epoch < entry.writer_epoch)
+    }
+
+    fn remove_file(&self, path: PathBuf) {
+        self.start_task(move || match fs::remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        });
+    }
+
+    fn start_task(&self, task: impl FnOnce() -> io::Result<()> + Send + 'static) {
+        start_file_task(&self.file_tasks, self.directory.clone(), task);
+    }
+}
