@@ -15,6 +15,7 @@ import tempfile
 from pathlib import Path
 
 from installed_cluster import run_test, wait_until
+from processes import stop_processes
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 STORAGE_HOSTS = ["store-a", "store-b", "store-c"]
@@ -125,7 +126,17 @@ def install_cluster(create_machine, addresses):
         script = list_shell_blocks(section)[0].replace("disk0", f"disk{disk_index}")
         # "These commands are safe to repeat."
         machine.run_script(script.replace("7100", str(7100 + disk_index)) * (2 if index == 0 else 1))
-    wait_for_output(find_inline_command(section, "qblock status"), lambda status: status["health"] == "ok")
+    command = find_inline_command(section, "qblock status")
+    wait_for_output(command, lambda status: status["health"] == "ok")
+
+    # On a reinstalled host, the files of the data disk can belong to another user ID.
+    machine = storage_machines[0]
+    stop_processes([int((pid_path := machine.root / "run/units/qblock-node@disk0.pid").read_text())])
+    pid_path.unlink()
+    wait_for_output(command, lambda status: any(node["state"] == "down" for node in status["nodes"]))
+    machine.run_script("chown -R 54321:54321 /srv/disk0/qblock")
+    machine.run_script(list_shell_blocks(section)[0])
+    wait_for_output(command, lambda status: all(node["state"] == "up" for node in status["nodes"]))
 
     section = read_section("install.md", "4. Gateways")
     gateway_script, write_script = list_shell_blocks(section)

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use qblock_client::ClusterDirectory;
 use qblock_client::admin::{Admin, AdminError};
 use qblock_protocol::message::authority::{CertificateGrant, RequestCertificate};
@@ -90,7 +90,17 @@ impl Authority {
     ) -> Result<CertificateGrant> {
         let RequestCertificate { role, ref name, ref public_key_pem } = *request;
         ensure!(connect_time.elapsed() < MAX_CONNECTION_AGE, "the connection is too old");
-        self.check_permission(peer, role, name).await?;
+        self.check_permission(peer, role, name).await.map_err(|error| {
+            // The lost state included the revocations, so only an admin can vouch for a node.
+            match error.downcast_ref() {
+                Some(AdminError::Refused(ControlError::StateLost { .. })) if role == Role::Node => {
+                    anyhow!(
+                        "{error}; if that needs this node, use `qblock credentials issue node {name}`"
+                    )
+                }
+                _ => error,
+            }
+        })?;
         let directory = ClusterDirectory::open(self.provisioner.directory().path())?;
         Ok(CertificateGrant {
             certificate_pem: self.provisioner.sign_key(
