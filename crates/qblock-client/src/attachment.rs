@@ -8,7 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use qblock_protocol::message::control::{Attach, AttachReply, Detach, Reattach, RenewAttachment};
+use qblock_protocol::message::control::{
+    Attach, AttachReply, ControlError, Detach, Reattach, RenewAttachment,
+};
 use qblock_protocol::{AttachEpoch, LayerId, Version};
 use qblock_quorum::{FailurePeriod, RetryDeadline};
 use tokio::sync::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -201,7 +203,10 @@ impl VolumeState {
                 continue;
             }
             match self.send_attach().await {
-                Err(VolumeError::ControllersUnavailable(_)) => {}
+                Err(
+                    VolumeError::ControllersUnavailable(_)
+                    | VolumeError::Refused(ControlError::StateLost { .. }),
+                ) => {}
                 result => {
                     period.take();
                     result?;

@@ -13,8 +13,17 @@ const UNPUBLISHED_REVISION: Revision = Revision::MAX;
 
 impl StateMachine {
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<&VolumeEntry, ControlError> {
-        let volume = self.cluster().get_volume(volume_id);
-        Ok(volume.ok_or(ControlError::VolumeDeleted { volume_id })?)
+        if let Some(volume) = self.cluster().get_volume(volume_id) {
+            return Ok(volume);
+        }
+        // Only an intact catalog proves a deletion.
+        self.check_not_lost()?;
+        if !self.are_groups_placed() {
+            let evidence =
+                format!("a client uses volume_id={volume_id}, and they have no cluster map");
+            return Err(ControlError::StateLost { evidence });
+        }
+        Err(ControlError::VolumeDeleted { volume_id })
     }
 
     pub fn is_transfer_permitted(&self, volume_id: VolumeId, gateway_name: &str) -> bool {
