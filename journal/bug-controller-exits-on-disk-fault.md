@@ -25,6 +25,10 @@ to tell them apart, and discards nothing again before an open has succeeded. `--
 A reserve of four times the file's length was tried and removed. With 86,000 catalog entries on a full tmpfs, the existing 16 MiB
 lasted for 12,000 further commands.
 
+## Cost
+
+None while the disk works.
+
 ## Test
 
 `tests/bugs/access/controller_exits_on_disk_fault.py`, also with `--running`, `--unreadable` and `--unreadable --all`. The controller

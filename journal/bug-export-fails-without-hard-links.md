@@ -12,6 +12,10 @@ The fix of [the overwritten file](bug-export-overwrites-new-file.md) introduced 
 rename fails and the path is still absent, a plain rename follows. On such a filesystem, a file that appears between these two
 calls is replaced.
 
+## Cost
+
+The race on such filesystems that the fix describes.
+
 ## Test
 
 `tests/bugs/backup/export_fails_without_hard_links.py`.

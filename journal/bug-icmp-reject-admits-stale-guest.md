@@ -14,6 +14,10 @@ The kernel reported that timeout as `ECONNREFUSED`, which counted as a close.
 
 Every socket error except `EPIPE` and `ENOTCONN` counts like a timeout.
 
+## Cost
+
+After such an error, the volume counts as open, as after a timeout.
+
 ## Test
 
 `tests/bugs/clients/icmp_reject_admits_stale_guest.py`.

@@ -11,6 +11,10 @@ Import takes pzstd, LZMA and fixed VHD files for raw images.
 Only some leading signatures were known. Skippable zstd frames, LZMA, lzip, 7z and the footer of a fixed VHD are now refused
 too. A stream's footer cannot be read in advance, so a fixed VHD from a pipe is still imported with its 512 extra bytes.
 
+## Cost
+
+A raw image that contains one of these signatures at its position is refused too.
+
 ## Test
 
 `tests/bugs/backup/import_accepts_archives.py`.

@@ -11,6 +11,10 @@ second format has none, and only a file's footer was read.
 
 It recognizes that signature and the checksum of a tar header. It checks a stream's footer after the last byte, and then deletes the incomplete volume.
 
+## Cost
+
+A stream with such a footer is refused only after it has been written.
+
 ## Test
 
 `tests/bugs/recovery/import_accepts_more_archives.py`.

@@ -14,6 +14,10 @@ error says how to revoke it, because a mistyped name must not be revoked for goo
 
 Rejected: revoking first. The change of membership needs a majority of the old voters, which can include the revoked one.
 
+## Cost
+
+None.
+
 ## Test
 
 `tests/bugs/recovery/interrupted_controller_removal.py`.

@@ -11,6 +11,10 @@ had one error for them and for refusals that depend on the cluster's state.
 
 The leader returns `InvalidValue` for a name, size, limit or duration that is invalid in every state, and the command exits with 2.
 
+## Cost
+
+A script that expected exit status 1 for these values now gets the documented 2.
+
 ## Test
 
 `tests/bugs/recovery/invalid_values_exit_with_1.py`.

@@ -14,6 +14,10 @@ The same run exceeded the fuzzer's heap limit. The first guess was an allocation
 node that preallocated its files on the unbounded in-memory disk, after a mutated heartbeat had raised its quota. That is
 correct behavior, so the disk now has a capacity.
 
+## Cost
+
+None.
+
 ## Test
 
 `handlers::answers_mutated_requests_without_panic_or_unbounded_allocation`; the seed depends on the list of messages.

@@ -17,6 +17,10 @@ Groups with only tombstones [moved](bug-full-node-keeps-empty-groups.md) only on
 A node that lacks space and has a write limit of 0 offers all its groups to nodes below high water. A receiver needs space for new blocks,
 so two such nodes exchange nothing.
 
+## Cost
+
+Such a node also moves groups that hold only tombstones, which was not measured.
+
 ## Test
 
 `tests/bugs/recovery/min_quota_node_keeps_groups.py` and `tests/bugs/pressure/tombstone_groups_never_relocate.py`. Both failed before

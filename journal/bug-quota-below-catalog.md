@@ -10,6 +10,10 @@ A lead from a model-run reading of 965defd, reproduced with 66,000 volumes and s
 
 The minimum includes them, so the command refuses such a quota.
 
+## Cost
+
+The lowest accepted quota rises with the catalog.
+
 ## Test
 
 `counts_snapshot_files_in_min_quota` in the store's tests.

@@ -19,6 +19,10 @@ client files are complete, the displacement does not apply to it. A timed-out co
 
 An older reader that also uses TCP cannot be told from the guest, so that needs `volume unlock`, as [documented](../docs/nbd.md#failover).
 
+## Cost
+
+None is known.
+
 ## Test
 
 `tests/bugs/clients/reader_locks_migrated_tcp_guest.py`.

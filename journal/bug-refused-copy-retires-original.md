@@ -15,3 +15,7 @@ retires at its next start. Two such nodes that restart together leave their comm
 
 `node run` locks its credentials directory before it opens the node, so that directory must support `flock`.
 Test: `keeps_incarnation_after_refusing_copy_that_shares_credentials_directory`.
+
+## Cost
+
+The credentials directory must support `flock`.

@@ -14,6 +14,10 @@ The trims' demand raised the grants until 32 rows were spare, and such a write h
 
 A demand leaves 64 rows spare.
 
+## Cost
+
+Discards cannot use those 64 rows.
+
 ## Test
 
 `layer_space::overwrites_unaligned_share_of_deleted_snapshot_while_refused_discards_demand_rows`.

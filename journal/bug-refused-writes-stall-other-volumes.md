@@ -14,6 +14,10 @@ A node judges each stripe alone. The stripe that fitted kept its precedence for 
 
 After a refusal for which no node expects space, the client asks for no precedence.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `outages::overwrites_block_on_full_cluster_while_partly_new_write_of_other_volume_is_refused`.

@@ -20,6 +20,10 @@ controllers have a map.
 Until the rebuild, such controllers cannot know the revocation. If that administrator revokes the operator's name on them, the operator
 has to empty them again.
 
+## Cost
+
+The controllers store an author with each revocation and setting.
+
 ## Test
 
 `tests/bugs/recovery/revoked_admin_changes_survive_rebuild.py`.

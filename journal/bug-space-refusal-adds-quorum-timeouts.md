@@ -22,6 +22,10 @@ After a wait for space, a write whose groups have an outage releases the lock, a
 - Keeping the write's own deadline across the refusal changed nothing, because the read has another.
 - Ignoring the refusal once two members have failed left two writes late.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `outages::fails_writes_after_one_timeout_although_last_member_briefly_lacks_space` in the simulator's client tests.

@@ -15,6 +15,10 @@ The command waits for a TLS handshake, and a node completes handshakes while it 
 The command waits for a reply to `GetNodeReport`, which a node serves only once its store is open. The test of the wrong
 `group_count` checks the command's failure again.
 
+## Cost
+
+The command returns later, by the time that the store takes to open.
+
 ## Test
 
 `tests/bugs/disks/start_reported_before_store_opens.py`.

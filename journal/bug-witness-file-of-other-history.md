@@ -14,6 +14,10 @@ The second history issued the same node identifiers and incarnations. The file n
 
 The file also stores the history, and a witness of another one is ignored. Such a start still overwrites the earlier witness.
 
+## Cost
+
+The history in each witness file.
+
 ## Test
 
 `tests/bugs/recovery/witness_file_of_other_history.py`.
