@@ -20,6 +20,11 @@ a write that waited while the source resumed.
 
 One round trip to the nodes before an attachment. The write is still refused, once, if those members also lack the source's attachment.
 
+## Why that refusal remains
+
+The write then arrives at a gateway that reaches no process which knows the attachment. That gateway, the nodes and the controllers see the same messages if the write
+arrived first, and the source attached and wrote afterwards. In that order the write must fail, or it would replace newer data. Only a clock could order the two.
+
 ## Test
 
 `tests/bugs/clients/migration_refused_by_lagging_catalog.py`.

@@ -13,7 +13,7 @@ opens volumes without the controllers, and the leader took a missing record for 
 
 ## Fix
 
-- A Rust client's record ends when it reports the close, or when the leader has seen it close its connection. A connection that
+- A Rust client's record ends when it reports the close, or when the leader has seen [its exit](bug-one-way-partition-closes-rust-client.md) close its connection. A connection that
   timed out, or one to an earlier leader, is no evidence. A dropped `Client` sends a last report.
 - Sessions report open snapshots. They prevent the volume's deletion, but not a revert or rename.
 - An unforced deletion or revert starts a check that every expected gateway must confirm through its polls, after its open

@@ -10,10 +10,10 @@ After a forced deletion and the reuse of the name, `volume unlock` succeeded, bu
 
 `Unlock` sets no `unlocked_layer_id` while any gateway has a user of the name's former volume.
 
-## Still open
+## Fix
 
-An unlock would need to record the gateways to which it applies. That was not built, for lack of time.
+`Unlock` always sets it, and stores in `former_user_names` the gateways that still have such a user. Only those ignore the unlock.
 
 ## Test
 
-`tests/bugs/clients/reader_elsewhere_voids_unlock.py` is an expected failure.
+`tests/bugs/clients/reader_elsewhere_voids_unlock.py`.

@@ -10,11 +10,10 @@ A TCP guest connected without a leader and later wrote. After a failover and `vo
 
 The process that reports the open does not clear the file's `Unreported` flag. Its successor reports it again, and `add_unreported_client` recreates the displaced session.
 
-## Still open
+## Fix
 
-The flag should be cleared when the controllers have acknowledged the handle, of which the gateway is not informed. That was not built, for lack of time.
-Without the flag, a stale guest could overwrite data.
+The connection clears the flag once the controllers have acknowledged a report that lists its volume. From then on its session has a record, which an unlock ends.
 
 ## Test
 
-`tests/bugs/clients/restart_undoes_unlock.py` is an expected failure.
+`tests/bugs/clients/restart_undoes_unlock.py`.

@@ -16,7 +16,7 @@ The record of an unobservable client excludes other writers even if it is supers
 
 ## Cost and limits
 
-If the guest migrates without reconnecting and ends without a write, a third gateway needs `volume unlock`.
+It also ends [once the destination has opened the volume and left](bug-superseded-record-blocks-failover.md).
 By the code, a transfer still ends the protection of a writer that has been idle since the upgrade from 0.2.0.
 
 ## Test

@@ -100,6 +100,9 @@ pub(crate) struct WriterHistory {
     foreign_epoch: Cell<AttachEpoch>,
     /// Latest epoch in which another session attached although this one had not released the volume.
     takeover_epoch: Cell<AttachEpoch>,
+    /// A takeover applies to the handles that were opened before this epoch. One that follows a fence
+    /// is only a reader's, unless the controllers displace this session.
+    takeover_limit_epoch: Cell<AttachEpoch>,
     /// Latest attach epoch in which a lock refused a write. The unlock then applies to all handles.
     refused_epoch: Cell<AttachEpoch>,
     last_sequence: Cell<u64>,
@@ -128,10 +131,18 @@ impl WriterHistory {
         epoch.or(self.earlier_revoked_epoch.get())
     }
 
-    fn is_epoch_stale(&self, entry: &VolumeEntry, open_epoch: AttachEpoch) -> bool {
+    /// `open_epoch` is that of `handle`, or the later one that an unlock gives it.
+    fn is_epoch_stale(
+        &self,
+        entry: &VolumeEntry,
+        handle: &HandleState,
+        open_epoch: AttachEpoch,
+    ) -> bool {
         open_epoch < entry.revert_epoch
             || Some(open_epoch) <= self.find_revoked_epoch(entry)
-            || (open_epoch < self.takeover_epoch.get() && !entry.is_multi_attach)
+            || (open_epoch < self.takeover_epoch.get()
+                && handle.open_epoch < self.takeover_limit_epoch.get()
+                && !entry.is_multi_attach)
     }
 
     /// Returns the epoch of the latest change that refuses the requests which arrived before it.
@@ -156,12 +167,16 @@ impl VolumeState {
             history.foreign_epoch.set(epoch);
             // Only the first attachment after this client's is a takeover.
             let takeover_epochs = history.takeover_epoch.get()..epoch;
-            if history.unreleased_epoch.get().is_some_and(|own| takeover_epochs.contains(&own)) {
+            if let Some(own) =
+                history.unreleased_epoch.get().filter(|own| takeover_epochs.contains(own))
+            {
                 history.takeover_epoch.set(epoch);
+                history.takeover_limit_epoch.update(|limit| limit.max(own.next()));
             }
         }
         if let Some(&epoch) = entry.displaced_sessions.get(&self.context.holder) {
             history.takeover_epoch.update(|known_epoch| known_epoch.max(epoch));
+            history.takeover_limit_epoch.update(|limit| limit.max(epoch));
         }
         Ok(entry)
     }
@@ -221,7 +236,7 @@ impl VolumeState {
     pub fn is_handle_stale(&self, handle: &HandleState) -> bool {
         let open_epoch = handle.open_epoch.max(self.writer_history.refused_epoch.get());
         (self.observe_entry())
-            .is_ok_and(|entry| self.writer_history.is_epoch_stale(&entry, open_epoch))
+            .is_ok_and(|entry| self.writer_history.is_epoch_stale(&entry, handle, open_epoch))
     }
 
     /// Returns the origin of the oldest handle of the head.
@@ -247,7 +262,7 @@ impl VolumeState {
             let (name, gateway_name) = (entry.name.clone(), own.name.clone());
             return Err(ControlError::VolumeLocked { name, gateway_name }.into());
         }
-        if history.is_epoch_stale(&entry, stamp.open_epoch) {
+        if history.is_epoch_stale(&entry, &stamp.handle, stamp.open_epoch) {
             return Err(VolumeError::StaleHandle);
         }
         if stamp.arrival_epoch < history.get_change_epoch(&entry)

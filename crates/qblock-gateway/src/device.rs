@@ -94,8 +94,10 @@ impl<'a> VolumeDevice<'a> {
     /// Returns whether an unlock has followed the moment at which the export got its name.
     pub fn is_name_unlocked(&self) -> bool {
         let state = self.client.cluster().state();
-        (state.get_volume(self.volume.volume_id()))
-            .is_some_and(|entry| entry.unlocked_layer_id > self.volume.snapshot_layer_id())
+        (state.get_volume(self.volume.volume_id())).is_some_and(|entry| {
+            entry.unlocked_layer_id > self.volume.snapshot_layer_id()
+                && !entry.former_user_names.contains(&self.client.holder().name)
+        })
     }
 
     /// Returns whether the client can expect the data of the name's former target.

@@ -374,6 +374,20 @@ impl LocalClients {
         })
     }
 
+    /// Records that the controllers know the client's open. A successor that reported it again would
+    /// undo an unlock.
+    pub async fn clear_unreported_flag(
+        &self,
+        client: &LocalClient,
+        registration: &Registration,
+        volume: &Volume,
+    ) {
+        if client.is_unreported {
+            volume.wait_until_reported().await;
+            self.files.clear_flag(registration.path.clone(), ClientFlag::Unreported);
+        }
+    }
+
     pub fn confirm_size(&self, registration: &Registration) {
         let mut clients = self.lock_clients();
         for &index in &registration.earlier_indexes {

@@ -2,7 +2,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::error::Error;
+use std::future::pending;
 use std::io;
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset, NotConnected, TimedOut};
 use std::rc::{Rc, Weak};
@@ -374,7 +376,15 @@ impl Worker {
         self.counters.borrow_mut().open_connection_count += 1;
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
         let shutdown = self.shutdown.child_token().cancelled_owned();
-        let result = session.serve(&device, &export.write_tracker, shutdown).await;
+        let clear_flag = async {
+            self.local_clients.clear_unreported_flag(&client, &registration, volume).await;
+            pending::<Infallible>().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = session.serve(&device, &export.write_tracker, shutdown) => result,
+            never = clear_flag => match never {},
+        };
         self.counters.borrow_mut().open_connection_count -= 1;
         // The client can have reconnected long before this connection's timeout.
         let has_successor = (export.first_write_times.borrow().get(&client.format_key()))

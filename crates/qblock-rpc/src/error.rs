@@ -14,7 +14,7 @@ pub enum RpcError {
     ConnectFailed { address: String, reason: String },
     /// The request may or may not have been handled.
     #[error("connection closed: {reason}")]
-    Closed { reason: String },
+    Closed { reason: String, cause: CloseCause },
     /// Like `Closed`, after the peer became unreachable. Its process may still run.
     #[error("connection lost: {reason}")]
     Lost { reason: String },
@@ -38,8 +38,22 @@ pub enum RpcError {
 
 impl RpcError {
     pub fn from_close_reason(reason: impl ToString) -> Self {
-        Self::Closed { reason: reason.to_string() }
+        Self::Closed { reason: reason.to_string(), cause: CloseCause::Other }
     }
+
+    pub fn from_peer_exit() -> Self {
+        Self::Closed { reason: "closed by the peer".into(), cause: CloseCause::Exit }
+    }
+}
+
+/// What the end of a connection shows about the peer's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseCause {
+    /// The stream ended without the `close_notify` alert that a running process sends.
+    Exit,
+    /// The process exited with unread data, or a firewall sent the reset.
+    Reset,
+    Other,
 }
 
 /// Why a server sent no reply of the method's type.

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::flow::{Arrival, WindowGrantor};
 use crate::segments::{Segments, count_body_bytes, encode_body};
-use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
+use crate::{CloseCause, Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
 
 /// A connection is not read while its unfinished requests cost this much.
 const MAX_UNFINISHED_BYTES: usize = 96 << 20;
@@ -34,7 +34,7 @@ struct ServerState {
     link: Rc<dyn Link>,
     grantor: Rc<RefCell<WindowGrantor>>,
     is_closed: Cell<bool>,
-    is_closed_by_peer: Cell<bool>,
+    close_cause: Cell<Option<CloseCause>>,
     closed: Notify,
     unfinished_bytes: Cell<usize>,
     receive_waker: RefCell<Waker>,
@@ -56,7 +56,7 @@ impl ServerConnection {
             link,
             grantor,
             is_closed: Cell::new(false),
-            is_closed_by_peer: Cell::new(false),
+            close_cause: Cell::new(None),
             closed: Notify::new(),
             unfinished_bytes: Cell::new(0),
             receive_waker: RefCell::new(Waker::noop().clone()),
@@ -82,9 +82,9 @@ impl ServerConnection {
         self.0.is_closed.get()
     }
 
-    /// Returns whether the peer ended the connection, as opposed to a timeout or this process.
-    pub fn is_closed_by_peer(&self) -> bool {
-        self.0.is_closed_by_peer.get()
+    /// Returns `None` while the connection is open, and if a timeout or this process has ended it.
+    pub fn close_cause(&self) -> Option<CloseCause> {
+        self.0.close_cause.get()
     }
 
     pub async fn wait_until_closed(&self) {
@@ -105,7 +105,9 @@ impl ServerConnection {
         }
         ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
         let frame = ready!(self.0.link.poll_receive_segments(context));
-        self.0.is_closed_by_peer.set(matches!(frame, Err(crate::RpcError::Closed { .. })));
+        if let Err(crate::RpcError::Closed { cause, .. }) = frame {
+            self.0.close_cause.set(Some(cause));
+        }
         let frame = frame.ok();
         Poll::Ready(
             frame

@@ -128,9 +128,9 @@ impl StateMachine {
                         self.list_sessions(volume.volume_id, |record| record.is_gateway);
                 }
                 // A remaining record is that of a running gateway, whose guest has not stopped.
-                let is_unlocked =
-                    self.is_version_3 && self.iter_former_users(&volume).next().is_none();
-                volume.unlocked_layer_id = is_unlocked.then_some(volume.head_layer_id);
+                let users = self.iter_former_users(&volume);
+                volume.former_user_names = users.map(|(user, _)| user.name.clone()).collect();
+                volume.unlocked_layer_id = self.is_version_3.then_some(volume.head_layer_id);
             }
             VolumeCommand::Rename { new_name } | VolumeCommand::ForceRename { new_name } => {
                 self.check_new_name(&new_name)?;

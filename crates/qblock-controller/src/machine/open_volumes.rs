@@ -33,6 +33,8 @@ pub(crate) struct OpenRecord {
     pub former_name: Option<String>,
     /// Whether the session ran the guest when the latest transfer was permitted.
     pub is_transfer_source: bool,
+    /// Whether no other gateway could have run it.
+    pub is_only_source: bool,
     /// Whether the gateway had the head open at that time. A writer on any other is not the migrating guest.
     pub precedes_transfer: bool,
     /// Whether the session was absent at that time, so that the transfer can be its replacement's.
@@ -42,6 +44,9 @@ pub(crate) struct OpenRecord {
     /// Whether a later session of the gateway has closed the volume, or was running at a transfer. The
     /// record then no longer shows where the guest runs.
     pub is_superseded: bool,
+    /// Whether a transfer's destination has opened the volume since the record was superseded, and no
+    /// transfer to the record's gateway has followed. The guest can then have left.
+    pub has_destination_opened: bool,
     /// What a later process of the gateway has reported about the session's clients.
     pub client_state: ClientState,
     /// Whether a later session of the gateway has attached, so that only a remaining client keeps
@@ -69,10 +74,12 @@ impl OpenRecord {
             usage,
             former_name: None,
             is_transfer_source: false,
+            is_only_source: false,
             precedes_transfer: false,
             was_absent_at_transfer: false,
             has_failed_source: false,
             is_superseded: false,
+            has_destination_opened: false,
             client_state: ClientState::Disconnected,
             has_successor_attached: false,
             is_upgraded_writer: false,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{Attach, ControlError, OpenTarget};
 use qblock_protocol::{Holder, Revision, VolumeEntry, VolumeId};
 
-use super::{CommandResult, Output, StateMachine, check_unlocked};
+use super::{CommandResult, Output, StateMachine, Usage, check_unlocked};
 use crate::validation::validate_label;
 
 impl StateMachine {
@@ -18,6 +18,10 @@ impl StateMachine {
     ) -> CommandResult {
         validate_label("gateway name", &gateway_name)?;
         let volume_id = volume.volume_id;
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            record.has_destination_opened &= session.name != gateway_name;
+            true
+        });
         if self.is_transfer_source(volume, &gateway_name) {
             self.transfers.remove(&volume_id);
             if volume.transfer_destination.is_some() {
@@ -90,6 +94,16 @@ impl StateMachine {
         }
     }
 
+    pub(super) fn record_destination_open(&mut self, volume_id: VolumeId, gateway_name: &str) {
+        if self.is_transfer_permitted(volume_id, gateway_name) {
+            self.open_volumes.retain_records(volume_id, |session, record| {
+                record.has_destination_opened |=
+                    record.is_superseded && session.name != gateway_name;
+                true
+            });
+        }
+    }
+
     pub(super) fn record_source_failure(&mut self, volume_id: VolumeId) {
         let destination_name = self.transfers.get(&volume_id).filter(|_| self.is_version_3);
         let Some(destination_name) = destination_name else { return };
@@ -119,8 +133,12 @@ impl StateMachine {
 
     fn is_transfer_source(&self, volume: &VolumeEntry, gateway_name: &str) -> bool {
         let is_pending = self.transfers.contains_key(&volume.volume_id);
-        let sources =
-            self.list_sessions(volume.volume_id, |record| is_pending && record.is_transfer_source);
+        // One of several readers can be the next destination. A transfer to it also ends the pending one.
+        let sources = self.list_sessions(volume.volume_id, |record| {
+            is_pending
+                && record.is_transfer_source
+                && (record.is_only_source || record.usage == Usage::Writer)
+        });
         sources.iter().chain(&volume.holder).any(|session| session.name == gateway_name)
     }
 
@@ -134,6 +152,12 @@ impl StateMachine {
             record.is_transfer_source = session.name != destination_name
                 && record.may_have_guest()
                 && (writer_names.is_empty() || writer_names.contains(&session.name));
+            true
+        });
+        let source_count =
+            self.list_names(volume.volume_id, |record| record.is_transfer_source).len();
+        self.open_volumes.retain_records(volume.volume_id, |_, record| {
+            record.is_only_source = source_count == 1;
             true
         });
     }

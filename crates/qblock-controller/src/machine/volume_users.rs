@@ -238,6 +238,9 @@ impl StateMachine {
                 closed_ids.insert(*volume_id);
             }
         }
+        for &volume_id in report.origins.keys() {
+            self.record_destination_open(volume_id, &report.holder.name);
+        }
         // The report can follow the `Attach`.
         for &volume_id in report.targets.keys() {
             let volume = self.state.cluster().get_volume(volume_id);
@@ -382,8 +385,10 @@ impl StateMachine {
                         && record.is_gateway
                         && permitted_name.as_ref() != Some(&session.name));
                 if is_stale && !is_exempt && record.usage != Usage::Snapshot {
-                    // A failover ends the migration.
+                    // A failover ends the migration. The attachment of another possible source only shows
+                    // that a running one was a reader.
                     if std::mem::take(&mut record.is_transfer_source)
+                        && (is_silent || destination_name.is_none())
                         || self.transfers.get(&volume_id) == Some(&session.name)
                             && record.may_have_guest()
                     {

@@ -289,8 +289,10 @@ impl Leader {
         deadline: Instant,
     ) -> HandlerResult<()> {
         let Attach { volume_id, ref holder, expected_epoch } = *request;
-        let unobservable_sessions = (self.borrow_machine())
-            .list_sessions(volume_id, |record| record.excludes_other_writers());
+        let is_migrating = self.is_other_guest_migrating(request);
+        let unobservable_sessions = self.borrow_machine().list_sessions(volume_id, |record| {
+            record.excludes_other_writers() && (is_migrating || !record.has_destination_opened)
+        });
         for session in self.list_writer_sessions(request)? {
             if unobservable_sessions.contains(&session)
                 && session.name != holder.name
@@ -315,6 +317,18 @@ impl Leader {
             self.check_outcome(outcome, volume_id, session)?;
         }
         Ok(())
+    }
+
+    /// Returns whether a running session of a transfer's destination has the head open, and `request`
+    /// is not from its source. The guest then runs on one of the two.
+    fn is_other_guest_migrating(&self, Attach { volume_id, holder, .. }: &Attach) -> bool {
+        let machine = self.borrow_machine();
+        let sessions = machine.list_sessions(*volume_id, |record| record.may_have_guest());
+        machine.find_destination(*volume_id, &holder.name).is_none()
+            && sessions.iter().any(|session| {
+                machine.is_transfer_permitted(*volume_id, &session.name)
+                    && !self.is_session_absent(session)
+            })
     }
 
     /// Lists the recorded writer and the later sessions of its gateway, to which its guest can have

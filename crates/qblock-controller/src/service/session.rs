@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
-    PollSession, RenewSession,
+    ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
+    PollReply, PollSession, RenewSession,
 };
 use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
-use qblock_rpc::ServerConnection;
+use qblock_rpc::{CloseCause, ServerConnection};
 use tokio::select;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -409,10 +409,14 @@ impl Leader {
             || self.sessions.borrow().sessions.get(holder).is_some_and(Session::is_disconnected)
     }
 
-    /// Returns whether the session is no gateway's, has closed its connection to this leader and has
-    /// not returned. A connection that timed out, or one to an earlier leader, is no such evidence.
+    /// Returns whether the session is no gateway's, and its process's exit has ended its connection to
+    /// this leader. A timeout, a close by the running process or an earlier leader's connection is no such evidence.
     pub fn has_session_exited(&self, holder: &Holder) -> bool {
-        self.sessions.borrow().sessions.get(holder).is_some_and(|session| self.has_exited(session))
+        self.sessions
+            .borrow()
+            .sessions
+            .get(holder)
+            .is_some_and(|session| self.has_exited(holder, session))
     }
 
     /// Lists the sessions that have exited and still have records of open volumes.
@@ -420,7 +424,7 @@ impl Leader {
         let (sessions, machine) = (self.sessions.borrow(), self.borrow_machine());
         (sessions.sessions.iter())
             .filter(|(holder, session)| {
-                self.has_exited(session) && machine.open_volumes().has_records(holder)
+                self.has_exited(holder, session) && machine.open_volumes().has_records(holder)
             })
             .map(|(holder, _)| holder.clone())
             .collect()
@@ -460,11 +464,18 @@ impl Leader {
         names
     }
 
-    fn has_exited(&self, session: &Session) -> bool {
-        let is_closed_client = session.contact.as_ref().is_some_and(|(_, connection)| {
-            connection.is_closed_by_peer() && connection.peer().role != Role::Gateway
-        });
-        is_closed_client && self.is_silent(session)
+    fn has_exited(&self, holder: &Holder, session: &Session) -> bool {
+        let Some((_, connection)) = &session.contact else { return false };
+        let is_exit = match connection.close_cause() {
+            Some(CloseCause::Exit) => true,
+            // A killed export must not keep its volume open. The reader of a snapshot writes nothing.
+            Some(CloseCause::Reset) => (self.borrow_machine().open_volumes().list_targets(holder))
+                .is_some_and(|targets| {
+                    targets.values().all(|&target| target == OpenTarget::Snapshot)
+                }),
+            Some(CloseCause::Other) | None => false,
+        };
+        is_exit && connection.peer().role != Role::Gateway && self.is_silent(session)
     }
 
     fn is_silent(&self, session: &Session) -> bool {

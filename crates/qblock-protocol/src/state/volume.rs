@@ -91,6 +91,8 @@ pub struct VolumeEntry {
     /// The head layer at the latest unlock under the present name. The clients that had another volume
     /// open under that name, or another snapshot under the name of a lower layer, were then stopped.
     pub unlocked_layer_id: Option<LayerId>,
+    /// The gateways to which `unlocked_layer_id` does not apply, because such a client was still connected.
+    pub former_user_names: BTreeSet<String>,
     /// The head layer at the latest group rebuild, which can have changed the blocks of lower layers.
     pub rebuilt_layer_id: LayerId,
     /// Grows with each group rebuild, also if the head layer is the same.

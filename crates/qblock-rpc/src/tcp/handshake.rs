@@ -199,6 +199,7 @@ pub(super) fn describe_error(error: &io::Error) -> String {
         Some(AlertReceived(AlertDescription::CertificateExpired)) => {
             "this process's certificate has expired, or the peer's clock is wrong"
         }
+        Some(AlertReceived(AlertDescription::CloseNotify)) => return "closed by the peer".into(),
         Some(NoCertificatesPresented) => "the peer has no certificate",
         _ => return error.to_string(),
     };

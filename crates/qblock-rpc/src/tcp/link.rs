@@ -24,7 +24,7 @@ use super::receive_queue::ReceiveQueue;
 use super::record::{RecordDecrypter, RecordEncrypter};
 use super::send_queue::SendQueue;
 use super::stream::{TlsReader, TlsWriter};
-use crate::{Frame, FrameKind, PartialFrame, RpcError, Segments};
+use crate::{CloseCause, Frame, FrameKind, PartialFrame, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -350,7 +350,11 @@ pub(super) fn convert_error(error: &io::Error) -> RpcError {
         | io::ErrorKind::HostUnreachable
         | io::ErrorKind::NetworkUnreachable
         | io::ErrorKind::NetworkDown => RpcError::Lost { reason },
-        _ => RpcError::Closed { reason },
+        io::ErrorKind::UnexpectedEof => RpcError::from_peer_exit(),
+        io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe => {
+            RpcError::Closed { reason, cause: CloseCause::Reset }
+        }
+        _ => RpcError::from_close_reason(reason),
     }
 }
 

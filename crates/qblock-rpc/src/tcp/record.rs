@@ -21,6 +21,7 @@ pub(super) const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYT
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
+const CLOSE_NOTIFY: &[u8] = &[1, 0];
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
 /// Also asks the receiver to update its own key.
 const KEY_UPDATE_REQUEST: &[u8] = &[24, 0, 0, 1, 1];
@@ -130,6 +131,13 @@ impl RecordEncrypter {
             }
         }
         Ok(output_bytes)
+    }
+
+    /// Returns the last record of a connection.
+    pub fn encrypt_close_notify(&mut self) -> Result<Vec<u8>, Error> {
+        let mut record = vec![0; RECORD_HEADER_BYTES + CLOSE_NOTIFY.len() + TRAILER_BYTES];
+        self.encrypt_record(ALERT, &mut { CLOSE_NOTIFY }, &mut record)?;
+        Ok(record)
     }
 
     fn encrypt_record(

@@ -51,7 +51,7 @@ impl TlsReader {
             let mut free_space = ReadBuf::new(free_space);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut free_space))?;
             if free_space.filled().is_empty() {
-                return Poll::Ready(Err(io::Error::other("closed by the peer")));
+                return Poll::Ready(Err(ErrorKind::UnexpectedEof.into()));
             }
             prefix.copy_from_slice(&self.partial_record);
             let input_bytes = prefix.len() + free_space.filled().len();
@@ -96,8 +96,14 @@ impl TlsWriter {
         self.socket.as_ref().poll_write_ready(context)
     }
 
-    /// Closes both directions, which wakes the reading task.
-    pub fn close(self) {
+    /// Closes both directions, which wakes the reading task. The alert tells the peer that this process
+    /// has not exited. It is omitted only if the socket is full.
+    pub fn close(mut self) {
+        if self.unsent_records.is_empty()
+            && let Ok(record) = self.encrypter.encrypt_close_notify()
+        {
+            let _ = self.try_write(&record);
+        }
         // This fails only if the connection is already gone.
         let _ = SockRef::from(self.socket.as_ref()).shutdown(Shutdown::Both);
     }

@@ -276,6 +276,26 @@ fn keeps_transfer_at_first_write_of_handle_that_was_opened_without_leader() {
 }
 
 #[test]
+fn completes_transfer_to_client_that_was_fenced_before_it_opened_destination() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.network().add_rule(RuleAction::Drop, |message| message.is_from("first"));
+        create_snapshot(cluster, "disk", "base").await;
+        cluster.network().remove_faults();
+        sleep(Duration::from_secs(10)).await;
+        drop(volume);
+        let source = open_as(cluster, "second", "disk").await;
+        cluster.administer_volume("disk", create_transfer("first")).await.unwrap();
+        let destination = client.open_volume("disk").await.unwrap();
+
+        write_data(&source, 0, BLOCK, 2).await;
+        sleep(Duration::from_secs(2)).await;
+
+        write_data(&destination, 0, BLOCK, 3).await;
+    });
+}
+
+#[test]
 fn admits_write_directly_after_forced_detach_of_another_client() {
     run_with_writer(false, async |cluster| {
         let volume = open_as(cluster, "second", "disk").await;
