@@ -12,9 +12,15 @@ const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// A longer time between two ticks shows a pause. A shorter pause and one poll stay below
 /// [`LEADER_SILENCE_TIMEOUT`].
 const MIN_PAUSE_DURATION: Duration = TICK_INTERVAL.saturating_mul(2);
+/// Time after a commit at which every client knows it or has no recent reply. A deposed leader
+/// answers polls for up to 3 s.
+pub(crate) const STALE_STATE_TIMEOUT: Duration =
+    LEADER_SILENCE_TIMEOUT.saturating_add(Duration::from_secs(3));
 
 pub(crate) struct LeaderContact {
     reply_time: Cell<Instant>,
+    /// The reply before the latest one. The latest poll was sent after it.
+    previous_reply_time: Cell<Instant>,
     /// The latest reply, or the end of the latest pause.
     silence_start_time: Cell<Instant>,
     /// The latest reply of a leader that the nodes have not confirmed, which counts as silent.
@@ -28,6 +34,7 @@ impl LeaderContact {
         let now = Instant::now();
         Self {
             reply_time: now.into(),
+            previous_reply_time: now.into(),
             silence_start_time: now.into(),
             unconfirmed_reply_time: now.into(),
             last_tick_time: now.into(),
@@ -36,13 +43,13 @@ impl LeaderContact {
     }
 
     pub fn record_reply(&self) {
-        self.reply_time.set(Instant::now());
+        self.previous_reply_time.set(self.reply_time.replace(Instant::now()));
         self.silence_start_time.set(Instant::now());
     }
 
-    /// Unlike [`Self::is_silent`], this counts the time of a pause.
+    /// Unlike [`Self::is_silent`], this counts the time of a pause, and the delay of the reply.
     pub fn has_recent_reply(&self) -> bool {
-        self.reply_time.get().elapsed() < LEADER_SILENCE_TIMEOUT
+        self.previous_reply_time.get().elapsed() < LEADER_SILENCE_TIMEOUT
     }
 
     pub fn record_unconfirmed_reply(&self) {

@@ -32,8 +32,13 @@ def run_test():
         if not IS_CONTROL:
             cluster.start_processes("node-0")
         cluster.wait_until_healthy()
-        if wait_until(lambda: cluster.get_node("node-0")["quota_bytes"] == 64 * MIB, 30):
-            return "the raise is undone: the quota is 64 MiB again"
+        # Only a node that has registered again receives copies.
+        cluster.start_processes("gateway-0")
+        cluster.open_volume("new").pwrite(b"x", 0)
+        if not wait_until(lambda: cluster.get_node("node-0")["required_bytes"], 60):
+            raise HarnessError("node-0 has not rejoined its groups")
+        if (quota_bytes := cluster.get_node("node-0")["quota_bytes"]) != QUOTA_BYTES:
+            return f"the raise is undone: {quota_bytes=}"
     return None
 
 

@@ -102,6 +102,11 @@ pub enum AdminError {
          run the command again"
     )]
     RebuildFailed { group_id: GroupId, source: Box<RebuildError> },
+    #[error(
+        "nothing was changed, because the nodes {node_names:?} do not reply and can hold the latest \
+         copies; start them, or run `qblock node remove NODE --force` for each one that will not return"
+    )]
+    SourcesMissing { node_names: Vec<String> },
 }
 
 /// Administers a cluster. It needs a certificate with the admin role and a tokio `LocalSet`.

@@ -6,27 +6,33 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::change::CollectCopies;
 use qblock_protocol::message::control::{
     BeginChanges, ChangeRefusal, ChangeRequest, DecidedChange, FenceHolder, ListCandidates,
     RecordOutcomes,
 };
-use qblock_protocol::message::session::FetchState;
+use qblock_protocol::message::session::{FetchState, Hello};
+use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
     ChangeOutcome, ClusterState, FailureDomains, GroupEntry, GroupId, NodeId, ReplicaSetChange,
     Revision, STRIPE_BYTES, StripeIndex, VolumeEntry, VolumeId, compute_group_id,
 };
 use qblock_quorum::CallError;
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
 
 use super::{Admin, AdminError};
+use crate::leader_contact::STALE_STATE_TIMEOUT;
 
 const CONCURRENT_GROUP_COUNT: usize = 8;
 /// Limits the attempts for one group, because a source that is down fails every receiver.
 const MAX_FAILED_RECEIVER_COUNT: usize = 8;
 /// Time in which a node must have copied one group.
 const COLLECTION_TIMEOUT: Duration = Duration::from_hours(1);
+/// Time in which a node that has just been started must reply.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a rebuild may lose.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -75,8 +81,13 @@ impl Admin {
     /// Gives each group of `report` a majority again, from the copies that are left.
     ///
     /// A block whose latest write reached only lost disks returns to an earlier content. Every node
-    /// of the groups must be running or removed. Repeat the call after a failure.
+    /// must be running or removed. Repeat the call after a failure.
     pub async fn rebuild_groups(&self, report: &RebuildReport) -> Result<(), AdminError> {
+        let volume_ids = list_dependent_volumes(&*self.fetch_state().await?, report);
+        if !report.groups.is_empty() {
+            self.check_source_nodes().await?;
+        }
+        self.wait_for_cache_expiry(&volume_ids).await;
         self.fence_holders(report).await?;
         let rebuilds = stream::iter(&report.groups).map(async |&LostGroup { group_id, .. }| {
             let result = self.rebuild_group(group_id).await;
@@ -85,6 +96,31 @@ impl Admin {
         });
         let results: Vec<_> = rebuilds.buffer_unordered(CONCURRENT_GROUP_COUNT).collect().await;
         results.into_iter().collect()
+    }
+
+    /// Fails unless every node replies. Any node can hold the latest copy, as a surplus or cached one.
+    async fn check_source_nodes(&self) -> Result<(), AdminError> {
+        let probes = self.list_node_ids().into_iter().map(async |node_id| {
+            let probe = async {
+                while self.cluster.call_node(node_id, &Hello::default()).await.is_err() {
+                    sleep(MAX_RETRY_DELAY).await;
+                }
+            };
+            timeout(PROBE_TIMEOUT, probe).await.is_err().then(|| self.get_node_name(node_id))
+        });
+        let node_names = Vec::from_iter(join_all(probes).await.into_iter().flatten());
+        if node_names.is_empty() { Ok(()) } else { Err(AdminError::SourcesMissing { node_names }) }
+    }
+
+    /// A client answers from its cache of a snapshot until it learns that the group has lost its
+    /// majority, or its leader's last reply expires.
+    async fn wait_for_cache_expiry(&self, volume_ids: &[VolumeId]) {
+        let has_snapshots = |&volume_id: &VolumeId| {
+            (self.cluster.state().get_volume(volume_id)).is_some_and(|it| !it.snapshots.is_empty())
+        };
+        if volume_ids.iter().any(has_snapshots) {
+            sleep(STALE_STATE_TIMEOUT).await;
+        }
     }
 
     /// A holder patches the versions that it has cached, which the rebuild can replace.

@@ -96,11 +96,13 @@ impl Reader<'_> {
         Ok(reads.into_iter().map(|read| self.finish_read(read, group_epoch)).collect())
     }
 
+    /// Returns `None` for a snapshot's blocks while a group rebuild can change their records.
     fn get_group_epoch(self, requests: &[BlockRequest]) -> Option<GroupEpoch> {
         let state = self.context.cluster.state();
         let group_count = Some(state.group_count()).filter(|&count| count > 0)?;
         let stripe_index = requests.first()?.0.to_stripe_index();
-        Some(state.get_group(compute_group_id(self.volume_id, stripe_index, group_count))?.epoch)
+        let group = state.get_group(compute_group_id(self.volume_id, stripe_index, group_count))?;
+        (self.target == ReadTarget::Head || !state.is_majority_lost(group)).then_some(group.epoch)
     }
 
     fn predict_hot_blocks(self, requests: &[BlockRequest]) -> Vec<HistoryKey> {
@@ -162,6 +164,7 @@ impl Reader<'_> {
             || self.context.get_volume(self.volume_id).map_or(true, |volume| volume.is_flattened);
         let confirmed_record = plan.expected_record.filter(|(_, record)| {
             self.target != ReadTarget::Head
+                && group_epoch.is_some()
                 && self.context.leader_contact.has_recent_reply()
                 && !(record.kind == RecordKind::Absent && is_flattened())
         });

@@ -33,6 +33,10 @@ impl Authors {
         authorized
     }
 
+    pub fn record_revocation(&mut self, role: Role, name: String, author_name: String) {
+        self.names_by_revocation.entry((role, name)).or_default().insert(author_name);
+    }
+
     pub fn are_settings_authorized(&self, rebuilt: &ClusterState) -> bool {
         self.setting_author_names.iter().all(|name| is_authorized(name, rebuilt))
     }
@@ -50,18 +54,17 @@ impl StateMachine {
     ) -> CommandResult {
         let command = request.request.command.clone();
         let output = self.apply_admin_request(request)?;
-        let Authors { names_by_revocation, setting_author_names } = &mut self.authors;
-        let author_names = match command {
-            AdminCommand::ChangeSetting(_) => setting_author_names,
+        let authors = &mut self.authors;
+        match command {
+            AdminCommand::ChangeSetting(_) => _ = authors.setting_author_names.insert(author_name),
             AdminCommand::Revoke { role, name } => {
-                names_by_revocation.entry((role, name)).or_default()
+                authors.record_revocation(role, name, author_name)
             }
             AdminCommand::Node { name, command: NodeCommand::Remove { .. } } => {
-                names_by_revocation.entry((Role::Node, name)).or_default()
+                authors.record_revocation(Role::Node, name, author_name);
             }
-            _ => return Ok(output),
-        };
-        author_names.insert(author_name);
+            _ => {}
+        }
         Ok(output)
     }
 }

@@ -149,6 +149,15 @@ pub(crate) enum Command {
     DisplaceDestination(Attach, BTreeSet<Holder>),
     /// Precedes a transfer. Sets `was_absent_at_transfer` for exactly these sessions.
     MarkAbsentSessions(VolumeId, BTreeSet<Holder>),
+    /// Revokes the node and records its forced removal. Like `FenceWithoutRevision`, it issues no
+    /// revision.
+    DeferRemoval {
+        request_id: u64,
+        author_name: String,
+        node_name: String,
+    },
+    /// Applies the removals that `DeferRemoval` has recorded.
+    PublishRemovals,
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

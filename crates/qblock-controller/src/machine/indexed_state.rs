@@ -161,6 +161,14 @@ impl IndexedState {
         self.publish_update(StateUpdate { revocations, ..StateUpdate::default() });
     }
 
+    /// Stores a revocation, and issues no revision.
+    pub(super) fn insert_revocation(&mut self, role: Role, name: &str) {
+        let mut value = Revocations::default();
+        value.insert(role, name);
+        let revocations = Some(Revised { revision: self.cluster.revocations_revision(), value });
+        self.merge_update(StateUpdate { revocations, ..StateUpdate::default() });
+    }
+
     /// Skips the revisions up to `revision`, in a state that is no longer distributed.
     pub(super) fn skip_revisions(&mut self, revision: Revision) {
         self.recent_updates.clear();

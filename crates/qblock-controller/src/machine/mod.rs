@@ -88,6 +88,8 @@ pub(crate) struct StateMachine {
     /// Gateways that were shut down. They can start again without reaching the controllers.
     stopped_gateway_names: BTreeSet<String>,
     upgrade: UpgradeState,
+    /// The nodes whose removal awaits `Command::PublishRemovals`.
+    deferred_removal_names: BTreeSet<String>,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -135,6 +137,11 @@ impl StateMachine {
             Command::Detach(request) => self.detach_volume(&request),
             Command::FenceWithoutRevision(request) => self.fence_without_revision(&request),
             Command::PublishFences => self.publish_fences(),
+            Command::DeferRemoval { request_id, author_name, node_name } => {
+                return self
+                    .run_once(request_id, |machine| machine.defer_removal(author_name, node_name));
+            }
+            Command::PublishRemovals => self.publish_removals(),
             Command::RenewAttachment { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;
             }

@@ -77,6 +77,18 @@ impl StateMachine {
             .map(|node| node.quota_bytes)
     }
 
+    /// Adds each configured quota to the map entry of an earlier format, so that a rebuild finds it.
+    pub(super) fn publish_configured_quotas(&mut self) {
+        let nodes = self.cluster().iter_nodes().filter_map(|node| {
+            let configured_quota_bytes =
+                self.registrations.get(&node.node_id)?.configured_quota_bytes;
+            (node.mode != NodeMode::Removed
+                && node.configured_quota_bytes != configured_quota_bytes)
+                .then(|| NodeEntry { configured_quota_bytes, ..node.clone() })
+        });
+        self.state.publish_nodes(nodes.collect());
+    }
+
     pub(super) fn register_node(
         &mut self,
         name: String,
@@ -178,6 +190,25 @@ impl StateMachine {
             self.state.publish_revocation(Role::Node, name);
         }
         Ok(Output::Node(member))
+    }
+
+    pub(super) fn defer_removal(&mut self, author_name: String, name: String) -> CommandResult {
+        let member = self.find_current_node(&name)?.to_member();
+        self.state.insert_revocation(Role::Node, &name);
+        self.authors.record_revocation(Role::Node, name.clone(), author_name);
+        self.deferred_removal_names.insert(name);
+        Ok(Output::Node(member))
+    }
+
+    pub fn iter_deferred_removals(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.deferred_removal_names.iter().filter_map(|name| self.cluster().find_node(name))
+    }
+
+    pub(super) fn publish_removals(&mut self) {
+        for name in std::mem::take(&mut self.deferred_removal_names) {
+            // This fails only if the node is already removed.
+            self.apply_node_command(&name, NodeCommand::Remove { is_forced: true }).ok();
+        }
     }
 
     pub fn is_member_up(&self, member: Member) -> bool {

@@ -66,6 +66,7 @@ impl StateMachine {
             return;
         }
         self.upgrade = UpgradeState::default();
+        self.publish_configured_quotas();
         if !evidence.has_open_records {
             let volumes = self.cluster().iter_volumes().filter(|volume| !volume.is_incomplete);
             let volumes = Vec::from_iter(volumes.map(|volume| VolumeEntry {

@@ -44,16 +44,16 @@ impl Leader {
             self.confirmation.borrow_mut().record_abandoned_node(node.node_id);
             abandoned_name = Some(name);
         }
-        let mut result = self.wait_before_command(request.request_id).await;
-        if let Some(name) = abandoned_name
-            && let Err(HandlerError::Refused(ControlError::NotReady { reason })) = &mut result
-        {
-            *reason = format!(
-                "node {name:?} is no longer awaited, but not yet removed: {reason}; then repeat \
-                 this command for {name:?}"
-            );
+        match (self.wait_before_command(request.request_id).await, abandoned_name) {
+            // Other nodes are still awaited, and a revision could hide a rollback from them.
+            (Err(HandlerError::Refused(ControlError::NotReady { .. })), Some(name)) => {
+                let (author_name, node_name) = (connection.peer().name.clone(), name.clone());
+                let request_id = request.request_id;
+                self.confirm_state().await?;
+                self.commit(Command::DeferRemoval { request_id, author_name, node_name }).await?;
+            }
+            (result, _) => result?,
         }
-        result?;
         let Administer { request_id, command, pool, .. } = request.clone();
         let peer = connection.peer();
         let recorded_result = || self.borrow_machine().get_result(request_id);

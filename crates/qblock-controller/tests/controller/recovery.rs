@@ -11,8 +11,8 @@ use qblock_protocol::message::control::{
     VolumeCommand,
 };
 use qblock_protocol::{
-    ChangeOutcome, ClusterId, ClusterState, GroupEntry, GroupId, Member, NodeId, ReplicaSetChange,
-    Revision, StateUpdate, VolumeEntry, VolumeId,
+    ChangeOutcome, ClusterId, ClusterState, GroupEntry, GroupId, Member, NodeId, NodeMode,
+    ReplicaSetChange, Revision, Role, StateUpdate, VolumeEntry, VolumeId,
 };
 use tokio::time::sleep;
 
@@ -164,15 +164,18 @@ async fn serves_after_restart_once_silent_members_are_removed_by_force() {
             node.stop_tasks().await;
         }
         cluster.restart_controllers().await;
-        let remove_node =
-            async |name| cluster.change_node(name, NodeCommand::Remove { is_forced: true }).await;
+        let removal = NodeCommand::Remove { is_forced: true };
+        let revision = cluster.log.borrow_state().revision();
 
-        let error = remove_node("node-0").await.unwrap_err();
-        assert!(error.to_string().contains(r#"["node-1", "node-2"]"#), "error={error}");
-        assert!(error.to_string().contains(r#"repeat this command for "node-0""#), "error={error}");
-        remove_node("node-1").await.unwrap();
-        remove_node("node-0").await.unwrap();
+        cluster.change_node("node-0", removal).await.unwrap();
+        let state = cluster.log.borrow_state().clone();
+        assert_eq!(state.revision(), revision);
+        assert!(state.revocations().contains(Role::Node, "node-0"));
+        cluster.restart_controllers().await;
+        cluster.change_node("node-1", removal).await.unwrap();
 
+        let modes = Vec::from_iter(cluster.fetch_state().await.iter_nodes().map(|node| node.mode));
+        assert_eq!(modes, [NodeMode::Removed, NodeMode::Removed, NodeMode::Active]);
         cluster.create_volume("disk").await;
     })
     .await;

@@ -13,8 +13,8 @@ use qblock_protocol::message::control::FetchLatestState;
 use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCachedCopies, ListCopies};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, Liveness, NodeId, NodeMode, Pages, Record, RecordKind,
-    Revision, Version,
+    Ballot, BlockKey, BlockState, GroupId, NodeId, NodeMode, Pages, Record, RecordKind, Revision,
+    Version,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -76,17 +76,15 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
-        if is_member || !has_survivor || node.liveness == Liveness::Up {
-            let (copies, node_purge_revision) =
-                list_copies(replica, node_id, is_member, group_id, &mut purges).await.map_err(
-                    |source| JoinError::SourceUnavailable { name: node.name.clone(), source },
-                )?;
-            if survivors.contains(&node.to_member()) {
-                purge_revision = purge_revision.max(node_purge_revision);
-            }
-            for source in copies {
-                sources.entry(source.copy.key).or_default().push(source);
-            }
+        let (copies, node_purge_revision) =
+            list_copies(replica, node_id, is_member, group_id, &mut purges).await.map_err(
+                |source| JoinError::SourceUnavailable { name: node.name.clone(), source },
+            )?;
+        if survivors.contains(&node.to_member()) {
+            purge_revision = purge_revision.max(node_purge_revision);
+        }
+        for source in copies {
+            sources.entry(source.copy.key).or_default().push(source);
         }
     }
     verify_local_copies(replica, header, &survivors).await?;

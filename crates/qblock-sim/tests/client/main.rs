@@ -6,6 +6,7 @@ mod attachment;
 mod discard_space;
 mod fencing;
 mod flatten;
+mod group_rebuild;
 mod layer_space;
 mod model;
 mod names;
