@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qblock_protocol::message::control::{ChangeRefusal, ChangeRequest, DecidedChange};
 use qblock_protocol::{
     FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, Member, NodeId, NodeMode,
-    REPLICA_COUNT, ReplicaSetChange, Revision, VolumeEntry,
+    QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revision, VolumeEntry,
 };
 
 use super::StateMachine;
@@ -58,15 +58,29 @@ impl StateMachine {
                 Ok(())
             });
         let results = results.collect();
-        if self.is_version_3 && changed.values().any(|group| self.is_rebuild(sender, group)) {
+        let needs_mark = |group| self.is_rebuild(sender, group) && !self.is_loss_marked(group);
+        if self.is_version_3 && changed.values().any(needs_mark) {
             self.mark_rebuilt_layers();
         }
         self.state.publish_groups(changed);
         results
     }
 
+    /// Returns whether `group` had lost its majority at the latest mark, so that no operation has
+    /// read or written its blocks since.
+    fn is_loss_marked(&self, group: &GroupEntry) -> bool {
+        let state = self.cluster();
+        let lost_members = group.members.into_iter().filter(|&member| {
+            let node = state.get_node(member.node_id);
+            state.is_member_lost(member)
+                && node.is_some_and(|node| node.revision <= self.rebuild_mark_revision)
+        });
+        lost_members.count() >= QUORUM_SIZE
+    }
+
     /// Records that a backup of any existing volume or snapshot can differ from its later content.
     fn mark_rebuilt_layers(&mut self) {
+        self.rebuild_mark_revision = self.cluster().revision();
         let volumes: Vec<_> = (self.cluster().iter_volumes())
             .map(|volume| VolumeEntry {
                 rebuilt_layer_id: volume.head_layer_id,

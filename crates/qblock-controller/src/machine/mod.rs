@@ -90,6 +90,8 @@ pub(crate) struct StateMachine {
     upgrade: UpgradeState,
     /// The nodes whose removal awaits `Command::PublishRemovals`.
     deferred_removal_names: BTreeSet<String>,
+    /// The revision at which a group rebuild last marked the volumes.
+    rebuild_mark_revision: Revision,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
