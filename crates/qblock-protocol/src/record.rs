@@ -69,6 +69,11 @@ impl Ballot {
         Self { proposer: self.proposer.saturating_add(1), ..unused_version.to_ballot() }
     }
 
+    /// Returns whether a writer has chosen this ballot, and not a resolution or an absence floor.
+    pub const fn is_write(self) -> bool {
+        self.round == 0 && self.sequence > 0
+    }
+
     /// Returns how often the write was rejected before this ballot, or 0 for a resolution's ballot.
     pub const fn get_rejection_count(self) -> u64 {
         if self.round == 0 && !self.is_possibly_torn() { self.proposer } else { 0 }

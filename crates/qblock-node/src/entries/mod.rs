@@ -2,6 +2,7 @@
 //!
 //! Each mutation here must follow `DurableLog::wait_for_space` for `MUTATIONS_PER_COMMIT` mutations.
 
+mod outvoted_records;
 mod reachability;
 mod water_marks;
 
@@ -105,7 +106,7 @@ impl Entries {
         } else if let Some((ballot, record)) = entry.get_committed_record() {
             if ballot <= state.ballot {
                 self.apply_commit_mark(key, ballot);
-            } else if self.is_reachable(key) {
+            } else if self.is_reachable(key) && self.check_version_order(key, ballot, record).is_ok() {
                 self.store.install_committed(
                     key,
                     ballot,

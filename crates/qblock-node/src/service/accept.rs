@@ -327,6 +327,7 @@ impl Acceptance<'_> {
         let acceptor = &*self.session.acceptor;
         let Proposal { key, ballot, record, .. } = *proposal;
         let state = check_ballot(acceptor, volume, key, ballot)?;
+        acceptor.entries.check_version_order(key, ballot, record)?;
         // A write-back adds no unreplicated version: its content, if any, comes from another member.
         if matches!(self.admission, Admission::WriteBack(_) | Admission::Repair)
             && (matches!(proposal.content, Content::Block(_))

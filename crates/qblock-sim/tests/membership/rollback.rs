@@ -4,6 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
+use qblock_client::ClientConfig;
+use qblock_protocol::BLOCK_BYTES;
 use qblock_protocol::message::block::{Accept, Commit, Prepare, Read};
 use qblock_protocol::message::change::{CompareWitnesses, ListRecentEntries, OfferGroups};
 use qblock_protocol::message::control::{FetchWitnesses, Heartbeat, NodeCommand, RegisterNode};
@@ -16,7 +18,7 @@ use qblock_sim::{Cluster, ClusterOptions, Message, RollbackKind, RuleAction};
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
-    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, WRITER, create_volume_and_assign_roles,
+    GROUP_ID, OBSERVATION_PERIOD, READER, Roles, VOLUME, WRITER, create_volume_and_assign_roles,
     drain_node, kill_controllers, list_states, read_block, sum_counters, wait_until_true,
     write_block,
 };
@@ -304,6 +306,11 @@ fn reports_vote_after_rollback_whose_witness_is_reachable() {
 /// Stops all processes directly after a write with two copies, and rolls the first member back over it.
 /// No stored witness shows that. Returns the written value.
 async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Roles, u64) {
+    lose_unwitnessed_block(cluster, is_marked, 0).await
+}
+
+/// Like [`lose_unwitnessed_write`]. Only `block_index` 0 has earlier content.
+async fn lose_unwitnessed_block(cluster: &Rc<Cluster>, is_marked: bool, block_index: u64) -> (Roles, u64) {
     let roles = create_volume_and_assign_roles(cluster).await;
     write_block(cluster, 0).await;
     cluster.wait_until_healed().await;
@@ -315,8 +322,9 @@ async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Role
     if !is_marked {
         cluster.network().add_rule(RuleAction::Drop, Message::is_request::<Commit>);
     }
-    let value = write_block(cluster, 0).await;
-    wait_until_true(|| list_states(cluster, &roles.second)[0].is_committed == is_marked).await;
+    let value = write_block(cluster, block_index).await;
+    let get_state = || list_states(cluster, &roles.second)[block_index as usize];
+    wait_until_true(|| get_state().is_committed == is_marked).await;
     cluster.get_node(&roles.second).unwrap().store().flush().await.unwrap();
     cluster.list_process_names().iter().for_each(|name| cluster.kill_process(name));
     cluster.network().remove_faults();
@@ -386,5 +394,52 @@ fn keeps_unread_unwitnessed_write_whose_other_holder_returns_with_slowest_disk()
 
         assert_eq!(read_block(&cluster, READER, 0).await, value);
         assert_eq!(sum_counters(&cluster, "detected_rollbacks"), 0);
+    });
+}
+
+/// Lets the rolled-back member and the third one commit the content that precedes the lost write.
+/// Returns the written value, which only the stopped second member holds.
+async fn outvote_unwitnessed_write(cluster: &Rc<Cluster>, block_index: u64) -> (Roles, u64) {
+    let (roles, value) = lose_unwitnessed_block(cluster, true, block_index).await;
+    start_processes_except(cluster, &roles.second);
+    // The history's checker would reject this read, which no process can prevent.
+    let config = ClientConfig { name: "early-reader".into(), ..ClientConfig::default() };
+    let volume = cluster.connect_client("rack-0", config).open_volume(VOLUME).await.unwrap();
+    wait_until_true(|| {
+        cluster.borrow_state().get_volume(volume.volume_id()).unwrap().unclean_epoch.is_some()
+    })
+    .await;
+    sleep(OBSERVATION_PERIOD).await;
+    let data = volume.read_bytes(block_index * BLOCK_BYTES as u64, 8).await.unwrap();
+    assert_ne!(data[..], value.to_le_bytes());
+    (roles, value)
+}
+
+#[test]
+fn restores_outvoted_write_when_its_holder_returns() {
+    // Block 1 is unwritten before, so absence floors outvote its write.
+    for block_index in 0..2 {
+        Cluster::run(ClusterOptions::default(), async |cluster| {
+            let (roles, value) = outvote_unwitnessed_write(&cluster, block_index).await;
+
+            cluster.start_process(&roles.second);
+            sleep(OBSERVATION_PERIOD).await;
+
+            cluster.kill_process(&roles.second);
+            assert_eq!(read_block(&cluster, READER, block_index).await, value);
+        });
+    }
+}
+
+#[test]
+fn refuses_write_back_of_record_that_precedes_its_committed_write() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        let (roles, value) = outvote_unwitnessed_write(&cluster, 1).await;
+        cluster.network().add_rule(RuleAction::Drop, Message::is_request::<CompareDigests>);
+
+        cluster.kill_process(&roles.first);
+        cluster.start_process(&roles.second);
+
+        assert_eq!(read_block(&cluster, READER, 1).await, value);
     });
 }

@@ -144,8 +144,7 @@ impl Store {
 
     /// Only a resolution can come between two ballots of one version, so a write needs no lookup.
     fn is_base_reused_above(&self, key: BlockKey, ballot: Ballot) -> bool {
-        let is_write = ballot.round == 0 && ballot.sequence > 0;
-        !is_write
+        !ballot.is_write()
             && self
                 .engine
                 .state()
