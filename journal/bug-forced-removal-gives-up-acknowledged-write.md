@@ -23,16 +23,21 @@ to improve the answer after the loss of both copies of a write, which is outside
 A durable commit mark tells the two apart. It was first rejected as a second synced round trip for every write, but only a write without a third vote needs it,
 and that already waits for the [witness tables](bug-restored-node-votes-despite-gateway.md). In the same time, its writer now sends `CommitDurably` to both voters.
 
-If a voter fails first, the writer reads the blocks' records from a majority and repeats the marks. That ends once the voter has returned or the third member has the write,
-and gives `EIO` after 60 s without a majority.
+If a voter fails first, [the third member replaces it](bug-paused-voter-stalls-committed-write.md). The write gives `EIO` after 60 s without a majority.
+
+A model-run review found that a voter replied even if it had refused the mark, as it does once a reader has raised the ballot. The reply now lists such marks, and the writer resolves their keys.
+A retry also left out the marks of the blocks that its earlier round had committed.
 
 Rejected: the write's key in the gateway's table, as a model-run review proposed. It helps only while that gateway is reachable, and nodes cannot call gateways.
 
 Cost: one more request and sync on both voters for each write whose third member is down, full or over 11 ms late.
 With this and the controllers' tables, the median 4 KiB write with a node down went from 3.8 to 4.3 ms, in one run of debug builds on a busy machine.
-The simulator's clients do not take this step, and neither did the writers of earlier releases.
+That breaks 0.2.0's promise of one synced round trip, and stays open: by the two executions above, no single round trip tells the voters that the write was acknowledged.
 
 ## Test
 
 `tests/bugs/recovery/unforced_remove_ignores_uncommitted_copy.py --force`, which read zeros before. Without `--force`, the [removal is refused](bug-unforced-remove-loses-last-copy.md).
 Since this fix, neither that script nor `transient_read_error_loses_block.py --crash` leaves a voter without its mark, so they no longer test that state.
+
+In the simulator: `two_votes::acknowledges_write_only_with_marks_*` and `syncs_marks_of_blocks_that_retry_omits`. `writes_in_one_synced_round_trip_while_member_is_down` is the expected failure.
+The random schedules now take this round trip too. Other scripted scenarios do not: several construct writes without marks, and the mutants rely on their schedules.

@@ -14,7 +14,7 @@ its position, and either has compared its log with every current partner, or fin
 One restored member per group never satisfies this.
 
 The first version asked once, at the gateway's start, and accepted only the partners' evidence. It failed if the gateway started first, or while a node was down.
-The gateway now repeats the question for 60 s, or for 5 s after a node has shown an intact position.
+The second repeated the question for 60 s, or for 5 s after a node had shown an intact position, and then retired the nodes. It now [waits without a timeout](bug-late-gateway-retires-cluster-with-voter-down.md).
 
 Rejected: an age limit for rows, which would miss a single node's rollback; and a new history per restore, since no process can tell that it was restored.
 
@@ -25,15 +25,15 @@ Rejected: an age limit for rows, which would miss a single node's rollback; and 
 
 ## What remains
 
-The gateway still retires the nodes if no two members confirm in that time, or if it fails while they wait. With a partner down, that happens if the controllers are
-down too, or had not confirmed its last rows. It cannot tell that from a rollback of single nodes. [Recover](../docs/recover.md) therefore still says to delete the tables.
+While a partner and the controllers are down, the restored nodes abstain. They have the bytes of two members that were rolled back while the partner holds newer data, so a vote could be a wrong answer.
+They still retire if the gateway stops or loses its connection in that time, since its evidence would vanish. [Recover](../docs/recover.md) therefore still says to delete the tables.
 
 ## Test
 
 `tests/bugs/history/late_gateway_retires_restored_cluster.py`, also with `--node-down` and `--gateway-first`; all failed before.
-`--node-down --without-controllers` is the expected failure.
+`--node-down --without-controllers` is the expected failure: its read waits, and then succeeds with no node retired.
 
 ## Review
 
 An independent model-run review agreed that the gateway cannot tell the two cases apart while those processes are down. But that requires only that the nodes abstain,
-which is reversible, until a partner or the controllers return. Ending their incarnations after a timeout is a choice, so a fix seems possible.
+which is reversible, until a partner or the controllers return. Ending their incarnations after a timeout is a choice, which was then reversed.

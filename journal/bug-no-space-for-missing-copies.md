@@ -25,6 +25,12 @@ The bug remains open where the copies fit with less than that margin.
 Where the copies do not fit at all, nothing is kept: no refusal would let the replacement finish, and every restart would refuse all new blocks. Such a cluster ends like one that
 filled just before the node failed. A new leader decides again from the free space that is left.
 
+## A large group
+
+The kept space is spread over all nodes, but a group moves as a whole. If a large one is replaced last, it fits nowhere. This is open; no fix was attempted.
+It showed in a trial in which all simulated clients stored witnesses: `planner::keeps_space_from_new_blocks_for_copies_of_removed_node` then failed for 3 of 31 seeds,
+and for 1 of 61 without that step. `keeps_space_for_large_group_of_removed_node` is the expected failure.
+
 ## Test
 
 `tests/bugs/pressure/no_space_for_missing_copies.py`, and `planner::keeps_space_*_for_copies_of_node_within_grace_period`. `*_without_spare_quarter` is the expected failure.

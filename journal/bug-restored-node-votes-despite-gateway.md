@@ -42,7 +42,7 @@ Each syncs the positions to a table of the same format, and includes them in `Fe
 - A Raft entry was rejected: each election would stall writes, and the log would grow with the write rate.
 - Each thread has one batch in flight per destination. If the third member is responsive, the controllers are asked only after 10 ms more.
 - After a failure or 2 s without a majority, writes continue without the controllers, as C9 requires. The batch is repeated every 250 ms.
-- If one destination has the record, the other is awaited until its consecutive batches of over 100 ms add up to 1 s.
+- If the controllers have the record, the gateway's table is awaited until its consecutive batches of over 100 ms add up to 1 s.
 
 Cost: a write with two votes takes a second synced round trip. In one run of debug builds on a busy machine, the median 4 KiB write with a node down went
 from 5.1 to 6.1 ms, and stayed at 3.2 ms with all nodes up. Pausing two controllers then stalled one write for 1.0 s.
@@ -55,15 +55,38 @@ A crashed before the write was sent, and there promise 3 requires an answer. Con
 Recognizing the restored file by its inode number or change time does not help. A block-level image preserves both. A restore from files
 equals a move of the current files to a new machine, after which promise 3 requires the same answer.
 
-If the block is read before B returns, the old content gets a higher ballot and the write is lost for good. For a block's first
-write, a read of any unwritten block of its group does that. Without a commit mark, B holds exactly the bytes of an execution in which the write reached only B,
-and there R5 forbids its appearance. With a mark, B could propose the record again, and a durable mark before each acknowledgement would cover all writes, for
-another round trip and sync. Only the durable mark is built: the old read would remain, a client may have built on it, and overruling a committed ballot conflicts with R17 and rebuilds.
+## The returning holder restores the write
+
+If the block was read before B returned, the old content got a higher ballot, and B replaced the only intact copy by it. For a block's first write, an absence floor did that.
+
+A resolution never proposes a version below one that was committed under a lower ballot. B has a durable commit mark, so such a record, in an accept or a partner's listing,
+proves a lost vote. B now refuses it, logs a warning, and accepts its own record under the next round of that ballot. That is below every later write, and ordinary resolution does the rest.
+
+- Changing the readers' tally was rejected: it does not see a committed record below a pending one, and B must refuse the accept anyway.
+- A ballot above B's own promise was rejected: it could outrank a newer write that B has missed.
+- The earlier objection, R17 and rebuilds, applies only to a version without an intact copy, which the rule excludes. It also excludes a flatten's retry, and an absent record above a tombstone, which a purge causes.
+
+Cost: a client that read the old content sees the block change, as it already did if no resolution had taken place. That includes a snapshot that was taken meanwhile.
+
+The write stays lost if a later one patches the old content, or if B is replaced before it returns. B's record is then legitimately superseded or surplus. A discard is not restored over an absent record.
+
+## Further gaps in the evidence
+
+A model-run review found these by reading. Each then failed in a test.
+
+- A writer skipped controllers that had been slow for 1 s. It now awaits them until a batch fails or takes 2 s, which it cannot tell from their absence (C9).
+  Cost: with a member down, writes run at the pace of the controllers' disks, and their pause stalls writes for 2 s instead of 1 s.
+- A reader's write-back or resolution with two votes stored no positions. It now waits like a write. Cost: one more synced round trip for such a read.
+- A discard of zeros sent nothing, and was acknowledged before the write that it relied on. It now waits for that write.
+
+A read of a write that is committed but not yet acknowledged can still precede its witnesses. Preventing that needs the marks to follow the witnesses, which is a third round trip.
 
 ## Test
 
 `tests/bugs/disks/restored_node_votes_despite_gateway.py`, also with `--case pause`. `--with-witness-file` failed before the table, and also runs with `--holder-first` and
-`--other-reader`. `--without-writer` failed before the controllers' tables; with `--without-controllers` too, it is the expected failure. `rollback::keeps_*unwitnessed_write*` are in the simulator, whose gateways have no table.
+`--other-reader`. `--without-writer` failed before the controllers' tables; with `--without-controllers` too, it is the expected failure, for its first read only.
+`tests/bugs/history/slow_controllers_miss_witness.py`. In the simulator, whose gateways have no table: `rollback::keeps_*unwitnessed_write*`, `restores_outvoted_write_*`,
+`refuses_write_back_of_record_*` and `two_votes::*witnesses*`.
 
 ## Review
 
@@ -76,3 +99,5 @@ A second independent model-run review, by reading, could not refute it either if
 - A writer skips reachable controllers once they have been slow for 1 s, and after a failed batch until a retry succeeds. C9 does not require that.
 - The permanent loss after B's return. B now [syncs its commit mark](bug-forced-removal-gives-up-acknowledged-write.md) before the acknowledgement, so it no longer has the bytes
   of a write that reached only B. It could report the conflict, or keep its copy. Only the old read is unavoidable.
+
+Both were then fixed as above, except that writes still skip the controllers after a failed batch, until its retry succeeds.

@@ -26,7 +26,7 @@ pub struct ServiceConfig {
     /// Returns the wall-clock time, which dates snapshots and holds. With `None`, the time
     /// since the service started takes its place.
     pub read_unix_time: Option<fn() -> Duration>,
-    /// The file for `StoreWitnesses`, which fails without one.
+    /// The file for `StoreWitnesses`. Without one, as in the simulator, a restart loses them.
     pub witness_table: Option<Arc<WitnessTable>>,
 }
 

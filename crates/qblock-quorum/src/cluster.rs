@@ -47,7 +47,7 @@ pub struct ClusterConfig {
     pub commit_delay: Duration,
     /// Whether this process carries signed packets and entries to nodes. Nodes do not.
     pub is_relay: bool,
-    /// Whether a write with two votes waits for [`Cluster::persist_witnesses`].
+    /// Whether a write or write-back with two votes waits for [`Cluster::persist_witnesses`].
     pub persists_witnesses: bool,
 }
 

@@ -183,7 +183,7 @@ impl Cluster {
                 }
                 result
             };
-            votes.collect_majority(key, get_result).await.map(drop)
+            votes.collect_majority(key, get_result).await.map(|_| votes)
         };
         // A full member never regains its retained slots by itself, so it spends them only if no
         // majority accepts otherwise.
@@ -193,20 +193,46 @@ impl Cluster {
             result = request_accepts(&[]) => Some(result),
             () = member_refused.notified().then(|()| sleep(SHARE_DELAY)), if needs_slot => None,
         };
-        match result {
+        let votes = match result {
             None
             | Some(Err(QuorumError::Refused { source: BlockError::OutOfSpace { .. }, .. }))
                 if needs_slot =>
             {
-                request_accepts(&self.suspend_pending_limits(record, states).await).await?;
+                request_accepts(&self.suspend_pending_limits(record, states).await).await?
             }
             result => result.expect("only a write-back that needs a slot stops waiting")?,
+        };
+        // A mark would let this read's successor search end it earlier.
+        if self.config.persists_witnesses {
+            self.wait_for_third_record(context, votes).await;
         }
         for voter in context.group.iter_voters() {
             let mark = CommitMark { key, ballot, missed_by: None, is_stored_by_all: false };
             self.queue_commit_mark(&context.group, voter.node_id, mark);
         }
         Ok(Resolution { ballot, record, pages })
+    }
+
+    /// A reader returns what it has committed, so that needs the same evidence as a write (R9): the
+    /// remaining one of `votes`, or the positions of the other two.
+    async fn wait_for_third_record(
+        self: &Rc<Self>,
+        context: &VoteContext,
+        mut votes: Votes<WriteReply>,
+    ) {
+        let node_ids = Vec::from_iter(context.group.iter_voters().map(|voter| voter.node_id));
+        let store_witnesses = async {
+            if !node_ids.iter().any(|&node_id| self.is_node_suspected(node_id)) {
+                sleep(self.get_hedge_delay()).await;
+            }
+            self.persist_witnesses(&node_ids, Duration::ZERO).await;
+        };
+        let is_accepted = |(_, reply): (_, WriteReply)| reply.results.iter().all(Result::is_ok);
+        tokio::select! {
+            biased;
+            true = votes.receive_vote().map(|vote| vote.is_some_and(is_accepted)) => {}
+            () = store_witnesses => {}
+        }
     }
 
     /// Has the member that reports `record` suspend the limit of each member in `states` that lacks

@@ -2,7 +2,7 @@
 //!
 //! If all processes stop directly after such a write, only its writer has seen both positions. It
 //! stores them in its own table and in those of a majority of the controllers, so that either can
-//! detect a later rollback of a voter. A destination that fails or stays slow does not stop writes.
+//! detect a later rollback of a voter. A destination that fails or stalls does not stop writes.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -12,7 +12,6 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::session::{StoreWitnesses, Witness};
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
@@ -25,7 +24,7 @@ use crate::Cluster;
 use crate::witness_table::SYNC_TIMEOUT;
 
 const SLOW_BATCH_DURATION: Duration = Duration::from_millis(100);
-/// Total duration of a destination's consecutive slow batches after which the other one suffices.
+/// Total duration of the table's consecutive slow batches after which the controllers suffice.
 const MAX_SLOW_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -82,16 +81,13 @@ impl Cluster {
             sleep(controller_delay).await;
         }
         let controllers = self.queue_witnesses(Destination::Controllers, history_id, &witnesses);
-        let ((result, other), other_destination) = match select(table, controllers).await {
-            Either::Left(output) => (output, Destination::Controllers),
-            Either::Right(output) => (output, Destination::Table),
-        };
-        if result.is_ok() {
-            let duration =
-                self.witness_queues.get_queue(other_destination).borrow().get_remaining_wait();
-            timeout(duration, other).await.ok();
+        // Only the controllers witness the write once this process is down, so they are always awaited.
+        if controllers.await.is_ok() {
+            let queue = self.witness_queues.get_queue(Destination::Table);
+            let duration = queue.borrow().get_remaining_wait();
+            timeout(duration, table).await.ok();
         } else {
-            other.await.ok();
+            table.await.ok();
         }
     }
 

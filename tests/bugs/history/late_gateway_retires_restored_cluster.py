@@ -3,7 +3,7 @@
 Expected: data written after the restore stays readable. --control deletes that table.
 --node-down leaves one node stopped after the restore.
 --gateway-first starts that gateway before the nodes.
---without-controllers stops the controllers before that gateway starts.
+--without-controllers stops the controllers before that gateway starts, and starts all processes 8 s into its first read.
 """
 
 import os
@@ -29,6 +29,18 @@ def start_processes(cluster, names):
     for name in names:
         cluster.start_process(name)
     cluster.wait_until_healthy()
+
+
+def check_read_waits(cluster):
+    """Returns whether a read through gateway-1 outlasts a call's timeout. Then starts all processes."""
+    handle, buffer, deadline = open_export("quickstart", 1), nbd.Buffer(MIB), time.monotonic() + 8
+    handle.aio_pread(buffer, 0)
+    while handle.aio_in_flight() and time.monotonic() < deadline:
+        handle.poll(200)
+    has_waited = handle.aio_in_flight() > 0
+    for name in set(cluster.names) - set(cluster.processes):
+        cluster.start_process(name)
+    return has_waited
 
 
 def check_product(is_control):
@@ -64,19 +76,14 @@ def check_product(is_control):
             cluster.stop_process(name)
         if "gateway-1" not in cluster.processes:
             cluster.start_process("gateway-1")
-        # The gateway polls the nodes for 60 s before it presents its table.
-        deadline = time.monotonic() + 120 * ("--without-controllers" in sys.argv)
-        while time.monotonic() < deadline and "erasing it" not in cluster.read_log("gateway-1"):
-            if "rolled back" in cluster.read_log("node-0"):
-                return False, "the gateway has retired node-0"
-            time.sleep(0.5)
         try:
+            has_waited = "--without-controllers" in sys.argv and check_read_waits(cluster)
             # This read follows the gateway's `Hello` to at least two nodes.
             assert open_export("quickstart", 1).pread(MIB, 0) == b"b" * MIB
         except nbd.Error as error:
             return False, f"the read failed: {error}"
         retired_names = [name for name in cluster.list_names("node") if "rolled back" in cluster.read_log(name)]
-        return not retired_names, f"retired_names={retired_names}"
+        return not retired_names and not has_waited, f"retired_names={retired_names}, has_waited={has_waited}"
 
 
 run_reproduction(check_product)

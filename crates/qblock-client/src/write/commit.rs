@@ -117,7 +117,11 @@ impl Round {
             block
         });
         // Fails under another attach epoch, where a retry could undo a later write.
-        *self = Self::new(&self.context, attachment, blocks.collect(), true)?;
+        let mut round = Self::new(&self.context, attachment, blocks.collect(), true)?;
+        let is_repeated = |key| round.blocks.iter().any(|block| block.proposal.key == key);
+        round.earlier_commits =
+            self.iter_written_keys().filter(|&(key, _)| !is_repeated(key)).collect();
+        *self = round;
         self.start_phase(None);
         Ok(())
     }

@@ -25,10 +25,12 @@ mod shared_stripes;
 mod slot_release;
 mod space_wait;
 mod third_member;
+mod unacknowledged_blocks;
 mod version_cache;
 mod voter_call;
 
 pub(crate) use batch::WriteRequest;
 pub(crate) use node_space::NodeSpaces;
 pub(crate) use queue::WriteQueue;
+pub(crate) use unacknowledged_blocks::UnacknowledgedBlocks;
 pub(crate) use version_cache::VersionCache;

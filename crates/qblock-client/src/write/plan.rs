@@ -110,7 +110,13 @@ impl VolumeState {
             let previous = plan.get_required_pages().and_then(|_| previous_blocks.next());
             plan.build_write(key, version, previous)
         });
-        Ok(blocks.collect())
+        let blocks: StripeWrite = blocks.collect();
+        if blocks.len() < edits.len() {
+            for edit in edits {
+                self.unacknowledged_blocks.wait_for_writes(edit.block_index).await;
+            }
+        }
+        Ok(blocks)
     }
 
     fn create_plans<'a>(

@@ -7,7 +7,7 @@ use std::task::Context;
 use qblock_protocol::message::block::{
     AcceptMode, Admission, BlockError, VoteError, VoteHeader, WriteReply,
 };
-use qblock_protocol::{GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
+use qblock_protocol::{Ballot, BlockKey, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT};
 use qblock_quorum::{
     CallError, NodeConnection, QuorumError, VoteCondition, VoteSubscription, Votes,
 };
@@ -30,6 +30,8 @@ pub(super) struct Round {
     stage: Option<StageRequest>,
     /// Whether an earlier round has sent accepts, so that R2 has admitted the write.
     pub is_retry: bool,
+    /// The blocks that those rounds have committed, which `blocks` omits.
+    pub earlier_commits: Vec<(BlockKey, Ballot)>,
     is_two_phase: bool,
     /// The blocks that need space, and whose base a member may lack.
     pub unconfirmed_mask: BlockMask,
@@ -189,6 +191,7 @@ impl Round {
             voters,
             stage: None,
             is_retry,
+            earlier_commits: Vec::new(),
             is_two_phase: false,
             unconfirmed_mask,
             persistence: Persistence::Skipped,
@@ -198,6 +201,12 @@ impl Round {
 
     pub fn iter_blocks(&self) -> impl Iterator<Item = (usize, &BlockWrite)> {
         self.blocks.iter().enumerate()
+    }
+
+    /// Iterates over the keys and ballots of `blocks` and `earlier_commits`.
+    pub fn iter_written_keys(&self) -> impl Iterator<Item = (BlockKey, Ballot)> {
+        let keys = self.blocks.iter().map(|block| (block.proposal.key, block.proposal.ballot));
+        keys.chain(self.earlier_commits.iter().copied())
     }
 
     pub fn get_full_mask(&self) -> BlockMask {

@@ -36,6 +36,8 @@ impl VolumeState {
         self: &Rc<Self>,
         mut write: CommittedWrite,
     ) -> Result<(), VolumeError> {
+        let keys = write.rounds.iter().flat_map(Round::iter_written_keys);
+        let _guard = self.unacknowledged_blocks.add_write(keys.map(|(key, _)| key.block_index));
         match &write.rounds[..] {
             [round] => round.limit_replica_lag().await,
             // Boxed to keep the future of the common case small.

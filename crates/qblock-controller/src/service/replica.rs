@@ -120,13 +120,13 @@ impl Replica {
         let is_node_known = |witness: &Witness| {
             self.borrow_machine().cluster().get_node(witness.member.node_id).is_some()
         };
-        let Some(table) = &self.config.witness_table else { return false };
         if self.borrow_machine().cluster().is_other_history(Some(history_id))
             || !witnesses.iter().all(is_node_known)
         {
             return false;
         }
         witnesses.iter().for_each(|&witness| self.record_witness(witness));
+        let Some(table) = &self.config.witness_table else { return true };
         table.store_witnesses(history_id, &witnesses).await
     }
 

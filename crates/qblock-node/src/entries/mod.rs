@@ -106,7 +106,9 @@ impl Entries {
         } else if let Some((ballot, record)) = entry.get_committed_record() {
             if ballot <= state.ballot {
                 self.apply_commit_mark(key, ballot);
-            } else if self.is_reachable(key) && self.check_version_order(key, ballot, record).is_ok() {
+            } else if self.is_reachable(key)
+                && self.check_version_order(key, ballot, record).is_ok()
+            {
                 self.store.install_committed(
                     key,
                     ballot,

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures::future::join_all;
 use qblock_protocol::message::block::{
     Accept, AcceptMode, Admission, BlockError, BlockResults, Commit, CommitDurably, CommitMark,
-    Prepare, Proposal, VoteHeader, WriteReply,
+    Prepare, Proposal, VoteError, VoteHeader, WriteReply,
 };
 use qblock_protocol::{Ballot, BlockKey, BlockState, Content, RecordKind, VolumeEntry};
 use qblock_store::{AcceptKind, LogSequence, Reservation, SpaceClass, WriteError, WrittenBlocks};
@@ -202,9 +202,27 @@ pub(super) async fn handle_commit(session: Rc<Session>, request: Commit) {
     }
 }
 
-pub(super) async fn handle_commit_durably(session: Rc<Session>, request: CommitDurably) {
+pub(super) async fn handle_commit_durably(
+    session: Rc<Session>,
+    request: CommitDurably,
+) -> Result<Vec<CommitMark>, VoteError> {
+    let (acceptor, mut marks) = (&session.acceptor, request.0.marks.clone());
     handle_commit(Rc::clone(&session), request.0).await;
-    session.acceptor.log.sync_marks().await;
+    marks.retain(|&CommitMark { key, ballot, .. }| {
+        let state = acceptor.cluster.state();
+        let is_needed = match state.get_volume(key.volume_id) {
+            Some(volume) => acceptor.entries.is_reachable_in(volume, key),
+            None => !state.is_volume_deleted(key.volume_id),
+        };
+        is_needed
+            && acceptor.store.get_committed_record(key).is_none_or(|(stored, _)| stored < ballot)
+    });
+    let voter = &acceptor.voter;
+    if marks.iter().any(|mark| voter.get_voting_group(voter.compute_group_id(mark.key)).is_none()) {
+        return Err(VoteError::Abstained);
+    }
+    acceptor.log.sync_marks().await;
+    Ok(marks)
 }
 
 async fn apply_mark_after_accept(acceptor: &Acceptor, mark: &CommitMark) {

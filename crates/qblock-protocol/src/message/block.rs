@@ -36,7 +36,7 @@ define_methods! {
     27: ReadCommitted => VoteResult<ReadReply>, [Admin, Node, Gateway], describe_committed_read;
     29: ReleaseExpiredSlots => (), [Admin, Gateway];
     30: PollDiscardQueue => bool, [Admin, Gateway];
-    35: CommitDurably => (), [Admin, Gateway];
+    35: CommitDurably => Result<Vec<CommitMark>, VoteError>, [Admin, Gateway];
 }
 
 /// The state under which a request was made.
@@ -453,6 +453,8 @@ pub struct Commit {
 }
 
 /// Like [`Commit`], but these marks and all earlier ones are durable when the node replies.
+/// The reply lists each mark whose reachable key has no committed record at or above its ballot,
+/// or is `Abstained` if the node cannot vote in the resolution of such a key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CommitDurably(pub Commit);
 

@@ -49,7 +49,7 @@ pub struct Hello {
 }
 
 /// Asks whether the node has lost `witness`, which can predate a restore of the whole cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CheckStoredWitness {
     pub witness: Witness,
     pub history_id: HistoryId,

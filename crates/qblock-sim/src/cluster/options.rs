@@ -37,6 +37,9 @@ pub struct ClusterOptions {
     /// Whether a node whose disk was not rolled back starts without the wait for witnesses, so that
     /// it votes again while the other faults last.
     pub skips_witness_wait: bool,
+    /// Whether clients store the witnesses and marks of a write with two votes, as real ones do.
+    /// Many scripted scenarios need a write without marks, so only random schedules always set it.
+    pub persists_witnesses: bool,
 }
 
 impl Default for ClusterOptions {
@@ -58,6 +61,7 @@ impl Default for ClusterOptions {
             configure_node: |_, _| {},
             are_witnesses_reachable: true,
             skips_witness_wait: false,
+            persists_witnesses: false,
         }
     }
 }

@@ -93,6 +93,7 @@ impl Schedule {
             page_format: if is_extended { PageFormat::TrailingCrc } else { PageFormat::Plain },
             are_witnesses_reachable: is_always_available,
             skips_witness_wait: rng.random_bool(0.7),
+            persists_witnesses: true,
             ..ClusterOptions::default()
         };
         // A few kinds at a time reach deeper states than a mix of all of them.

@@ -23,5 +23,6 @@ mod requests;
 mod space;
 mod stalls;
 mod support;
+mod two_votes;
 mod write_back;
 mod write_deadline;

@@ -7,7 +7,9 @@ use futures::future::join_all;
 use qblock_client::ErrorKind;
 use qblock_protocol::message::change::OfferGroups;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, NodeCommand, VolumeCommand};
-use qblock_protocol::{BLOCK_BYTES, FailureDomains, Liveness, Settings};
+use qblock_protocol::{
+    BLOCK_BYTES, BlockIndex, FailureDomains, Liveness, Settings, compute_group_id,
+};
 use qblock_sim::{Cluster, ClusterOptions, Message, RequestError, RuleAction, wait_until};
 use qblock_store::SpaceUsage;
 use tokio::time::sleep;
@@ -365,6 +367,37 @@ fn keeps_space_for_copies_of_node_within_grace_period_without_spare_quarter() {
         }
         cluster.kill_process("node-3");
         sleep(Duration::from_secs(10)).await;
+    });
+}
+
+/// An open bug; see `journal/bug-no-space-for-missing-copies.md`.
+#[test]
+#[should_panic(expected = ", 1 groups lack a member")]
+fn keeps_space_for_large_group_of_removed_node() {
+    check_replacement_after_cluster_has_filled(async |cluster| {
+        let volume_id = cluster.borrow_state().find_volume(VOLUME).unwrap().volume_id;
+        let get_group_id = |block_index: u64| {
+            let stripe_index = BlockIndex::new(block_index as u32).to_stripe_index();
+            compute_group_id(volume_id, stripe_index, cluster.borrow_state().group_count())
+        };
+        let group_id = ((0..).map(get_group_id))
+            .find(|&group_id| cluster.list_member_names(group_id).contains(&"node-3".into()))
+            .unwrap();
+        // This group is replaced last, when its reserved space is spread over all nodes.
+        let weak_cluster = Rc::downgrade(cluster);
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            let Some(request) = message.decode_request::<OfferGroups>() else { return false };
+            let cluster = weak_cluster.upgrade().unwrap();
+            let state = cluster.borrow_state();
+            let leaving = request.offer.change.leaving;
+            request.offer.groups.iter().any(|&(id, _)| id == group_id)
+                && state.iter_groups().filter(|(_, it)| it.members.contains(&leaving)).count() > 1
+        });
+        cluster.kill_process("node-3");
+        cluster.remove_node("node-3").await.unwrap();
+        for block_index in (1 << 22..).filter(|&index| get_group_id(index) == group_id).take(48) {
+            write_block(cluster, block_index).await;
+        }
     });
 }
 

@@ -310,7 +310,11 @@ async fn lose_unwitnessed_write(cluster: &Rc<Cluster>, is_marked: bool) -> (Role
 }
 
 /// Like [`lose_unwitnessed_write`]. Only `block_index` 0 has earlier content.
-async fn lose_unwitnessed_block(cluster: &Rc<Cluster>, is_marked: bool, block_index: u64) -> (Roles, u64) {
+async fn lose_unwitnessed_block(
+    cluster: &Rc<Cluster>,
+    is_marked: bool,
+    block_index: u64,
+) -> (Roles, u64) {
     let roles = create_volume_and_assign_roles(cluster).await;
     write_block(cluster, 0).await;
     cluster.wait_until_healed().await;

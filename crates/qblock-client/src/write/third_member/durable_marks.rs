@@ -3,73 +3,96 @@
 //! A voter without the mark cannot tell that write from an unfinished one. It would give it up after
 //! damage to its own copy and the loss of the other voter (R17), and reads would return older data.
 
+use std::cmp::Reverse;
+use std::future::pending;
 use std::rc::Rc;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use qblock_protocol::message::block::{BlockQuery, Commit, CommitDurably, CommitMark};
-use qblock_protocol::{NodeId, PageMask};
-use qblock_quorum::{Cluster, QuorumError, ReadTarget};
+use futures::future::{Either, join_all, select};
+use qblock_protocol::message::block::{Commit, CommitDurably, CommitMark, VoteHeader};
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
+use qblock_protocol::{NodeId, QUORUM_SIZE};
+use qblock_quorum::{CallError, Cluster, QuorumError};
+use tokio::time::sleep;
 
-use crate::write::round::{Round, compute_quorum_mask};
-use crate::write::voter_call::BlockMask;
+use crate::write::round::Round;
 
 pub(super) struct DurableMarks {
-    marks: Vec<CommitMark>,
-    /// The indexes in `marks` that each voter has accepted.
-    accepted_masks: Vec<(NodeId, BlockMask)>,
-    full_mask: BlockMask,
+    header: VoteHeader,
+    request: CommitDurably,
+    /// The members that have accepted the most blocks.
+    voter_ids: [NodeId; QUORUM_SIZE],
 }
 
 impl DurableMarks {
     pub fn new(round: &Round) -> Self {
         // The queued marks start the repair and settle the rows.
-        let create_mark = |index| CommitMark {
-            missed_by: None,
-            is_stored_by_all: false,
-            ..round.create_commit_mark(index)
-        };
-        let voters = round.voters.iter().filter(|voter| voter.accepted_mask != 0);
-        Self {
-            marks: (0..round.blocks.len()).map(create_mark).collect(),
-            accepted_masks: voters.map(|it| (it.member.node_id, it.accepted_mask)).collect(),
-            full_mask: round.get_full_mask(),
-        }
-    }
-
-    /// Fails if the group has no majority for `quorum_timeout`.
-    pub async fn store_marks(&self, cluster: &Rc<Cluster>) -> Result<(), QuorumError> {
-        if self.send_marks(cluster).await {
-            return Ok(());
-        }
-        // This read ends once the failed voter has returned, or another member has the records.
-        let queries = Vec::from_iter(self.marks.iter().map(|mark| BlockQuery {
-            block_index: mark.key.block_index,
-            pages: PageMask::EMPTY,
-            cached_version: None,
-        }));
-        cluster.read_blocks(self.marks[0].key.volume_id, ReadTarget::Head, &queries).await?;
-        self.send_marks(cluster).await;
-        Ok(())
-    }
-
-    /// Returns whether two voters of each block have synced its mark.
-    async fn send_marks(&self, cluster: &Rc<Cluster>) -> bool {
-        let mut calls: FuturesUnordered<_> = (self.accepted_masks.iter())
-            .map(async |&(node_id, mask)| {
-                let indexes = (0..self.marks.len()).filter(|index| mask & (1 << index) != 0);
-                let marks = indexes.map(|index| self.marks[index]).collect();
-                let request = CommitDurably(Commit { marks, witnesses: Vec::new() });
-                cluster.call_node(node_id, &request).await.map(|()| mask)
+        let marks = (round.iter_written_keys())
+            .map(|(key, ballot)| CommitMark {
+                key,
+                ballot,
+                missed_by: None,
+                is_stored_by_all: false,
             })
             .collect();
-        let mut synced_masks = Vec::new();
-        while let Some(result) = calls.next().await {
-            synced_masks.extend(result);
-            if compute_quorum_mask(synced_masks.iter().copied()) == self.full_mask {
-                return true;
+        let mut voters = Vec::from_iter(&round.voters);
+        voters.sort_by_key(|voter| Reverse(voter.accepted_mask.count_ones()));
+        Self {
+            header: round.header,
+            request: CommitDurably(Commit { marks, witnesses: Vec::new() }),
+            voter_ids: [0, 1].map(|index| voters[index].member.node_id),
+        }
+    }
+
+    /// Returns once two members have synced the marks. Fails if that takes `quorum_timeout`.
+    pub async fn store_marks(&self, cluster: &Rc<Cluster>) -> Result<(), QuorumError> {
+        let [first, second] =
+            self.voter_ids.map(|node_id| Box::pin(self.store_on_node(cluster, node_id)));
+        let (result, late_voter) = select(first, second).await.factor_first();
+        result?;
+        match select(late_voter, Box::pin(self.store_on_third_member(cluster))).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => Ok(()),
+        }
+    }
+
+    /// Replaces a late voter. Returns only on success, because that voter may still reply.
+    async fn store_on_third_member(&self, cluster: &Rc<Cluster>) {
+        sleep(SILENT_MEMBER_TIMEOUT).await;
+        let third_id = (cluster.state().get_group(self.header.group_id).into_iter())
+            .flat_map(|group| group.iter_voters().map(|voter| voter.node_id))
+            .find(|node_id| !self.voter_ids.contains(node_id));
+        match third_id {
+            Some(node_id) if self.store_on_node(cluster, node_id).await.is_ok() => {}
+            _ => pending().await,
+        }
+    }
+
+    /// Resolves each key that the node has missed, or holds under a reader's higher ballot.
+    async fn store_on_node(
+        &self,
+        cluster: &Rc<Cluster>,
+        node_id: NodeId,
+    ) -> Result<(), QuorumError> {
+        let VoteHeader { group_id, group_epoch, .. } = self.header;
+        let mut backoff = cluster.create_backoff(cluster.config().quorum_timeout);
+        loop {
+            let reply = cluster.call_node(node_id, &self.request).await;
+            let error = match reply.and_then(|reply| reply.map_err(CallError::Refused)) {
+                Ok(refused_marks) if refused_marks.is_empty() => return Ok(()),
+                Ok(refused_marks) => {
+                    let resolve_key = |mark: &CommitMark| {
+                        cluster.resolve_block(mark.key, mark.ballot, Some(group_epoch))
+                    };
+                    let results = join_all(refused_marks.iter().map(resolve_key)).await;
+                    cluster.send_commit_marks();
+                    (results.into_iter().find_map(Result::err))
+                        .unwrap_or(QuorumError::Undecided(refused_marks[0].key))
+                }
+                Err(source) => QuorumError::NoQuorum { group_id, source },
+            };
+            if !backoff.wait_for_retry().await {
+                return Err(error);
             }
         }
-        false
     }
 }
