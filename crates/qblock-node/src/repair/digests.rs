@@ -44,6 +44,10 @@ struct NewerEntry {
     version: Version,
 }
 
+/// The groups in which no partner's comparison has succeeded in this round. One is enough, because a
+/// committed version that this node lacks is on both partners.
+type UncomparedGroups = RefCell<BTreeSet<GroupId>>;
+
 /// A set of digest buckets in each of some groups.
 type BucketMasks = Vec<(GroupHeader, u64)>;
 
@@ -113,28 +117,38 @@ pub(crate) async fn run_digest_comparison(replica: Rc<Replica>) {
     let may_have_missed_writes = &replica.events.may_have_missed_writes;
     may_have_missed_writes.set(replica.identity.needs_rollback_check());
     wait_for_hints(&replica).await;
+    let mut retry_delay = replica.config.retry_delay;
     loop {
         let is_complete = count_abstaining_groups(&replica) == 0;
-        let due_groups = select_due_groups(&replica).await;
+        let uncompared = UncomparedGroups::default();
+        let due_groups = select_due_groups(&replica, &uncompared).await;
         let interval_count =
             due_groups.len().div_ceil(PARTNERS_PER_INTERVAL).clamp(1, MAX_INTERVALS_PER_ROUND);
         let comparisons = due_groups.into_iter().map(async |(partner_id, headers)| {
             let buckets = headers.into_iter().map(|header| (header, u64::MAX)).collect();
-            (partner_id, retain_different_buckets(&replica, partner_id, buckets).await)
+            (partner_id, retain_different_buckets(&replica, partner_id, buckets, &uncompared).await)
         });
         let mut newer_entries = Vec::new();
         // One partner at a time, because the first one's records usually end both differences.
         for (partner_id, buckets) in join_all(comparisons).await {
             if let Err(error) =
-                repair_buckets(&replica, partner_id, buckets, &mut newer_entries).await
+                repair_buckets(&replica, partner_id, buckets, &mut newer_entries, &uncompared).await
             {
                 tracing::debug!(%partner_id, %error, "cannot list a partner's entries");
             }
         }
         replica.events.may_have_missed_discards.set(false);
-        repair_overdue_entries(&replica, newer_entries).await;
-        may_have_missed_writes.update(|is_set| is_set && !is_complete);
-        let interval = replica.config.maintenance_interval * interval_count as u32;
+        let is_repaired = repair_overdue_entries(&replica, newer_entries).await;
+        let mut interval = replica.config.maintenance_interval * interval_count as u32;
+        if may_have_missed_writes.get() && !(is_repaired && uncompared.borrow().is_empty()) {
+            // Another absence causes no notification while the flag is set.
+            replica.comparisons.borrow_mut().clear_results();
+            interval = interval.min(retry_delay);
+            retry_delay = 2 * interval;
+        } else if is_complete {
+            may_have_missed_writes.set(false);
+            retry_delay = replica.config.retry_delay;
+        }
         tokio::select! {
             biased;
             () = replica.events.absence_detected.notified() => {
@@ -154,7 +168,10 @@ async fn wait_for_hints(replica: &Replica) {
 }
 
 /// Returns the groups to compare with each partner, and removes former groups and partners.
-async fn select_due_groups(replica: &Replica) -> BTreeMap<NodeId, Vec<GroupHeader>> {
+async fn select_due_groups(
+    replica: &Replica,
+    uncompared: &UncomparedGroups,
+) -> BTreeMap<NodeId, Vec<GroupHeader>> {
     let mut group_ids = replica.comparisons.borrow().list_group_ids();
     group_ids.extend(replica.store.list_group_ids());
     if replica.events.may_have_missed_writes.get() {
@@ -176,7 +193,11 @@ async fn select_due_groups(replica: &Replica) -> BTreeMap<NodeId, Vec<GroupHeade
         let header = GroupHeader { group_id, group_epoch: group.epoch };
         let digest = replica.store.get_group_digest(group_id);
         let partner_ids = replica.voter.list_voting_partners(&group);
-        for partner_id in comparisons.select_due_partners(header, digest, &partner_ids) {
+        let due_ids = comparisons.select_due_partners(header, digest, &partner_ids);
+        if !due_ids.is_empty() && due_ids.len() == partner_ids.len() {
+            uncompared.borrow_mut().insert(group_id);
+        }
+        for partner_id in due_ids {
             due_groups.entry(partner_id).or_default().push(header);
         }
     }
@@ -188,16 +209,22 @@ async fn retain_different_buckets(
     replica: &Replica,
     partner_id: NodeId,
     buckets: BucketMasks,
+    uncompared: &UncomparedGroups,
 ) -> BucketMasks {
     let headers: Vec<_> = buckets.iter().map(|&(header, _)| header).collect();
     if !headers.is_empty()
         && let Ok(differences) = find_different_buckets(replica, partner_id, &headers).await
-        // While one side drops a deleted volume, every bucket differs.
-        && !(differences.is_partner_reclaiming || replica.events.is_collecting.get())
     {
+        // While one side drops a deleted volume, every bucket differs.
+        let is_reclaiming = differences.is_partner_reclaiming || replica.events.is_collecting.get();
         return (buckets.into_iter().zip(differences.bucket_masks))
             .filter_map(|((header, previous_mask), mask)| Some((header, previous_mask & mask?)))
-            .filter(|&(_, bucket_mask)| bucket_mask != 0)
+            .filter(|&(header, bucket_mask)| {
+                if bucket_mask == 0 {
+                    uncompared.borrow_mut().remove(&header.group_id);
+                }
+                bucket_mask != 0 && !is_reclaiming
+            })
             .collect();
     }
     BucketMasks::new()
@@ -212,12 +239,15 @@ async fn repair_buckets(
     partner_id: NodeId,
     mut buckets: BucketMasks,
     newer_entries: &mut Vec<NewerEntry>,
+    uncompared: &UncomparedGroups,
 ) -> Result<(), RepairError> {
     // A committed version that this node lacks is on both partners, so one listing finds it.
     let listed_ids = BTreeSet::from_iter(newer_entries.iter().map(|entry| entry.group_id));
     buckets.retain(|(header, _)| !listed_ids.contains(&header.group_id));
     let newer_entries = RefCell::new(newer_entries);
-    for (header, bucket_mask) in retain_different_buckets(replica, partner_id, buckets).await {
+    for (header, bucket_mask) in
+        retain_different_buckets(replica, partner_id, buckets, uncompared).await
+    {
         let selection = Selection::Buckets(bucket_mask);
         // An entry that the store refuses must not hold back the others, which can free space.
         let apply = |entry: &Entry, may_be_purged: bool| {
@@ -241,6 +271,7 @@ async fn repair_buckets(
             Err(error) if error.is_limited_to_group() => continue,
             result => result?,
         }
+        uncompared.borrow_mut().remove(&header.group_id);
         // The difference can also be an unreachable entry that a join copied to this node.
         drop_unreachable_entries(replica, &Scope::GroupBuckets(header.group_id, bucket_mask)).await;
     }
@@ -251,12 +282,14 @@ fn is_behind(replica: &Replica, key: BlockKey, version: Version) -> bool {
     replica.store.get_state(key).is_none_or(|state| state.record.version < version)
 }
 
-/// Repairs those of `entries` that no third copy delivers within `MAX_REPLICA_LAG`.
-async fn repair_overdue_entries(replica: &Replica, entries: Vec<NewerEntry>) {
+/// Repairs those of `entries` that no third copy delivers within `MAX_REPLICA_LAG`. Returns whether
+/// all calls succeeded.
+async fn repair_overdue_entries(replica: &Replica, entries: Vec<NewerEntry>) -> bool {
     if entries.is_empty() {
-        return;
+        return true;
     }
     sleep(MAX_REPLICA_LAG).await;
+    let mut is_repaired = true;
     for entries in entries.chunk_by(|left, right| left.partner_id == right.partner_id) {
         for entries in entries.chunks(LISTING_PAGE_SIZE) {
             let overdue =
@@ -264,9 +297,11 @@ async fn repair_overdue_entries(replica: &Replica, entries: Vec<NewerEntry>) {
             let keys = Vec::from_iter(overdue.map(|entry| entry.key));
             // After a failure, the next comparison finds the difference again.
             if synchronize_keys(replica, entries[0].partner_id, &keys).await.is_err() {
+                is_repaired = false;
                 break;
             }
             yield_now().await;
         }
     }
+    is_repaired
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::{AdminCommand, NodeCommand, Setting};
-use qblock_protocol::message::repair::{CompareDigests, ReportMissed};
-use qblock_sim::{Cluster, RuleAction};
+use qblock_protocol::message::repair::{CompareDigests, ListEntries, ReadEntries, ReportMissed};
+use qblock_sim::{Cluster, Message, RuleAction};
 use qblock_store::DATA_FILE_NAME;
 use tokio::time::sleep;
 
@@ -78,6 +78,39 @@ fn finds_missed_writes_of_empty_group_without_hints_or_partner_comparisons() {
 
         wait_until_equal(|| count_required_slots(&cluster, "node-2"), Some(3)).await;
     });
+}
+
+#[test]
+fn reports_missed_writes_until_comparison_and_its_repair_succeed() {
+    let filters: [fn(&Message) -> bool; 3] = [
+        Message::is_request::<CompareDigests>,
+        Message::is_request::<ListEntries>,
+        Message::is_request::<ReadEntries>,
+    ];
+    for is_dropped in filters {
+        Cluster::run(create_options(200, 2), async |cluster| {
+            cluster.network().add_rule(RuleAction::Drop, Message::is_request::<ReportMissed>);
+            cluster.create_volume(VOLUME, false).await.unwrap();
+            cluster.wait_until_healed().await;
+            cluster.kill_process("node-2");
+            write_blocks(&cluster, 0..3).await;
+            sleep(Duration::from_secs(10)).await;
+            let rule_id = cluster.network().add_rule(RuleAction::Drop, is_dropped);
+            let has_flag =
+                || cluster.get_node("node-2").unwrap().get_report().may_have_missed_writes;
+
+            cluster.start_process("node-2");
+            sleep(Duration::from_secs(60)).await;
+
+            assert_eq!(count_required_slots(&cluster, "node-2"), Some(0));
+            assert!(has_flag(), "node-2 lacks copies and does not report may_have_missed_writes");
+            // One partner is enough, because a missed write is on both.
+            cluster.kill_process("node-0");
+            cluster.network().remove_rule(rule_id);
+            wait_until_equal(has_flag, false).await;
+            wait_until_equal(|| count_required_slots(&cluster, "node-2"), Some(3)).await;
+        });
+    }
 }
 
 #[test]
