@@ -1,9 +1,13 @@
 //! What an operator's command reports while nodes stop or groups move.
 
+use std::time::Duration;
+
 use qblock_client::admin::{AdminError, CopyChecker};
 use qblock_protocol::GroupId;
+use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::{NodeCommand, VolumeCommand};
-use qblock_sim::{ClusterOptions, wait_until};
+use qblock_sim::{ClusterOptions, RuleAction, wait_until};
+use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, TIMEOUT, VOLUME_BYTES, create_config, create_options, run_scenario, write_data,
@@ -31,6 +35,34 @@ fn checks_new_members_after_all_three_have_moved() {
         let check = CopyChecker::new(&admin).check_group(GroupId::ZERO).await.unwrap();
 
         assert_eq!(check.volumes.values().map(|counts| counts.block_count).sum::<u64>(), 4);
+    });
+}
+
+#[test]
+fn counts_write_in_flight_as_below_quorum_only_for_removal_of_absent_member() {
+    run_scenario(create_options(&[400; 3]), create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        cluster.wait_until_healed().await;
+        cluster.kill_process("node-2");
+        sleep(Duration::from_secs(10)).await;
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_to("node-1") && (message.is_request::<Accept>() || message.is_from("node-0"))
+        });
+        let check_copies = async {
+            sleep(Duration::from_secs(1)).await;
+            let admin = cluster.connect_admin();
+            let report = admin.check_copies(|_, _| {}).await.unwrap();
+            let removal_result = admin.check_copies_before_removal("node-2", |_, _| {}).await;
+            cluster.network().remove_rule(rule_id);
+            (report, removal_result)
+        };
+
+        let (_, (report, removal_result)) =
+            tokio::join!(biased; write_data(&volume, 0, 2 * BLOCK, 2), check_copies);
+
+        assert_eq!((report.counts.block_count, report.counts.below_quorum_count), (1, 0));
+        let message = removal_result.unwrap_err().to_string();
+        assert!(message.contains("2 blocks have fewer than two"), "message={message}");
     });
 }
 

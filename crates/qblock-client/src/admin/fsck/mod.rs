@@ -16,8 +16,8 @@ use qblock_protocol::message::control::ControlError;
 use qblock_protocol::message::inspect::{CopyReport, LocateBlock};
 use qblock_protocol::message::session::FetchState;
 use qblock_protocol::{
-    GroupId, LayerId, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Record, RecordKind,
-    Revision, VolumeId,
+    GroupId, LayerId, Liveness, NodeId, NodeMode, PayloadStatus, QUORUM_SIZE, REPLICA_COUNT,
+    Record, RecordKind, Revision, VolumeId,
 };
 use serde::Serialize;
 use tokio::time::sleep;
@@ -95,7 +95,10 @@ impl Admin {
         let group_count = group_ids.len() as u32;
         let checker = CopyChecker {
             is_payload_verified: true,
-            counts_pending_records: true,
+            pending_policy: match ignored_node_id {
+                Some(_) => PendingPolicy::CountAll,
+                None => PendingPolicy::CountWithoutPayload,
+            },
             ..CopyChecker::new(self)
         };
         checker.unreachable_node_ids.borrow_mut().extend(ignored_node_id);
@@ -127,12 +130,23 @@ pub struct GroupCheck {
     pub volumes: BTreeMap<VolumeId, BlockCounts>,
 }
 
+/// Which pending payload records count as committed while a member is absent, whose vote can have
+/// committed a record that one other has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PendingPolicy {
+    CountNone,
+    /// An intact one is a write in flight: one with two votes is acknowledged only after both voters
+    /// have its commit mark. The reachable members can also resolve it.
+    CountWithoutPayload,
+    /// For the irreversible removal of the absent member.
+    CountAll,
+}
+
 /// Compares the copies that the members of single groups hold.
 pub struct CopyChecker<'a> {
     admin: &'a Admin,
     is_payload_verified: bool,
-    /// Applies while a member is absent, whose vote can have committed a record that one other has.
-    counts_pending_records: bool,
+    pending_policy: PendingPolicy,
     /// Nodes that have failed a call. They are not asked again, so a paused one costs one timeout.
     unreachable_node_ids: RefCell<BTreeSet<NodeId>>,
 }
@@ -150,7 +164,7 @@ impl<'a> CopyChecker<'a> {
         Self {
             admin,
             is_payload_verified: false,
-            counts_pending_records: false,
+            pending_policy: PendingPolicy::CountNone,
             unreachable_node_ids: RefCell::default(),
         }
     }
@@ -234,9 +248,9 @@ impl<'a> CopyChecker<'a> {
         Ok(totals)
     }
 
-    /// Returns whether a pending record on one of `node_ids` counts as committed.
+    /// Returns whether a pending record on one of `node_ids` can count as committed.
     fn should_count_pending_records(&self, node_ids: &[NodeId]) -> bool {
-        self.counts_pending_records && node_ids.len() < REPLICA_COUNT
+        self.pending_policy != PendingPolicy::CountNone && node_ids.len() < REPLICA_COUNT
     }
 
     /// Returns no record of a deleted volume, and all records of one that is newer than the state.
@@ -249,7 +263,9 @@ impl<'a> CopyChecker<'a> {
         let mut copies = BlockCopies(copies.0.clone());
         for (_, CopyReport { state, .. }) in &mut copies.0 {
             state.is_committed |= self.should_count_pending_records(node_ids)
-                && state.record.kind == RecordKind::Payload;
+                && state.record.kind == RecordKind::Payload
+                && (self.pending_policy == PendingPolicy::CountAll
+                    || state.payload_status != PayloadStatus::Present);
         }
         let state = self.admin.cluster.state();
         match state.get_volume(volume_id) {
