@@ -5,13 +5,16 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use qblock_protocol::message::block::{Accept, Commit};
 use qblock_protocol::message::change::VoteOnChanges;
-use qblock_protocol::message::control::{BeginChanges, Heartbeat, NodeCommand, VolumeCommand};
+use qblock_protocol::message::control::{
+    BeginChanges, Heartbeat, NodeCommand, PollSession, VolumeCommand,
+};
 use qblock_protocol::message::repair::{CompareDigests, ReadEntries};
 use qblock_protocol::message::session::PushState;
+use qblock_protocol::timeouts::{CALL_TIMEOUT, QUORUM_TIMEOUT};
 use qblock_protocol::{GroupId, PayloadStatus};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
 use qblock_store::{DropEvidence, SpaceUsage};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 const GROUP_ID: GroupId = GroupId::ZERO;
 
@@ -301,9 +304,10 @@ fn reports_no_hole_for_dropped_block_of_snapshot_whose_deletion_gateway_missed()
     });
 }
 
-/// Each purge of the resent tombstone raises the group epoch, which cancels the writer's calls.
-#[test]
-fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
+/// Returns the time that a discard takes after the loss of two of its accepts. Each purge of the
+/// resent tombstone raises the group epoch, which cancels the writer's calls.
+fn measure_discard_after_lost_requests() -> Duration {
+    let mut duration = Duration::ZERO;
     let options = ClusterOptions {
         max_window_bytes: 1,
         configure_node: |config, _| {
@@ -324,6 +328,46 @@ fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
 
         cluster.network().remove_rule(rule_id);
 
+        let start_time = Instant::now();
         discard.await.expect("the discard completes after the message loss has ended");
+        duration = start_time.elapsed();
+    });
+    duration
+}
+
+#[test]
+fn frees_windows_of_lost_requests_while_epoch_changes_cancel_calls() {
+    let duration = measure_discard_after_lost_requests();
+
+    assert!(duration < QUORUM_TIMEOUT, "duration={duration:?}");
+}
+
+/// An open bug: see `journal/bug-lost-request-keeps-window.md`.
+#[test]
+#[should_panic(expected = "the lost requests have kept their windows")]
+fn repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls() {
+    let duration = measure_discard_after_lost_requests();
+
+    assert!(duration < 2 * CALL_TIMEOUT, "the lost requests have kept their windows: {duration:?}");
+}
+
+/// An open bug: see `journal/simulator-findings.md`.
+#[test]
+#[should_panic(expected = "the reachable holder was fenced")]
+fn keeps_attachment_of_holder_that_misses_one_poll_reply() {
+    Cluster::run(create_options(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        cluster.write("gateway-0", "disk", 0..16).await.unwrap();
+        let get_epoch = || cluster.borrow_state().find_volume("disk").unwrap().attach_epoch;
+        let attach_epoch = get_epoch();
+        let rule_id = cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_to("gateway-0") && message.is_reply::<PollSession>()
+        });
+        sleep(Duration::from_millis(1100)).await;
+        cluster.network().remove_rule(rule_id);
+
+        cluster.read("gateway-1", "disk", 0..16).await.unwrap();
+
+        assert_eq!(get_epoch(), attach_epoch, "the reachable holder was fenced");
     });
 }

@@ -80,3 +80,8 @@ fn sends_same_messages_for_same_seed_on_another_thread() {
 fn allows_failed_open_while_only_unregistered_node_is_reachable() {
     run_schedule(2_110_006_672);
 }
+
+#[test]
+fn allows_error_of_handle_whose_volume_was_replaced_during_faults() {
+    run_schedule(1_320_060_668);
+}

@@ -329,3 +329,20 @@ async fn refuses_volume_deletion_by_node_or_gateway() {
     })
     .await;
 }
+
+/// An open bug: see `journal/bug-unbounded-revisions.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no group has stored the last 16384 changes")]
+async fn accepts_any_number_of_changes_while_no_node_runs() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        for node in &mut cluster.nodes {
+            node.stop_tasks().await;
+        }
+
+        for index in 0..17_000 {
+            cluster.create_volume(&format!("volume-{index}")).await;
+        }
+    })
+    .await;
+}

@@ -5,8 +5,8 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use qblock_disk::MemoryDisk;
-use qblock_protocol::Role;
 use qblock_protocol::timeouts::CALL_TIMEOUT;
+use qblock_protocol::{Role, VolumeId};
 use qblock_quorum::ClusterConfig;
 use qblock_rpc::Network;
 use tokio::task::JoinHandle;
@@ -244,6 +244,14 @@ impl Cluster {
 
     pub(crate) fn was_stopped(&self, name: &str) -> bool {
         self.get_host(name).was_stopped.get()
+    }
+
+    /// Returns whether `gateway` knows the volume, and the latest attachment or fence in the catalog.
+    pub(crate) fn is_attach_epoch_known(&self, gateway: &str, volume_id: VolumeId) -> bool {
+        let committed_epoch = self.borrow_state().get_volume(volume_id).map(|it| it.attach_epoch);
+        self.get_host(gateway).gateway.borrow().upgrade().is_some_and(|gateway| {
+            gateway.view.state().get_volume(volume_id).map(|it| it.attach_epoch) >= committed_epoch
+        })
     }
 
     /// Returns whether no fault can have failed a call from `gateway` to the process `name` since `time`.

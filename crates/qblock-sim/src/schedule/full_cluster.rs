@@ -1,8 +1,9 @@
 //! Promise 4 after the faults of a round: overwrites and discards need no added space.
 
 use qblock_client::{ErrorKind, VolumeError};
-use qblock_protocol::PAGES_PER_BLOCK;
 use qblock_protocol::message::control::VolumeCommand;
+use qblock_protocol::{PAGES_PER_BLOCK, VolumeId};
+use qblock_quorum::QuorumError;
 
 use super::availability::retry_until_success;
 use super::{Driver, FaultKind};
@@ -24,7 +25,7 @@ impl Driver {
         }
         for volume in self.list_volumes() {
             let (name, gateway) = (&volume.name, self.get_writer(&volume.name));
-            self.attach_volume(&gateway, name).await;
+            self.attach_volume(&gateway, name, volume.volume_id).await;
             let pages = self.schedule.workload.list_regions().into_iter().flatten();
             let mut stored_blocks = Vec::new();
             for start in pages.step_by(PAGES_PER_BLOCK) {
@@ -45,7 +46,7 @@ impl Driver {
     }
 
     /// Does what an operator must do until `gateway` is permitted to write.
-    async fn attach_volume(&self, gateway: &str, name: &str) {
+    async fn attach_volume(&self, gateway: &str, name: &str, volume_id: VolumeId) {
         let transfer = VolumeCommand::Transfer { gateway_name: gateway.into() };
         retry_until_success(&format!("the attachment of {name}"), async || {
             match self.cluster.write(gateway, name, self.draw_pages(1.0)).await {
@@ -60,7 +61,16 @@ impl Driver {
                 {
                     Err((*cause).into())
                 }
-                result => Ok(self.is_stored(result)),
+                // The handle belongs to a deleted volume of the same name.
+                Err(
+                    error @ RequestError::Volume(VolumeError::Quorum(QuorumError::NotFound(id))),
+                ) if id != volume_id => Err(error),
+                result => {
+                    self.is_stored(result);
+                    // Members that have missed a fence or deletion still accept the old handle.
+                    let is_known = self.cluster.is_attach_epoch_known(gateway, volume_id);
+                    is_known.then_some(()).ok_or(VolumeError::StaleHandle.into())
+                }
             }
         })
         .await;
