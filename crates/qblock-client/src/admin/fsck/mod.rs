@@ -96,8 +96,8 @@ impl Admin {
         let checker = CopyChecker {
             is_payload_verified: true,
             pending_policy: match ignored_node_id {
-                Some(_) => PendingPolicy::CountAll,
-                None => PendingPolicy::CountWithoutPayload,
+                Some(_) => PendingPolicy::All,
+                None => PendingPolicy::WithoutIntactPayload,
             },
             ..CopyChecker::new(self)
         };
@@ -134,12 +134,12 @@ pub struct GroupCheck {
 /// committed a record that one other has.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PendingPolicy {
-    CountNone,
+    None,
     /// An intact one is a write in flight: one with two votes is acknowledged only after both voters
     /// have its commit mark. The reachable members can also resolve it.
-    CountWithoutPayload,
+    WithoutIntactPayload,
     /// For the irreversible removal of the absent member.
-    CountAll,
+    All,
 }
 
 /// Compares the copies that the members of single groups hold.
@@ -164,7 +164,7 @@ impl<'a> CopyChecker<'a> {
         Self {
             admin,
             is_payload_verified: false,
-            pending_policy: PendingPolicy::CountNone,
+            pending_policy: PendingPolicy::None,
             unreachable_node_ids: RefCell::default(),
         }
     }
@@ -250,7 +250,7 @@ impl<'a> CopyChecker<'a> {
 
     /// Returns whether a pending record on one of `node_ids` can count as committed.
     fn should_count_pending_records(&self, node_ids: &[NodeId]) -> bool {
-        self.pending_policy != PendingPolicy::CountNone && node_ids.len() < REPLICA_COUNT
+        self.pending_policy != PendingPolicy::None && node_ids.len() < REPLICA_COUNT
     }
 
     /// Returns no record of a deleted volume, and all records of one that is newer than the state.
@@ -264,7 +264,7 @@ impl<'a> CopyChecker<'a> {
         for (_, CopyReport { state, .. }) in &mut copies.0 {
             state.is_committed |= self.should_count_pending_records(node_ids)
                 && state.record.kind == RecordKind::Payload
-                && (self.pending_policy == PendingPolicy::CountAll
+                && (self.pending_policy == PendingPolicy::All
                     || state.payload_status != PayloadStatus::Present);
         }
         let state = self.admin.cluster.state();
