@@ -17,3 +17,4 @@ It was not reproduced with real processes. TCP loses no single frame of an open 
 **Cost.** This stall still lasts 15 to 20 s. A node that is silent for 15 s while every call is cancelled early receives another window of requests.
 
 **Test.** `frees_windows_of_lost_requests_while_epoch_changes_cancel_calls` in `crates/qblock-sim/tests/findings.rs`. Without the fix it fails with the seed's error.
+`repeats_lost_requests_after_call_timeout_while_epoch_changes_cancel_calls` is an expected failure for the remaining stall.

@@ -15,6 +15,7 @@ At 16,384 revisions beyond it, volume commands and attachments wait, or are refu
 Registrations stop at twice that, and the commands that repair groups always pass. The cost is that limit.
 
 Without the check, `reuses_no_volume_id_after_more_creations_than_rebuild_skips` sees a reused `volume_id`.
+`accepts_any_number_of_changes_while_no_node_runs` is an expected failure for the limit.
 
 ## An invented revision: fixed
 

@@ -14,7 +14,7 @@ copies. The partners' reported repair backlog would not be enough: it omits dama
 
 An independent test of this fix found that it skipped a record without a commit mark on one partner, although the removed node's vote
 can have committed it. The check now counts every pending payload record, so a write in flight can also make it refuse.
-`fsck` skipped such a record too, and now counts it in each group with an absent member. It checks again after 2 s, so that a write in flight is no finding.
+`fsck` skipped such a record too, and now counts it in each group with an absent member, [unless its payload is intact](bug-fsck-counts-writes-in-flight.md).
 
 ## Cost
 

@@ -210,9 +210,15 @@ For this error, the check now considers only the nodes in the committed catalog.
 
 ## Two failures on da91c36
 
-Both come from 201,000 schedules. Only their logs were read, and nothing was changed.
+Both come from 201,000 schedules. Message traces showed that both are errors of the full-cluster check.
 
-| Seed | Symptom | Probable cause |
+| Seed | Symptom | Cause |
 | --- | --- | --- |
-| 1320011110 | A write got `Fenced` directly after two outages of single methods | A late fence, as for seed 2000107949 |
-| 1320060668 | A write got `NotFound` after the faults | The check wrote through a handle of a deleted volume, so the error is right |
+| 1320011110 | A write got `Fenced` directly after the faults | The holder's poll replies were dropped for 3 s, and a reader fenced it during that fault. The members of the first written stripes had not learned of the fence, so the check took the holder for attached |
+| 1320060668 | A write got `NotFound` after the faults | The volume was replaced 9 ms earlier, and the check wrote through the deleted one's handle |
+
+The check now repeats its first write until the gateway knows the catalog's attach epoch, and allows `NotFound` there only for another volume's identifier.
+`allows_error_of_handle_whose_volume_was_replaced_during_faults` runs the second seed. The first one passes on later commits even without this change.
+
+The fence of seed 2000107949 is later than the faults, and remains open: `keeps_attachment_of_holder_that_misses_one_poll_reply` is an expected failure.
+Renewing the session while a reply is overdue was rejected by reasoning. A holder that can only send would then not be fenced within 4 s.
