@@ -22,4 +22,7 @@ which is worse, so the rule stays. Limiting the refusal to the reader's address 
 ## Review
 
 An independent model-run review could not refute that the two resets are identical. The later connection can differ, by its address or TLS certificate,
-so the argument covers only clients that share both.
+so the argument covers only clients that share both, as in the test.
+
+The transfer is no evidence either. If it lifted the displacement, a reset guest that had yet to write could reconnect during the transfer and overwrite data, which is refused today.
+Nor is another address: a guest's host can get a new one during the partition that has reset it.

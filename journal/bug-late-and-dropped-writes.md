@@ -52,3 +52,15 @@ older connection without applying the overlapping write: a live client reconnect
 
 `experiments/tcp-overwrite-close.patch` does that. `--no-resend --silent-host` passed, but `live_tcp_write_gets_eio.py` lost a connection without any fault,
 because libnbd does not reconnect. It was not kept.
+
+## Why no third attempt was made for the silent host
+
+The server can apply the write, fail it, close the connection or wait. The first loses data if the client is dead. The others fail a live libnbd client with two connections,
+as both patches showed. A fix must therefore separate the two histories, and these ways do not:
+
+| Way | Reason |
+| --- | --- |
+| Send more than the proxy can buffer | The reply to a write has no payload, except an error's |
+| Wait until the proxy drops its silent client | That takes 15 minutes with Linux's defaults, and has no upper bound |
+| Close only a client that reconnects | QEMU and libnbd can send the same handshake |
+| Close only if the newer connection has another address | A successor behind the same proxy has the same one. It would pass the test, whose successor uses the Unix socket, and fail two live clients of different addresses |
