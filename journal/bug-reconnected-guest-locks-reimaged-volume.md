@@ -11,6 +11,9 @@ After the guest had quit, deletion needed `--force`, and a new volume of that na
 
 A connection leaves no [record of a lost client](lost-clients.md), in the gateway or the controllers, if another one from its address began to write after its last acknowledgement (`TCP_INFO`).
 
+If the reset came first, the controllers' record ended only with an `Attach`, which a guest that reconnects under the same attachment does not send.
+The gateway now ends it once no address has a record for that volume.
+
 ## Test
 
-`tests/bugs/clients/reconnected_guest_locks_reimaged_volume.py`.
+`tests/bugs/clients/reconnected_guest_locks_reimaged_volume.py` and `reset_guest_keeps_volume_open.py`.

@@ -21,7 +21,7 @@ One durable record for each address and target (`lost_clients.rs`). It replaces 
 While it exists, the address gets errors for another target of that name, and cannot write after another gateway's attachment unless a transfer names this gateway.
 
 A write counts because it is the guest's or its replacement's. A gateway does not fence two of its own clients from each other, so a returning guest can overwrite that write anyway.
-The controllers end their record on the same evidence.
+The controllers end their record on the same evidence. On a multi-attach volume, whose writers coexist, only an unlock counts.
 
 The entry's `unlock_count` dates an unlock. A client of an ended process has the count of its open, so the entry also has `sessions_open_at_unlock`: if its session is there,
 the unlock preceded the loss or was for another gateway.
@@ -34,7 +34,7 @@ the unlock preceded the loss or was for another gateway.
 
 ## Cost
 
-- A client that reconnects after a reset or restart and never writes keeps its record, as does every snapshot's reader. The reuse of its export's name needs `volume unlock`.
+- A client that reconnects after a reset or restart and never writes keeps its record, as does every client of a snapshot or multi-attach volume. The reuse of its export's name needs `volume unlock`.
 - After a TCP guest was killed and the volume was written elsewhere, a guest that starts at its address without a transfer needs `volume unlock`.
 - A gateway that is down from an unlock until the volume's deletion needs an unlock of the new volume.
 

@@ -106,8 +106,8 @@ impl Volume {
 
     /// Has the controllers record this handle as open in a session of its own, which is silent. A
     /// gateway calls this for a guest whose connection has timed out. It retries until the cached state
-    /// has the result.
-    pub async fn report_silent_user(&self) {
+    /// has the result, and returns that session.
+    pub async fn report_silent_user(&self) -> Holder {
         let (cluster, volume_id) = (self.client.cluster(), self.volume_id());
         let origin = (!self.is_read_only())
             .then(|| (volume_id, self.state.apply_unlock(self.origin.clone())));
@@ -125,6 +125,7 @@ impl Volume {
         {
             sleep(POLL_RETRY_DELAY).await;
         }
+        request.holder
     }
 
     pub(crate) fn get_open_target(&self) -> OpenTarget {

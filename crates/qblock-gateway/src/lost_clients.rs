@@ -9,6 +9,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
+use qblock_client::Volume;
 use qblock_protocol::VolumeEntry;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -101,6 +102,11 @@ impl LostClients {
         let mut records = self.lock_records();
         let ended = records.extract_if(.., |_, lost| has_ended(&lost.client, lost.is_closed));
         ended.for_each(|(path, _)| self.remove_file(path));
+    }
+
+    /// Returns whether any address has a record for the target of `volume`.
+    pub fn has_records(&self, volume: &Volume) -> bool {
+        self.lock_records().values().any(|lost| !lost.is_closed && lost.client.has_target(volume))
     }
 
     /// Returns whether `client` can be one that had another volume or snapshot open under its export's name.

@@ -1,7 +1,7 @@
 //! A thread with one cluster client, which serves the exports assigned to it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::error::Error;
 use std::future::pending;
@@ -14,10 +14,11 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::{Client, ErrorKind, Volume};
 use qblock_nbd::{ExportInfo, Session, WriteTracker};
-use qblock_protocol::VolumeId;
+use qblock_protocol::message::control::{ClientState, ReportEndedSessions};
+use qblock_protocol::{Holder, VolumeId};
 use tokio::runtime::LocalRuntime;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, interval, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -33,6 +34,7 @@ const EXPORT_RELEASE_INTERVAL: Duration = Duration::from_secs(10);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time that a client has between the close of its old socket and its next open.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(200);
+const REPORT_RETRY_DELAY: Duration = Duration::from_secs(1);
 const REOPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The kernel dates an acknowledgement in ticks of at most this length.
 const KERNEL_TICK: Duration = Duration::from_millis(10);
@@ -145,6 +147,8 @@ struct Export {
     write_tracker: WriteTracker,
     /// The handles of connections that have timed out or were reset, until the controllers have recorded them.
     timed_out_handles: RefCell<Vec<Rc<Volume>>>,
+    /// The sessions that the controllers have recorded for those handles, by volume.
+    silent_sessions: RefCell<HashMap<VolumeId, BTreeSet<Holder>>>,
     /// For each unidentified client's `format_key`, the latest first write of a connection.
     first_write_times: RefCell<HashMap<String, Instant>>,
     /// The writable handles of `keep_export_open` that no connection has taken yet.
@@ -248,6 +252,7 @@ impl Worker {
                 volume_id: volume_id.into(),
                 write_tracker,
                 timed_out_handles: RefCell::default(),
+                silent_sessions: RefCell::default(),
                 first_write_times: RefCell::default(),
                 placeholders: RefCell::default(),
             })
@@ -318,6 +323,29 @@ impl Worker {
         }
     }
 
+    /// Ends the controllers' records of the volume's silent clients, if none is lost any more. An `Attach`
+    /// would too, but a client can reconnect and write under its earlier attachment.
+    fn close_silent_sessions(&self, export: &Export, volume: &Volume) {
+        let volume_id = volume.volume_id();
+        if self.local_clients.lost_clients.has_records(volume) {
+            return;
+        }
+        let Some(sessions) = export.silent_sessions.borrow_mut().remove(&volume_id) else { return };
+        let states = [(volume_id, ClientState::Reconnected)].into();
+        let report = ReportEndedSessions {
+            sessions,
+            states,
+            open_epochs: BTreeMap::new(),
+            is_complete: true,
+        };
+        let cluster = Rc::clone(self.client.cluster());
+        spawn_local(async move {
+            while cluster.call_controller(&report).await.is_err() {
+                sleep(REPORT_RETRY_DELAY).await;
+            }
+        });
+    }
+
     async fn serve_export(
         &self,
         export: &Export,
@@ -362,10 +390,16 @@ impl Worker {
 
         let (lost_clients, first_write_time) = (&self.local_clients.lost_clients, Cell::new(None));
         let record_first_write = || {
+            // The writers of a multi-attach volume coexist, so one is no evidence about another.
+            let entry = self.client.cluster().state().get_volume(volume.volume_id()).cloned();
+            if entry.is_some_and(|entry| entry.is_multi_attach) {
+                return;
+            }
             let time = Instant::now();
             first_write_time.set(Some(time));
             export.first_write_times.borrow_mut().insert(client.format_key(), time);
             lost_clients.remove_record(&client);
+            self.close_silent_sessions(export, volume);
         };
         let may_be_lost_guest = || self.may_be_lost_guest(&client, volume.volume_id());
         if !client.is_identified() {
@@ -386,28 +420,42 @@ impl Worker {
             never = clear_flag => match never {},
         };
         self.counters.borrow_mut().open_connection_count -= 1;
-        // The client can have reconnected long before this connection's timeout.
-        let has_successor = (export.first_write_times.borrow().get(&client.format_key()))
-            .is_some_and(|&time| {
-                Some(time) != first_write_time.get()
-                    && time.elapsed() < session.measure_silence() + KERNEL_TICK
-            });
+        let (end_time, silence) = (Instant::now(), session.measure_silence() + KERNEL_TICK);
         let is_silent = result.as_ref().is_err_and(is_silent_end);
         let may_be_proxy_close =
             client.may_be_proxy() && session.may_reconnect() && first_write_time.get().is_some();
         drop(session);
-        if (is_silent || may_be_proxy_close) && !has_successor {
+        // Returns `false` if the client has written again, which can long precede this connection's timeout.
+        let record_loss = || {
+            let latest_time = export.first_write_times.borrow().get(&client.format_key()).copied();
+            if latest_time != first_write_time.get()
+                && latest_time.is_some_and(|time| time + silence > end_time)
+            {
+                return false;
+            }
             let mut client = client.clone();
             client.update_unlock_count(&self.client.cluster().state());
             lost_clients.add_record(&client, !is_silent);
             lost_clients.store_record(&client);
-        }
+            true
+        };
+        let is_lost = (is_silent || may_be_proxy_close) && record_loss();
         if let Err(error) = result {
             tracing::info!(export_name, %error, "NBD connection ended with an error");
         }
-        if is_silent && !has_successor {
+        if is_silent && is_lost {
             export.timed_out_handles.borrow_mut().push(Rc::clone(volume));
-            self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
+            let session = self.shutdown.run_until_cancelled(volume.report_silent_user()).await;
+            export
+                .silent_sessions
+                .borrow_mut()
+                .entry(volume.volume_id())
+                .or_default()
+                .extend(session);
+            // An unlock that this gateway has seen only now can have preceded the loss.
+            if !record_loss() {
+                self.close_silent_sessions(export, volume);
+            }
             export.timed_out_handles.borrow_mut().retain(|other| !Rc::ptr_eq(other, volume));
         }
         if self.shutdown.is_cancelled() {

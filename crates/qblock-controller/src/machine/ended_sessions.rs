@@ -80,6 +80,8 @@ impl StateMachine {
     fn set_client_state(&mut self, session: Holder, volume_id: VolumeId, state: ClientState) {
         let is_displaced = (self.get_volume(volume_id))
             .is_ok_and(|volume| volume.displaced_sessions.contains_key(&session));
+        // A gateway reports a silent user only once that has written again.
+        let is_silent_user = self.open_volumes.has_final_report(&session);
         let mut is_closed = false;
         self.open_volumes.retain_records(volume_id, |other, record| {
             if *other == session {
@@ -87,7 +89,8 @@ impl StateMachine {
                 is_closed = if is_displaced || record.usage == Usage::Displaced {
                     state == ClientState::Ended
                 } else {
-                    record.has_successor_attached && state <= ClientState::Reconnected
+                    (record.has_successor_attached || is_silent_user)
+                        && state <= ClientState::Reconnected
                 };
             }
             true
