@@ -14,6 +14,10 @@ Its file [identified it by its parent](bug-forking-proxy-admits-stale-guest.md),
 
 Two connections also match if the same process has made them.
 
+## Cost
+
+None is known.
+
 ## Test
 
 `tests/bugs/clients/orphaned_worker_reads_replaced_volume.py`.

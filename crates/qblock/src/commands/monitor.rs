@@ -37,14 +37,17 @@ impl Command {
         let termination = listen_for_termination()?;
         let directory = open_client_directory(&options.get_cluster_path()?, Role::Monitor)?;
         let server = HttpServer::bind(listen, tls_directory).await?;
-        let cluster = directory.connect(None)?;
-        let monitor = Monitor::new(Admin::new(cluster.clone()));
-        tokio::select! {
-            () = termination => Ok(()),
-            never = server.serve(monitor.clone()) => match never {},
-            never = monitor.sample_status() => match never {},
-            never = monitor.sample_usage() => match never {},
-            error = ProcessReporter::new(&directory, cluster).run() => Err(error),
+        tokio::pin!(termination);
+        loop {
+            let cluster = directory.connect(None)?;
+            let monitor = Monitor::new(Admin::new(cluster.clone()));
+            tokio::select! {
+                () = &mut termination => return Ok(()),
+                never = server.clone().serve(monitor.clone()) => match never {},
+                () = monitor.sample_status() => tracing::warn!("discarding the cached cluster state"),
+                never = monitor.sample_usage() => match never {},
+                error = ProcessReporter::new(&directory, cluster).run() => return Err(error),
+            }
         }
     }
 }

@@ -71,9 +71,13 @@ impl Monitor {
         Rc::new(Self { admin, samples: samples.into(), usage_requested: Notify::new() })
     }
 
-    pub async fn sample_status(&self) -> Infallible {
+    /// Returns once the leader has abandoned the cached state, which no update can correct.
+    pub async fn sample_status(&self) {
         loop {
             let latest = self.observe_cluster().await.map_err(|error| error.to_string());
+            if latest.as_ref().is_ok_and(|latest| latest.status.is_cache_abandoned) {
+                return;
+            }
             self.samples.borrow_mut().record_observation(latest);
             sleep(STATUS_INTERVAL).await;
         }

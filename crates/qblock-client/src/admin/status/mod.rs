@@ -67,6 +67,9 @@ pub struct Status {
     /// Whether `controller_error` is the refusal of a running leader.
     #[serde(skip)]
     pub is_leader_refusing: bool,
+    /// Whether this process has cached a state that the leader has abandoned, as after a restore.
+    #[serde(skip)]
+    pub is_cache_abandoned: bool,
     pub placement_wait_reason: Option<String>,
     #[serde(skip)]
     node_indexes: BTreeMap<NodeId, usize>,
@@ -209,9 +212,12 @@ impl Admin {
     pub async fn fetch_leader_status(&self) -> Result<Status, AdminError> {
         let request = GetStatus { known_revision: self.cluster.state().revision() };
         let reply = self.query_leader(&request).await?;
+        let is_cache_abandoned = reply.update.revision < request.known_revision
+            || self.cluster.state().is_other_history(reply.update.history_id);
         self.cluster.merge_state(reply.update);
         reply.confirmation_error.map_or(Ok(()), Err)?;
         let status = Status {
+            is_cache_abandoned,
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
             down_gateways: reply.down_gateway_names,
