@@ -3,12 +3,14 @@
 //! Both walk one volume's index. The work that remains follows from durable state, so it resumes
 //! after a restart.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use qblock_protocol::{BlockKey, StripeIndex, VolumeId};
 use qblock_store::{DropEvidence, Scope};
 
 use super::collector::{Collector, CollectorAction, SweepResult};
+use super::deletions::confirm_deletions;
 use super::{BatchPacer, DROP_BATCH_SIZE};
 use crate::entries::count_merged_layers;
 use crate::journal::Change;
@@ -16,7 +18,6 @@ use crate::replica::Replica;
 
 pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
     let mut pacer = BatchPacer::default();
-    let is_deleted = |volume_id| replica.cluster.state().is_volume_deleted(volume_id);
     let find_unswept_count = |volume_id| {
         let state = replica.cluster.state();
         let volume = state.get_volume(volume_id)?;
@@ -24,7 +25,11 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
     };
     loop {
         replica.events.is_collecting.set(true);
-        let mut collector = Collector::new(replica.store.list_volume_ids(), is_deleted);
+        let volume_ids = replica.store.list_volume_ids();
+        let mut deleted_ids = BTreeSet::from_iter(volume_ids.iter().copied());
+        deleted_ids.retain(|&volume_id| replica.cluster.state().is_volume_deleted(volume_id));
+        let confirmed_ids = confirm_deletions(&replica, &deleted_ids).await;
+        let mut collector = Collector::new(volume_ids, |id| confirmed_ids.contains(&id));
         while let Some(action) = collector.poll_action(find_unswept_count) {
             match action {
                 CollectorAction::DropCopies(volume_id) => {
@@ -41,8 +46,10 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
             }
             pacer.pause().await;
         }
-        replica.events.is_collecting.set(false);
-        replica.events.collection_needed.notified().await;
+        if confirmed_ids == deleted_ids {
+            replica.events.is_collecting.set(false);
+            replica.events.collection_needed.notified().await;
+        }
     }
 }
 
