@@ -13,6 +13,7 @@ use qblock_protocol::message::change::{
     ChangeReason, CurrentBlock, FetchCurrentBlock, ReadUnverifiedCopy,
 };
 use qblock_protocol::message::repair::{GroupHeader, Selection};
+use qblock_protocol::message::session::FetchEntries;
 use qblock_protocol::{
     AttachEpoch, BlockKey, BlockState, GroupEntry, GroupId, Member, NodeId, PageMask, Pages,
     PayloadStatus, VolumeId,
@@ -225,12 +226,34 @@ impl<'a> CatchUp<'a> {
             let selection = Selection::Buckets(bucket_mask);
             let mut pager = EntryPager::new(self.replica, source.node_id, self.header, selection);
             while let Some(page) = pager.fetch_page().await? {
+                let volume_ids = page.entries.iter().map(|entry| entry.key.volume_id).collect();
+                self.fetch_unknown_volumes(source.node_id, volume_ids).await?;
                 for entry in page.entries {
                     states.entry(entry.key).or_default()[source_index] = Some(entry.state);
                 }
             }
         }
         Ok(states)
+    }
+
+    /// No update has the entry of a volume that a forced rebuild of the controllers has omitted, and
+    /// without it this node would not copy that volume's blocks.
+    async fn fetch_unknown_volumes(
+        &self,
+        source_id: NodeId,
+        mut volume_ids: BTreeSet<VolumeId>,
+    ) -> Result<(), JoinError> {
+        let cluster = &self.replica.cluster;
+        volume_ids.retain(|&volume_id| {
+            let state = cluster.state();
+            state.get_volume(volume_id).is_none() && !state.is_volume_deleted(volume_id)
+        });
+        if !volume_ids.is_empty() {
+            let volume_ids = Vec::from_iter(volume_ids);
+            let request = FetchEntries { node_ids: Vec::new(), group_ids: Vec::new(), volume_ids };
+            cluster.merge_state(cluster.call_node(source_id, &request).await?.decode());
+        }
+        Ok(())
     }
 
     /// Brings one key up to date, and returns whether that took a payload transfer.
