@@ -191,6 +191,38 @@ async fn lets_only_administrator_change_group_that_lost_its_majority() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn marks_volumes_once_for_each_loss_of_majority() {
+    run_test(async {
+        let mut cluster = start_with_empty_nodes().await;
+        cluster.create_volume("disk").await;
+        let members = [0, 1, 2, 3, 4].map(|index| cluster.nodes[index].member);
+        let mut rebuild_counts = Vec::new();
+
+        // The second change repeats the first, like that of another group with the same members.
+        for (removed_indexes, leaving_index, joining_index, outcome) in [
+            (0..2, 0, 3, ChangeOutcome::Abort),
+            (0..0, 0, 3, ChangeOutcome::Activate),
+            (2..3, 2, 4, ChangeOutcome::Activate),
+        ] {
+            for index in removed_indexes {
+                cluster.nodes[index].stop_tasks().await;
+                let removal = NodeCommand::Remove { is_forced: true };
+                cluster.change_node(&format!("node-{index}"), removal).await.unwrap();
+            }
+            let epoch = cluster.get_group(GROUP_ID).epoch;
+            let (leaving, joining) = (members[leaving_index], members[joining_index]);
+            begin_change(&cluster.0, epoch.get(), leaving, joining).await.unwrap();
+            let change = DecidedChange { group_id: GROUP_ID, change_epoch: epoch.next(), outcome };
+            cluster.0.call_leader(&RecordOutcomes { changes: vec![change] }).await.unwrap();
+            rebuild_counts.push(cluster.fetch_volume("disk").await.group_rebuild_count);
+        }
+
+        assert_eq!(rebuild_counts, [1, 1, 2]);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn keeps_unclean_mark_whose_pass_is_reported_during_change() {
     run_test(async {
         let cluster = start_with_empty_nodes().await;
