@@ -95,6 +95,10 @@ pub(crate) enum Change {
     PurgeRevision(GroupId, Option<Revision>),
     /// See [`Contents::image_revision`].
     ImageRevision(Option<Revision>),
+    /// Sets or removes an entry of [`Contents::join_revisions`].
+    JoinRevision(GroupId, Option<Revision>),
+    /// See [`Contents::upgrade_revision`].
+    UpgradeRevision(Revision),
 }
 
 /// Everything in the journal except the cluster state.
@@ -124,10 +128,16 @@ struct Contents {
     /// revision. A snapshot has it as a change too.
     #[serde(skip)]
     checked_revision: Option<Revision>,
-    /// Each group's revision at the node's latest purge in it, or at its join. A snapshot has them as
-    /// changes too.
+    /// Each group's revision at the node's latest purge in it. A snapshot has them as changes too.
     #[serde(skip)]
     purge_revisions: BTreeMap<GroupId, Revision>,
+    /// Each group's revision at the node's join. A snapshot has them as changes too.
+    #[serde(skip)]
+    join_revisions: BTreeMap<GroupId, Revision>,
+    /// The revision up to which an earlier release can have purged. Zero if none has used the store,
+    /// and `None` if the journal was lost. A snapshot has it as a change too.
+    #[serde(skip)]
+    upgrade_revision: Option<Revision>,
     /// The highest revision in the image to which the disk was last rolled back. A snapshot has it as
     /// a change too.
     #[serde(skip)]
@@ -159,6 +169,11 @@ impl Contents {
             .chain(self.scrub_cursor.map(Change::ScrubCursor))
             .chain(self.acknowledged_quota_bytes.map(Change::AcknowledgedQuota))
             .chain(self.checked_revision.map(Change::CheckedRevision))
+            .chain(self.upgrade_revision.map(Change::UpgradeRevision))
+            .chain(
+                (self.join_revisions.iter())
+                    .map(|(&group_id, &revision)| Change::JoinRevision(group_id, Some(revision))),
+            )
             .chain(self.image_revision.map(|revision| Change::ImageRevision(Some(revision))))
             .chain(
                 (self.purge_revisions.iter())
@@ -206,6 +221,11 @@ impl Contents {
                 _ = self.purge_revisions.insert(group_id, revision)
             }
             Change::PurgeRevision(group_id, None) => _ = self.purge_revisions.remove(&group_id),
+            Change::JoinRevision(group_id, Some(revision)) => {
+                _ = self.join_revisions.insert(group_id, revision)
+            }
+            Change::JoinRevision(group_id, None) => _ = self.join_revisions.remove(&group_id),
+            Change::UpgradeRevision(revision) => self.upgrade_revision = Some(revision),
             Change::ImageRevision(revision) => self.image_revision = revision,
             Change::Rows(change) => self.row_ledger.apply_change(change),
         }
@@ -247,6 +267,8 @@ pub(crate) struct Journal {
     needs_snapshot: Cell<bool>,
     /// Bytes that were logged since the size of a snapshot was last measured, if it was.
     unmeasured_bytes: Cell<Option<u64>>,
+    /// Whether a recovered record has an earlier format version.
+    has_earlier_format: bool,
 }
 
 impl Journal {
@@ -258,7 +280,7 @@ impl Journal {
         recovery: &Recovery,
         mut merge_state: impl FnMut(StateUpdate),
     ) -> Result<Self, NodeError> {
-        let mut contents = Contents::default();
+        let (mut contents, mut has_earlier_format) = (Contents::default(), false);
         let is_damaged = recovery.outcome == RecoveryOutcome::Damaged;
         let snapshot = recovery.journal_snapshot.clone().map(decompress_snapshot).transpose()?;
         for record in snapshot.iter().chain(&recovery.journal_records) {
@@ -270,6 +292,7 @@ impl Journal {
                     supported_version,
                 });
             }
+            has_earlier_format |= stored_version < JOURNAL_FORMAT_VERSION;
             while !remainder.is_empty() {
                 let item;
                 (item, remainder) = decode_item(stored_version, remainder)?;
@@ -293,6 +316,7 @@ impl Journal {
             contents: RefCell::new(contents),
             needs_snapshot: Cell::new(is_damaged),
             unmeasured_bytes: Cell::new(None),
+            has_earlier_format,
             ..Self::default()
         })
     }
@@ -352,6 +376,33 @@ impl Journal {
     pub fn set_purge_revision(&self, group_id: GroupId, revision: Option<Revision>) {
         if self.get_purge_revision(group_id) != revision {
             self.append(Change::PurgeRevision(group_id, revision));
+        }
+    }
+
+    /// Returns the revision up to which `group_id` can have had purges that this journal does not record.
+    pub fn get_join_revision(&self, group_id: GroupId) -> Option<Revision> {
+        let contents = self.contents.borrow();
+        contents.join_revisions.get(&group_id).copied().max(contents.upgrade_revision)
+    }
+
+    pub fn set_join_revision(&self, group_id: GroupId, revision: Option<Revision>) {
+        if self.contents.borrow().join_revisions.get(&group_id).copied() != revision {
+            self.append(Change::JoinRevision(group_id, revision));
+        }
+    }
+
+    /// Returns whether the store is known to hold nothing that an earlier release has written.
+    pub fn is_created_in_current_format(&self) -> bool {
+        self.contents.borrow().upgrade_revision == Some(Revision::ZERO)
+    }
+
+    /// Must precede the first write of each start. `state` is the recovered one.
+    pub fn record_upgrade_revision(&self, outcome: RecoveryOutcome, state: &ClusterState) {
+        if outcome == RecoveryOutcome::Empty {
+            self.append(Change::UpgradeRevision(Revision::ZERO));
+        } else if self.has_earlier_format && self.contents.borrow().upgrade_revision.is_none() {
+            let revisions = state.iter_groups().map(|(_, group)| group.revision);
+            self.append(Change::UpgradeRevision(revisions.fold(Revision::new(1), Revision::max)));
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod activity;
 mod changes;
+mod checked_revisions;
 mod comparisons;
 mod config;
 mod counters;

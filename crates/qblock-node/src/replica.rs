@@ -8,6 +8,7 @@ use qblock_quorum::Cluster;
 use qblock_store::Store;
 
 use crate::activity::Activity;
+use crate::checked_revisions::CheckedRevisions;
 use crate::comparisons::Comparisons;
 use crate::entries::Entries;
 use crate::events::Events;
@@ -32,6 +33,7 @@ pub(crate) struct Replica {
     pub voter: Voter,
     pub entries: Entries,
     pub comparisons: RefCell<Comparisons>,
+    pub checked_revisions: RefCell<CheckedRevisions>,
     pub groups: RefCell<LocalGroups>,
     pub space: SpaceReporter,
     pub pacer: Pacer,
@@ -70,6 +72,7 @@ impl Replica {
                 events: events.clone(),
             },
             comparisons: RefCell::default(),
+            checked_revisions: RefCell::new(CheckedRevisions::new(journal.get_checked_revision())),
             groups: RefCell::default(),
             space: SpaceReporter::new(store.clone(), events.clone(), config.filesystem_id),
             pacer: Pacer::new(&config, store.clone()),
@@ -86,7 +89,13 @@ impl Replica {
         }
     }
 
-    /// Records that this node can lack the keys of `group_id` that were purged up to now.
+    /// Records that this node can lack any key of `group_id` that was purged up to now.
+    pub fn record_join_revision(&self, group_id: GroupId) {
+        let revision = self.cluster.state().get_group(group_id).map(|group| group.revision);
+        self.journal.set_join_revision(group_id, revision);
+    }
+
+    /// Records that this node purges keys of `group_id` now.
     pub fn record_purge_revision(&self, group_id: GroupId) {
         let revision = self.cluster.state().get_group(group_id).map(|group| group.revision);
         self.journal.set_purge_revision(group_id, revision);

@@ -2,14 +2,18 @@
 """Blocks are discarded and purged. One member then returns to an earlier image, and another loses its disk.
 
 Expected (O17, docs/recover.md): the third member is intact, has every write, and is known to be later than the image,
-so the blocks stay zeros. With --control, the tombstones are not purged.
+so the blocks stay zeros. With --control, the tombstones are not purged. With --damaged, the image has a
+damaged record table. With --upgrade, QBLOCK_PREVIOUS (0.1.0) runs the cluster until the loss.
 """
 
+import os
 import signal
+import sys
 import time
 
 from local_cluster import (
     BLOCK_BYTES,
+    CONTROLLERS,
     IS_CONTROL,
     MIB,
     HarnessError,
@@ -20,9 +24,13 @@ from local_cluster import (
     write_generation,
 )
 
+IS_UPGRADE = "--upgrade" in sys.argv
+NODES = ["node-0", "node-1", "node-2"]
+
 
 def run_test():
-    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
+    binary = os.environ["QBLOCK_PREVIOUS" if IS_UPGRADE else "QBLOCK"]
+    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, binary=binary) as cluster:
         handle = cluster.open_volume("quickstart")
         write_generation(handle, 1, 8)
         time.sleep(1)
@@ -38,8 +46,16 @@ def run_test():
             handle.trim(64 * BLOCK_BYTES, first_index * BLOCK_BYTES)
         handle.shutdown()
         time.sleep(12)
+        if IS_UPGRADE:
+            cluster.kill_processes("gateway-0", "monitor-0", *NODES, *CONTROLLERS, signal_number=signal.SIGTERM)
+            cluster.binary = os.environ["QBLOCK"]
+            cluster.start_processes(*CONTROLLERS, *NODES, "gateway-0")
+            cluster.wait_until_healthy()
         cluster.kill_processes("node-1", "node-2")
         cluster.restore_image("node-1", "image")
+        if "--damaged" in sys.argv:
+            with open(cluster.directory / "node-1/data/store.table", "r+b") as table:
+                table.write(b"x" * 4096)
         cluster.erase_disks("node-2")
         cluster.start_processes("node-1", "node-2")
 

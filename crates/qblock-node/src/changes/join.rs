@@ -250,7 +250,7 @@ impl<'a> Join<'a> {
         track_changes(replica, change_ids);
         let activation = async {
             let ready_ids = self.run_last_passes(change_ids).await;
-            ready_ids.iter().for_each(|&(group_id, _)| replica.record_purge_revision(group_id));
+            ready_ids.iter().for_each(|&(group_id, _)| replica.record_join_revision(group_id));
             let (grants, ()) =
                 join(self.obtain_row_grants(&ready_ids), replica.log.wait_until_all_durable())
                     .await;

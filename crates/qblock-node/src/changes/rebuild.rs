@@ -10,11 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use qblock_protocol::message::block::{CopyStatus, VerifyCopy};
 use qblock_protocol::message::change::{CollectCopies, ReadUnverifiedCopy};
 use qblock_protocol::message::control::FetchLatestState;
-use qblock_protocol::message::inspect::{CopyCursor, CopyReport, ListCachedCopies, ListCopies};
+use qblock_protocol::message::inspect::{
+    CopyCursor, CopyPage, CopyReport, ListCachedCopies, ListCopies,
+};
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, NodeId, NodeMode, Pages, Record, RecordKind, Revision,
-    Version,
+    Ballot, BlockKey, BlockState, GroupId, NodeId, NodeMode, Pages, Record, RecordKind, Version,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -23,9 +24,9 @@ use super::cached_copies::handle_list_cached_copies;
 use super::decision::get_undecided_group;
 use super::earlier_copies::{drop_entry, verify_local_copies};
 use super::join::{CONCURRENT_BLOCK_COUNT, JoinError, check_epoch};
+use super::purge_evidence::{CopyAge, PurgeEvidence};
 use crate::entries::MUTATIONS_PER_COMMIT;
 use crate::floor_votes::replace_floors;
-use crate::purge::PurgeSummary;
 use crate::replica::Replica;
 use crate::service::{handle_list_copies, handle_verify_copy};
 
@@ -46,10 +47,7 @@ struct Source {
     node_id: NodeId,
     /// Otherwise the copy is surplus or cached.
     is_member: bool,
-    /// Whether the block can have been discarded and purged without this node's knowledge.
-    may_precede_purge: bool,
-    /// The copy is not of a block that was purged up to this revision.
-    checked_revision: Revision,
+    age: CopyAge,
     copy: CopyReport,
 }
 
@@ -70,39 +68,40 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     // A survivor is the first source of a payload, because a restored disk can have other content.
     nodes.sort_by_key(|node| !survivors.contains(&node.to_member()));
     let mut sources = BTreeMap::<BlockKey, Vec<Source>>::new();
-    let mut purges = PurgeSummary::default();
-    // A node that has not checked its copies reports zero.
-    let mut purge_revision = Revision::ZERO.next();
+    let mut evidence = PurgeEvidence::default();
     for node in nodes.iter().filter(|node| node.mode != NodeMode::Removed) {
         let node_id = node.node_id;
         let is_member = group.members.iter().any(|member| member.node_id == node_id);
-        let (copies, node_purge_revision) =
-            list_copies(replica, node_id, is_member, group_id, &mut purges).await.map_err(
-                |source| JoinError::SourceUnavailable { name: node.name.clone(), source },
-            )?;
-        if survivors.contains(&node.to_member()) {
-            purge_revision = purge_revision.max(node_purge_revision);
+        let is_survivor = survivors.contains(&node.to_member());
+        let pages = list_copies(replica, node_id, group_id)
+            .await
+            .map_err(|source| JoinError::SourceUnavailable { name: node.name.clone(), source })?;
+        let (first_page, _) = &pages[0];
+        match (is_survivor, has_survivor) {
+            (true, _) => evidence.add_survivor(first_page),
+            (false, false) => evidence.add_purged_versions(first_page),
+            (false, true) => {}
         }
-        for source in copies {
-            sources.entry(source.copy.key).or_default().push(source);
+        for (page, is_cached) in &pages {
+            let is_member = is_member && !is_cached;
+            let age = if is_member && has_survivor && !is_survivor {
+                CopyAge::from_lost_member(first_page)
+            } else if is_member || page.is_from_unfinished_join {
+                CopyAge::Current
+            } else {
+                CopyAge::Checked(first_page.checked_revision)
+            };
+            for &copy in &page.copies {
+                sources.entry(copy.key).or_default().push(Source { node_id, is_member, age, copy });
+            }
         }
     }
     verify_local_copies(replica, header, &survivors).await?;
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
-            // A survivor without an entry has purged the block, or missed it if a copy has passed a
-            // later check. A restored disk shows a purge only for the versions that precede its image.
-            let purged_version = purges.versions.get(&key.volume_id);
             let is_purged = |source: &Source| {
-                source.may_precede_purge
-                    && match has_survivor {
-                        true => source.checked_revision < purge_revision,
-                        false => {
-                            !source.is_member
-                                && Some(&source.copy.state.record.version) <= purged_version
-                        }
-                    }
+                evidence.is_purged(key.volume_id, source.copy.state.record.version, source.age)
             };
             if sources.iter().all(is_purged) {
                 drop_entry(replica, header, key).await
@@ -113,21 +112,19 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
         .await?;
     check_epoch(replica, header)?;
     replace_floors(replica, group_id, BTreeMap::new());
-    replica.record_purge_revision(group_id);
+    replica.record_join_revision(group_id);
     Ok(())
 }
 
-/// Also returns the node's `purge_revision`, and adds its purged versions to `purges`.
+/// Returns the pages of the node's entries, at least one, and then those of its cached copies, for
+/// which the flag is set.
 async fn list_copies(
     replica: &Replica,
     node_id: NodeId,
-    is_member: bool,
     group_id: GroupId,
-    purges: &mut PurgeSummary,
-) -> Result<(Vec<Source>, Revision), CallError> {
+) -> Result<Vec<(CopyPage, bool)>, CallError> {
     let is_local = replica.identity.is_own_node(node_id);
-    let mut sources = Vec::new();
-    let (mut checked_revision, mut purge_revision) = (Revision::ZERO, None);
+    let mut pages = Vec::new();
     for is_cached in [false, true] {
         let mut cursor = Some(CopyCursor { group_id, after: None });
         while let Some(start) = cursor {
@@ -140,29 +137,11 @@ async fn list_copies(
                     replica.cluster.call_node(node_id, &ListCachedCopies(start)).await?
                 }
             };
-            for (volume_id, version) in page.purged_versions {
-                purges.raise_version(volume_id, version);
-            }
-            checked_revision = checked_revision.max(page.checked_revision);
-            purge_revision = purge_revision.max(page.purge_revision);
-            let is_member = is_member && !is_cached;
-            let (may_precede_purge, checked_revision) = match page.image_revision {
-                Some(revision) if is_member => {
-                    (true, revision.max(purge_revision.unwrap_or_default()))
-                }
-                _ => (!is_member && !page.is_from_unfinished_join, checked_revision),
-            };
-            sources.extend(page.copies.into_iter().map(|copy| Source {
-                node_id,
-                is_member,
-                may_precede_purge,
-                checked_revision,
-                copy,
-            }));
             cursor = page.next;
+            pages.push((page, is_cached));
         }
     }
-    Ok((sources, purge_revision.unwrap_or_default()))
+    Ok(pages)
 }
 
 /// Lists the records of `sources` from the highest down. The absent record is the last.

@@ -57,6 +57,7 @@ pub(crate) async fn record_boot(replica: &Replica, recovery: &Recovery) -> Resul
     let identity = &replica.identity;
     identity.boot_fences.set(list_fences(replica));
     identity.boot_revision.set(replica.cluster.state().highest_revision());
+    replica.journal.record_upgrade_revision(recovery.outcome, &replica.cluster.state());
     let previous_boot = replica.journal.metadata().boots.back().copied().unwrap_or_default();
     identity.boot.set(LogPosition {
         boot_count: previous_boot.boot_count + 1,

@@ -69,15 +69,9 @@ impl PurgeHistory {
         });
     }
 
-    /// Returns the versions of the incarnation that is a member of `group_id`, unless it is `current`.
-    pub fn get_retired_versions(
-        &self,
-        group_id: GroupId,
-        current: Option<Member>,
-    ) -> BTreeMap<VolumeId, Version> {
-        let retired = self.iter_summaries().find(|&(member, summary)| {
-            Some(member) != current && summary.group_ids.contains(group_id.get())
-        });
-        retired.map(|(_, summary)| summary.versions.clone()).unwrap_or_default()
+    /// Returns the versions of the incarnation that is a member of `group_id`.
+    pub fn get_purged_versions(&self, group_id: GroupId) -> BTreeMap<VolumeId, Version> {
+        let summary = self.0.values().find(|summary| summary.group_ids.contains(group_id.get()));
+        summary.map(|summary| summary.versions.clone()).unwrap_or_default()
     }
 }

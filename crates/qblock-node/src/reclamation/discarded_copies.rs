@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::inspect::FindDiscardedBlocks;
-use qblock_protocol::{GroupId, QUORUM_SIZE, RecordKind, Revision};
+use qblock_protocol::{GroupId, QUORUM_SIZE, RecordKind};
 use qblock_store::{DropCandidate, DropError, DropEvidence, Scope};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -43,22 +43,19 @@ pub(crate) async fn handle_find_discarded_blocks(
 
 pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
     let Replica { cluster, journal, events, config, .. } = &*replica;
-    let mut checked =
-        CheckedRevisions { default: journal.get_checked_revision(), exceptions: BTreeMap::new() };
     loop {
         let (start_time, revision) = (Instant::now(), cluster.state().revision());
         // An entry that arrived alone counts as checked only once the complete state includes it.
         let is_state_complete = revision == cluster.state().highest_revision();
-        let mut failed_ids = check_surplus_copies(&replica, &checked).await;
-        failed_ids.extend(check_cached_copies(&replica, &checked).await);
-        let exceptions = failed_ids.into_iter().map(|id| (id, checked.get_revision(id))).collect();
-        checked = CheckedRevisions { default: revision, exceptions };
-        let lowest_revision = checked.exceptions.values().copied().fold(revision, Revision::min);
+        let mut failed_ids = check_surplus_copies(&replica).await;
+        failed_ids.extend(check_cached_copies(&replica).await);
+        let lowest_revision =
+            replica.checked_revisions.borrow_mut().record_pass(revision, &failed_ids);
         if lowest_revision > journal.get_checked_revision() {
             journal.append(Change::CheckedRevision(lowest_revision));
         }
         sleep(MAX_PASS_DELAY.min(start_time.elapsed() * PASS_DELAY_FACTOR)).await;
-        if is_state_complete && checked.exceptions.is_empty() {
+        if is_state_complete && failed_ids.is_empty() {
             events.groups_changed.notified().await;
         } else {
             sleep(config.membership.heartbeat_interval).await;
@@ -66,31 +63,23 @@ pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
     }
 }
 
-/// For each group, the revision up to which no purge concerns a remaining copy.
-struct CheckedRevisions {
-    default: Revision,
-    exceptions: BTreeMap<GroupId, Revision>,
-}
-
-impl CheckedRevisions {
-    fn get_revision(&self, group_id: GroupId) -> Revision {
-        self.exceptions.get(&group_id).copied().unwrap_or(self.default)
-    }
-
-    fn needs_check(&self, replica: &Replica, group_id: GroupId) -> bool {
-        (replica.cluster.state().get_group(group_id))
-            .is_some_and(|group| group.revision > self.get_revision(group_id))
-    }
+fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
+    let checked_revision = replica.checked_revisions.borrow().get_revision(group_id);
+    replica
+        .cluster
+        .state()
+        .get_group(group_id)
+        .is_some_and(|group| group.revision > checked_revision)
 }
 
 /// Returns the groups that need another check.
-async fn check_surplus_copies(replica: &Replica, checked: &CheckedRevisions) -> Vec<GroupId> {
+async fn check_surplus_copies(replica: &Replica) -> Vec<GroupId> {
     let (store, mut failed_ids) = (&replica.store, Vec::new());
     for group_id in store.list_group_ids() {
         let group = replica.cluster.state().get_group(group_id).copied();
         let is_member = (group.iter().flat_map(|group| group.members))
             .any(|member| replica.identity.is_own_node(member.node_id));
-        if is_member || !checked.needs_check(replica, group_id) {
+        if is_member || !needs_check(replica, group_id) {
             continue;
         }
         let mut after = None;
@@ -115,7 +104,7 @@ async fn check_surplus_copies(replica: &Replica, checked: &CheckedRevisions) -> 
 }
 
 /// Returns the groups that need another check.
-async fn check_cached_copies(replica: &Replica, checked: &CheckedRevisions) -> Vec<GroupId> {
+async fn check_cached_copies(replica: &Replica) -> Vec<GroupId> {
     let mut batch = BTreeMap::<GroupId, Vec<DropCandidate>>::new();
     let (mut after, mut copy_count, mut failed_ids) = (None, 0, Vec::new());
     loop {
@@ -123,7 +112,7 @@ async fn check_cached_copies(replica: &Replica, checked: &CheckedRevisions) -> V
         after = copies.last().map(|copy| copy.key);
         for copy in copies {
             let group_id = replica.voter.compute_group_id(copy.key);
-            if checked.needs_check(replica, group_id) {
+            if needs_check(replica, group_id) {
                 batch.entry(group_id).or_default().push(copy);
                 copy_count += 1;
             }

@@ -68,15 +68,17 @@ pub struct CopyPage {
     /// Whether the node copied the first group's entries in order to join it, and knows of no purge
     /// in that group since.
     pub is_from_unfinished_join: bool,
-    /// If an earlier incarnation of the node is a member of the first group: the version of each volume
+    /// If an incarnation of the node is a member of the first group: the version of each volume
     /// up to which a missing entry counts as purged.
     pub purged_versions: BTreeMap<VolumeId, Version>,
-    /// The node has dropped its surplus and cached copies of the blocks that were purged up to this
-    /// revision. Zero if it has not checked them.
+    /// The node has dropped its surplus and cached copies of the first group's blocks that were purged
+    /// up to this revision. Zero if it has not checked them.
     pub checked_revision: Revision,
-    /// The first group's revision at the node's latest purge in it, or at its join. `None` if both
-    /// precede every check of any node.
+    /// The first group's revision at the node's latest purge in it, if any.
     pub purge_revision: Option<Revision>,
+    /// The revision up to which the first group can have had purges that `purged_versions` omits:
+    /// those before the node's join or upgrade. `None` if the node has lost its journal.
+    pub join_revision: Option<Revision>,
     /// The highest revision in the image to which the node's disk was last rolled back, if known.
     pub image_revision: Option<Revision>,
 }
