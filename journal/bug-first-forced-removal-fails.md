@@ -1,6 +1,6 @@
 # The first forced removal fails
 
-Open. Found by an independent model-run test of b1461b5.
+Found by an independent model-run test of b1461b5.
 
 ## Symptom
 
@@ -12,13 +12,19 @@ succeed, and the first node stays a member until its command is repeated.
 The leader [issues no revision](bug-rolled-back-controllers-reuse-volume-id.md) while two members of a group are awaited. The first
 command only ends the wait for its own node.
 
-## Attempts
+## Fix
 
-The error now says what the command has changed, and that it must be repeated. Committing the removal at once was rejected, because
-rolled-back controllers would reuse a revision that the other two nodes can hold. Committing it after the confirmation was rejected, because
-a failed command would later revoke a node for good, also one that has returned. A command that takes several nodes would fix it.
+After the 12 s, the leader commits `DeferRemoval`, which revokes the node and records its removal without a revision, and the command succeeds.
+The record survives a restart. The first confirmed leader publishes the removal before any other command.
+
+Committing the removal at once was rejected, because rolled-back controllers would reuse a revision that the other two nodes can hold.
+An error that asked for a repetition did not make the command succeed.
+
+## Cost
+
+Until the confirmation, the nodes still have the removed node in their map.
 
 ## Test
 
-`tests/bugs/recovery/first_forced_removal_fails.py` is expected to fail.
-`serves_after_restart_once_silent_members_are_removed_by_force` checks the message.
+`tests/bugs/recovery/first_forced_removal_fails.py`, which failed before the fix, and
+`serves_after_restart_once_silent_members_are_removed_by_force`, which used to check the error.

@@ -12,10 +12,10 @@ Only the members' nodes were asked, and the joining node dropped its own surplus
 
 ## Fix
 
-Every node that is up is asked. Without an intact member, every node that was not removed must answer. Beside an intact
+Every node that was not removed must answer. Beside an intact
 member, a key that no member's disk lists stays absent, because its tombstone may have been purged.
 
-The script passed 3 of 3 runs. Cost: one listing for each node and rebuilt group, and a group without an intact member waits
+The script passed 3 of 3 runs. Cost: one listing for each node and rebuilt group, and the rebuild waits
 for every node.
 
 ## Test

@@ -15,7 +15,16 @@ An entry on a member's disk always counted as a write that the survivor had miss
 A node that detects a rollback before its first write journals the highest revision of its image. A key that only this node lists counts as purged if that revision precedes the survivor's
 [latest purge or join](bug-group-rebuild-with-survivor-ignores-cached-copies.md) in the group. A later image has the tombstones, because a purge's revision follows their confirmation.
 
-An image that is also damaged has no reliable revision, and purges of earlier releases have none either. Its entries then count as before.
+Two cases remained, and each restored 128 of 128 blocks:
+
+- Purges of an earlier release have no revision. At its first start, an upgraded node journals the highest revision of any group, which counts like a join.
+- A damaged image has no reliable revision. Its key now counts as purged if its journal lacks the survivor's latest purge in the group, and the survivor has purged
+  a later version of that volume.
+
+## Limit
+
+Open: a damaged image that has lost its journal, or predates the survivor's join or upgrade. The survivor has no versions for those purges. The image can also not be
+told from a current disk that has lost the end of its journal, whose entries are acknowledged writes that the survivor has missed. The rebuild keeps them.
 
 ## Cost
 
@@ -23,4 +32,5 @@ A block that the survivor still lacked at that later purge is not taken from the
 
 ## Test
 
-`tests/bugs/recovery/group_rebuild_overrides_survivor_discard.py` failed before the fix. `group_rebuild_keeps_blocks_that_survivor_missed.py` guards against the opposite error.
+`tests/bugs/recovery/group_rebuild_overrides_survivor_discard.py` failed before the fix, and with `--damaged` or `--upgrade` before the second one. With both, it is an expected failure.
+`group_rebuild_keeps_blocks_that_survivor_missed.py` guards against the opposite error.

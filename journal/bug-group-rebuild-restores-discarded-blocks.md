@@ -30,8 +30,10 @@ That left the case in which all members' disks are empty or damaged. Nodes now a
 when the group's epoch changes, so a purged block has no copy left.
 
 A discard that only the three lost disks knew is lost like any other write: before its purge, or while the former member is down. Every remaining disk is
-then the same as in an execution without the discard, in which the rebuild must take the copy. Telling the two apart would need a discard to wait for
-the controllers or for every former member.
+then the same as in an execution without the discard, in which the rebuild must take the copy. No rebuild can therefore be right in both.
+The executions differ only if the discard reaches a fourth disk before it is acknowledged. A former member can be down, and C9 forbids a wait for the controllers. Any other
+witness can be lost with the members, which only moves the case to four lost disks. Ignoring surplus copies would instead
+[lose the blocks](bug-group-rebuild-ignores-surplus-copies.md) of the execution without the discard.
 
 ## Cost
 

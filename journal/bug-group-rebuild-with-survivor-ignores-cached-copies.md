@@ -23,17 +23,32 @@ survivor lacks if the first revision is not below the second.
 | The same version on the controllers | After any trim, no older copy of that volume would count |
 | The purge is sent to all nodes | Every node would connect to every other, and one that is down still needs a check |
 
-A node that was down or cut off from before the group's latest purge or join until the loss has not checked its copies. One group with copies that it cannot check has the
-same effect on the others. Such keys still give zeros, because the opposite choice would undo discards beside a current member. The same holds
-after a rollback or damage of that node, and for a loss before the upgrade.
+A second fix removed most of what that left (`changes/purge_evidence.rs`):
+
+- The rebuild skipped a node that was down. It now changes nothing until every node replies or is removed.
+- One group that a node could not check made all its copies count as unchecked. It now reports each group's revision.
+- The survivor journals its join apart from its purges. A copy that was checked since that join also counts if its version is above the
+  survivor's highest purged one. A survivor that has neither joined, purged nor been upgraded accepts every copy.
+- A restored or damaged node dropped its cached copies, because the [checksums of earlier releases](bug-stale-page-passes-checksum.md) do not prove a version.
+  It keeps them if no earlier release has used its store.
+
+## Limit
+
+Open: an upgraded node still drops them, since it cannot tell them from another version's pages without reading them all before it registers.
+
+Also open: a copy that its node has not checked since the survivor's join, or since its purge of a later version. Consider two executions. In one, the
+survivor missed the block, and then purged another discard before its repair. In the other, it had the block, which was discarded and purged with that discard. The
+remaining disks are the same, and the right results are the copy and zeros. Only a record of each purged key, which is the tombstone, or a purge that waits for
+repair would separate them. Repair needs the rows that a purge frees, so that wait could deadlock a full table. This is reasoning; it was not built.
 
 ## Cost
 
 After each change of a group's entry, a scan of the node's cached copies, and three calls for each 1,024 copies in that group. Passes pause for ten times their duration, up to
-30 s. One journal item for each pass, and one for each purged or joined group. Not measured at scale.
+30 s. One journal item for each pass, one for each purged group and one for each joined group. A rebuild needs every node. Not measured at scale.
 
 ## Test
 
 `tests/bugs/recovery/group_rebuild_with_survivor_ignores_cached_copies.py` failed before the fix. `group_rebuild_restores_discarded_blocks.py --survivor` guards against
 the opposite error.
-`tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` is an expected failure for a restored node's cached copies.
+`tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` failed before the second fix; `--upgrade` is an expected failure.
+Also `changes_nothing_while_node_that_is_no_member_is_down`, and the unit tests of `purge_evidence.rs`.

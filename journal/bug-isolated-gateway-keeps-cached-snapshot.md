@@ -11,8 +11,16 @@ A cache hit contacts no node, so only the leader's replies brought the group's n
 A hit needs a leader's reply from the last 3 s. Otherwise the members confirm the record.
 Cost: without a leader, a cached snapshot block needs its group's majority and one round trip.
 
-By the code, a gateway can still serve the lost version for up to 3 s after the rebuild starts.
+That left a window: a gateway that was cut off directly before the rebuild served 48 of 64 lost versions after it. The reply is now a lease.
+
+- Its 3 s start at the previous reply, which precedes the poll, so a delayed reply does not extend them.
+- A hit also needs a group that has not lost its majority in the gateway's map.
+- If an affected volume has snapshots, `group rebuild` first waits 6 s: the lease, and the 3 s for which a deposed leader answers polls.
+
+This assumes that the gateway's monotonic clock runs, as it does in a paused process. Confirming every hit would need no clock, but would send
+each read of a golden image to its members.
 
 ## Test
 
-`tests/bugs/clients/isolated_gateway_keeps_cached_snapshot.py`, which failed before the fix.
+`tests/bugs/clients/isolated_gateway_keeps_cached_snapshot.py`, which failed before the fix. With the partition directly before the rebuild, it failed
+before the lease and passed with it. CI covers that order with `confirms_cached_snapshot_block_after_rebuild_although_controllers_were_just_lost`.

@@ -17,11 +17,12 @@ The node journals the configured quota of its latest accepted heartbeat, and sen
 compare with that one. Cost: up to 11 bytes in each heartbeat.
 
 That failed if the node lost its disk together with the controllers. The configured quota is now also in the node's map entry, which every node stores, at up to 11 bytes
-for each node. An entry of an earlier release lacks it until the node's description or incarnation changes. A registration then takes the lower of the two quotas,
-which can undo a raise by `node set-quota`.
+for each node. An entry of an earlier release lacked it, so a registration took the lower of the two quotas, which undid a raise by `node set-quota`.
+The upgrade's first command now adds it to every entry. The lower quota remains the choice only if the controllers are lost before that
+command, because no remaining disk then has the configured value.
 
 ## Test
 
 `tests/bugs/recovery/quota_change_lost_by_rebuild.py`, which failed before the fix.
 With `--erased`, it failed before the second fix.
-`tests/bugs/recovery/rebuild_undoes_quota_raise.py` is an expected failure for the undone raise.
+`tests/bugs/recovery/rebuild_undoes_quota_raise.py` failed before the third fix.
