@@ -45,6 +45,9 @@ its `AttachReply`, and asks after each poll whether they have left. While one re
 The cost is availability: without a leader, a new connection cannot write to a volume that another gateway has open, and gets `EIO` after 60 s. Its waiting write
 also delays later writes to the volume. Recording the replacement's open on the controllers was rejected, because that open can lack a leader too.
 
+At first, a `Reattach` waited for a large discard that needed the waiting write's blocks, until the write timed out. A simulated schedule found that. A `Reattach` takes no snapshot,
+so it now runs between the parts of a discard.
+
 ## What remains
 
 If the stale guest's own open reached no leader, neither the holder nor the controllers know of it. When the holder then fails, the controllers see the same messages as

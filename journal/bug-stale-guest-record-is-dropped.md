@@ -14,7 +14,9 @@ An attach removed all records of its gateway's earlier sessions, also displaced 
 
 An attach keeps displaced records. The gateway's [file of each client](clients-of-ended-sessions.md) also has its volume. A client that can have been
 disconnected from another volume of that name cannot write until `volume unlock`, which the catalog records in `unlocked_layer_id`.
-That needs the gateway's directory to outlast the controllers' disks.
+
+That failed if the gateway's directory was lost as well as the controllers' disks. The nodes therefore store the former names in the
+[gateway table](bug-rebuild-forgets-unwritten-guest.md), from which a rebuild restores the records. It holds those of the newest volumes, up to 4,096 records.
 
 ## Cost
 
@@ -23,4 +25,4 @@ After a failover and a move back, a revert or the reuse of the name locks that g
 ## Test
 
 `tests/bugs/clients/stale_guest_record_is_dropped.py` on both kinds of socket, also with `--rebuild`.
-`tests/bugs/clients/lost_client_files_admit_stale_guest.py` is an expected failure for the loss of both.
+`tests/bugs/clients/lost_client_files_admit_stale_guest.py` loses both.

@@ -21,9 +21,12 @@ is never among them.
 ## Fix
 
 While the controllers may not know its open volumes, a client announces each to the three members of its first stripe's group: before the open returns,
-and then every second (`announcement.rs`). A node keeps that in memory until the connection ends. An unforced deletion, revert or rename asks those members first.
+and then every second (`announcement.rs`). A node keeps that in memory. An unforced deletion, revert or rename asks those members first.
 
-An announcement ends with its gateway, so a deletion, revert or rename also waits for every gateway that was shut down and not removed.
+A deletion, revert or rename also waits for every gateway that was shut down and not removed.
+
+At first an announcement ended with its connection, which a partition also ends. If the controllers can lack the record, it now ends only on evidence: its withdrawal,
+a Rust client's own close of the connection, its gateway's entry in the [gateway table](bug-rebuild-forgets-unwritten-guest.md), a revocation, or `volume unlock`.
 
 | Rejected fix | Reason |
 | --- | --- |
@@ -37,17 +40,18 @@ While any gateway is stopped, every deletion, revert and rename needs `--force`.
 
 ## What remains
 
-The command misses a client if none of the three nodes is connected to both, or if the open follows its query. Requiring that group for
+The command misses a client if none of the three nodes has both received its announcement since its own start and replies to the command, or if the open follows its query. Requiring that group for
 an open would break promise 3 for the other groups. It affects a Rust client, and a gateway that has never reached these controllers.
 
 ## Test
 
 `tests/bugs/clients/unknown_gateway_volume_deleted.py`, and `refuses_deletion_revert_and_rename_while_only_nodes_know_client` in `crates/qblock-sim/tests/client/open_volumes.rs`.
 The script also runs with `--kill` and `--kill --rename`.
-`tests/bugs/clients/unknown_rust_client_volume_deleted.py` is an expected failure for a deletion under a Rust client.
+`tests/bugs/clients/unknown_rust_client_volume_deleted.py` partitions a Rust client, and `keeps_announcement_of_unknown_gateway_after_its_kill_until_unlock` kills a gateway.
+That script with `--restart-nodes` is an expected failure.
 
 ## Review
 
 An independent model-run review refuted the argument for a rename: it could wait for stopped gateways as a deletion does, with `gateway remove` as the override,
 which costs only that command's availability. For a client that the controllers have never seen, the durable record on the nodes was rejected for its cost, not shown
-to be impossible. Only the first was built.
+to be impossible. The first was built, and of the second a record in memory. A durable one would still miss a client that reaches none of the three nodes.

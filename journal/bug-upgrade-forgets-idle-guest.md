@@ -22,9 +22,10 @@ gives every known gateway a record of the name, so a new volume of that name nee
 
 A volume that was not written since the upgrade needs `volume unlock` before a rename or an unforced deletion or revert. A forced revert or detach locks every gateway.
 
-## Limit
+## Known gateways
 
-By the code, rebuilt controllers know only the gateways that have reached them since, and a forced command locks no other.
+Rebuilt controllers at first knew only the gateways that had reached them since, and a forced command locked no other. They now take the names from the
+[gateway table](bug-rebuild-forgets-unwritten-guest.md).
 
 ## Test
 

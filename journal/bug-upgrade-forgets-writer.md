@@ -31,12 +31,20 @@ If the writer was fenced, or its `Detach` precedes the leader's snapshot, every 
 
 If the writer stops without reconnecting after the upgrade, a guest on another gateway needs `volume unlock` or `volume transfer`.
 
-## Limit
+## An unknown idle writer
 
-By the code, an idle writer that is unknown excludes no other guest until its next write. That is every writer of 0.1.0, for which the test saw it once.
+An idle writer that was unknown excluded no other guest. After 0.2.0, the only gateway with a record now counts as the writer.
+0.1.0 has no records, so its holder, or the sender of the last clean `Detach` in the log, gets one. That ends with an attachment, a transfer or `volume unlock`,
+of which a guest on another gateway needs one even if the writer had stopped long before the upgrade.
+
+## What remains
+
+0.1.0 keeps nothing of a clean attachment that precedes its controllers' snapshot, and nothing of a fenced guest. Blocks have an epoch but no writer's name, and its gateways
+have no files. Two clusters in which the stale and the current guest have exchanged gateways therefore have equal states, and both guests send the same requests.
+No rule can admit only the current one. Refusing both would stop every guest of every upgraded cluster until `volume unlock`, and was rejected.
 
 ## Test
 
 `displaces_every_gateway_of_format_version_2_except_known_writer` and `excludes_other_writers_after_upgrade_until_gateway_attaches_again` in `qblock-controller`;
-`refuses_write_that_arrived_before_displacement_of_earlier_session` in `qblock-sim`. `tests/bugs/clients/upgrade_exposes_idle_writer.py` shows the limit and is expected to fail.
+`refuses_write_that_arrived_before_displacement_of_earlier_session` in `qblock-sim`. `tests/bugs/clients/upgrade_exposes_idle_writer.py` upgrades from 0.1.0; with `--stop` it shows what remains, and is expected to fail.
 CI has no binary of 0.2.0.

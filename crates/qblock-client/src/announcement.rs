@@ -10,8 +10,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use qblock_protocol::message::control::{OpenTarget, OpenTargets};
-use qblock_protocol::message::session::{AnnounceOpenVolumes, ListAnnouncedClients};
-use qblock_protocol::{NodeId, QUORUM_SIZE, StripeIndex, VolumeId};
+use qblock_protocol::message::session::{
+    AnnounceOpenVolumes, CloseLostAnnouncements, ListAnnouncedClients,
+};
+use qblock_protocol::{NodeId, NodeMode, QUORUM_SIZE, StripeIndex, VolumeId};
 use qblock_quorum::Cluster;
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +22,7 @@ use crate::context::ClientContext;
 pub(crate) const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for which a silent member delays an open or a command.
 const SILENT_MEMBER_TIMEOUT: Duration = Duration::from_millis(500);
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Announcer {
@@ -30,7 +33,12 @@ pub(crate) struct Announcer {
 
 impl Announcer {
     /// Replaces the session's announcements with `targets`, on the nodes that reply in time.
-    pub async fn announce_targets(&self, context: &ClientContext, targets: OpenTargets) {
+    pub async fn announce_targets(
+        &self,
+        context: &ClientContext,
+        targets: OpenTargets,
+        is_unreported: bool,
+    ) {
         let mut targets_by_node: BTreeMap<NodeId, OpenTargets> =
             self.informed_nodes.borrow().keys().map(|&id| (id, OpenTargets::new())).collect();
         for (volume_id, target) in targets {
@@ -41,11 +49,21 @@ impl Announcer {
         let sequence = self.sequence.replace(self.sequence.get() + 1);
         let calls = targets_by_node.into_iter().map(async |(node_id, targets)| {
             self.informed_nodes.borrow_mut().insert(node_id, sequence);
-            let request = AnnounceOpenVolumes { holder: context.holder.clone(), sequence, targets };
-            // A call that fails at once has no connection on which an announcement could remain.
-            let _ = context.cluster.call_node(node_id, &request).await;
+            let request = AnnounceOpenVolumes {
+                holder: context.holder.clone(),
+                sequence,
+                targets,
+                is_unreported,
+            };
+            // An announcement can outlast its connection.
+            let is_stored = context.cluster.call_node(node_id, &request).await.is_ok();
+            let is_removed = (context.cluster.state().get_node(node_id))
+                .is_none_or(|node| node.mode == NodeMode::Removed);
             let mut informed_nodes = self.informed_nodes.borrow_mut();
-            if request.targets.is_empty() && informed_nodes.get(&node_id) == Some(&sequence) {
+            if (is_stored || is_removed)
+                && request.targets.is_empty()
+                && informed_nodes.get(&node_id) == Some(&sequence)
+            {
                 informed_nodes.remove(&node_id);
             }
         });
@@ -65,6 +83,13 @@ pub(crate) async fn list_announced_clients(
     }
     sleep(ANNOUNCEMENT_INTERVAL + SILENT_MEMBER_TIMEOUT).await;
     query_members(cluster, &request).await
+}
+
+/// Ends the announcements of disconnected clients, on the members that reply in time.
+pub(crate) async fn close_lost_announcements(cluster: &Rc<Cluster>, volume_id: VolumeId) {
+    let request = CloseLostAnnouncements { volume_id };
+    let calls = list_member_ids(cluster, volume_id).map(|id| cluster.call_node(id, &request));
+    timeout(UNLOCK_TIMEOUT, join_all(calls)).await.ok();
 }
 
 async fn query_members(cluster: &Rc<Cluster>, request: &ListAnnouncedClients) -> BTreeSet<String> {

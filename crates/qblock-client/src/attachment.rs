@@ -278,7 +278,7 @@ impl VolumeState {
         if !is_required() {
             return Ok(());
         }
-        let _guard = match self.drain_writes().await {
+        let _guard = match self.drain_writes(mode).await {
             Err(_) if mode == DetachMode::HandOver && self.is_blocking_other_writers().await => {
                 return self.fence_attachment(attach_epoch).await;
             }
@@ -335,7 +335,13 @@ impl VolumeState {
     }
 
     /// Waits for the running writes, and holds up the later ones until the guard is dropped.
-    async fn drain_writes(&self) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
+    ///
+    /// A `Reattach` keeps the head layer and the holder, so it does not wait for a divided discard. That
+    /// can need the blocks of a write which waits for the `Reattach`.
+    async fn drain_writes(
+        &self,
+        mode: DetachMode,
+    ) -> Result<RwLockWriteGuard<'_, ()>, VolumeError> {
         let (AttachmentState { drain_lock, drain_deadline, .. }, now) =
             (&self.attachment, Instant::now());
         let deadline = drain_deadline.get().filter(|&deadline| now < deadline + DRAIN_RETRY_DELAY);
@@ -344,7 +350,7 @@ impl VolumeState {
         let divided_discards = &self.attachment.divided_discards;
         let acquire_lock = async {
             let mut guard = drain_lock.write().await;
-            while !divided_discards.is_empty() {
+            while mode != DetachMode::Reattach && !divided_discards.is_empty() {
                 drop(guard);
                 divided_discards.wait_for_earlier_operations().await;
                 guard = drain_lock.write().await;

@@ -23,8 +23,8 @@ const STAMP_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct HandleState {
     /// The volume's attach epoch when the handle was opened.
     pub open_epoch: AttachEpoch,
-    /// The leader's revision at that time, or else at the next poll, until which it is the maximum. It is
-    /// zero for a user that has only reconnected.
+    /// The leader's revision at that time, or else at the next poll, until which it is the maximum. A user
+    /// that has only reconnected keeps that of its first handle.
     pub open_revision: Cell<Revision>,
     /// Whether the leader knows that the volume had no other handle at that time, or its user has only reconnected.
     pub is_first: Cell<bool>,

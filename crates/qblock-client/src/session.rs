@@ -169,9 +169,10 @@ impl Session {
     }
 
     async fn update_announcements(&self) {
-        let is_required = self.has_unreported_open.get() || self.is_leader_silent();
+        let is_unreported = self.has_unreported_open.get();
+        let is_required = is_unreported || self.is_leader_silent();
         let targets = if is_required { self.list_open_volumes() } else { OpenTargets::new() };
-        self.announcer.announce_targets(&self.context, targets).await;
+        self.announcer.announce_targets(&self.context, targets, is_unreported).await;
     }
 
     async fn send_open_volumes(&self) {
@@ -331,8 +332,15 @@ impl Session {
             HolderAction::ReleaseIfUnused if target.is_some() => {
                 return self.decline_release(request_id, Vec::new()).await;
             }
+            HolderAction::ReleaseIfUnwritten
+                if volume.has_writer()
+                    || retained_target.is_some()
+                    || volume.placeholder_count.get() > 0 =>
+            {
+                return self.decline_release(request_id, Vec::new()).await;
+            }
             HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused => DetachMode::Release,
-            HolderAction::Release => DetachMode::HandOver,
+            HolderAction::Release | HolderAction::ReleaseIfUnwritten => DetachMode::HandOver,
             HolderAction::Seal => DetachMode::RenewIfOpen,
         };
         let result = volume.end_attachment(attach_epoch, mode).await;

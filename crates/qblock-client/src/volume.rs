@@ -147,11 +147,11 @@ impl Volume {
             .update(|count| count - usize::from(self.is_placeholder.take()));
     }
 
-    /// Declares that this handle's user had the volume open in an earlier session. Its `Attach` then
-    /// continues a pending transfer.
-    pub fn mark_reconnected(&self) {
+    /// Declares that this handle's user had the volume open in an earlier session, through a handle with
+    /// `open_revision`. Its `Attach` then continues a transfer that was permitted after that open.
+    pub fn mark_reconnected(&self, open_revision: Revision) {
         self.handle.is_first.set(true);
-        self.handle.open_revision.set(Revision::ZERO);
+        self.handle.open_revision.set(open_revision);
         self.is_reconnected.set(true);
     }
 
@@ -220,6 +220,11 @@ impl Volume {
     /// The attach epoch that the volume had in the cached catalog when this handle was opened.
     pub fn open_epoch(&self) -> AttachEpoch {
         self.origin.open_epoch
+    }
+
+    /// The leader's revision when this handle was opened, or the maximum if that is unknown.
+    pub fn open_revision(&self) -> Revision {
+        self.handle.open_revision.get()
     }
 
     pub fn volume_id(&self) -> VolumeId {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use qblock_client::{Client, Volume};
 use qblock_nbd::{Session, query_peer_inode};
 use qblock_protocol::message::control::{ClientState, ReportEndedSessions};
-use qblock_protocol::{AttachEpoch, ClusterState, Holder, LayerId, VolumeId};
+use qblock_protocol::{AttachEpoch, ClusterState, Holder, LayerId, Revision, VolumeId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -91,6 +91,8 @@ pub struct LocalClient {
     /// The latest attach epoch in which the client is known not to have been stale.
     pub admitted_epoch: AttachEpoch,
     pub open_epoch: AttachEpoch,
+    /// That of the client's first connection. It shows whether the client preceded a transfer.
+    open_revision: Revision,
     /// The volume's count when the client was last known to be connected.
     pub unlock_count: u32,
     /// The volume, and the layer of a snapshot.
@@ -122,6 +124,7 @@ impl LocalClient {
                 .flatten(),
             admitted_epoch: AttachEpoch::ZERO,
             open_epoch: volume.open_epoch(),
+            open_revision: volume.open_revision(),
             unlock_count: 0,
             target: (volume.volume_id(), volume.snapshot_layer_id()),
             export_name: export_name.into(),
@@ -130,13 +133,15 @@ impl LocalClient {
 
     /// Returns a line in which an absent field is empty.
     pub fn format_record(&self) -> String {
-        let Self { admitted_epoch, open_epoch, unlock_count, .. } = self;
+        let Self { admitted_epoch, open_epoch, open_revision, unlock_count, .. } = self;
         let flags = [self.is_unreported, self.unconfirmed_size_bytes.is_some()];
         let flags = String::from_iter(flags.map(|is_set| if is_set { '1' } else { '0' }));
         let size = format_field(self.unconfirmed_size_bytes);
         let inodes = [format_field(self.socket_inode), format_field(self.process_inode)].join(" ");
         let key = self.format_key();
-        format!("{flags} {size} {inodes} {admitted_epoch} {open_epoch} {unlock_count} {key}\n")
+        format!(
+            "{flags} {size} {inodes} {admitted_epoch} {open_epoch} {open_revision} {unlock_count} {key}\n"
+        )
     }
 
     /// Returns the fields that a client's connections to one volume or snapshot share.
@@ -147,7 +152,7 @@ impl LocalClient {
     }
 
     pub fn parse_record(text: &str) -> Option<Self> {
-        let mut fields = text.strip_suffix('\n')?.splitn(12, ' ');
+        let mut fields = text.strip_suffix('\n')?.splitn(13, ' ');
         let flags = fields.next()?.as_bytes();
         let has_flag = |flag: ClientFlag| flags.get(flag as usize) == Some(&b'1');
         Some(Self {
@@ -158,6 +163,7 @@ impl LocalClient {
             process_inode: fields.next()?.parse().ok(),
             admitted_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
             open_epoch: AttachEpoch::new(fields.next()?.parse().ok()?),
+            open_revision: Revision::new(fields.next()?.parse().ok()?),
             unlock_count: fields.next()?.parse().ok()?,
             peer: Peer::parse_record(fields.next()?)?,
             socket_owner: Peer::parse_record(fields.next()?)?,
@@ -407,7 +413,16 @@ impl LocalClients {
         is_stale: bool,
         is_unlocked: bool,
     ) -> Registration {
-        let path = self.files.add_file(client.clone()).await;
+        let earlier_revision = (self.lock_clients().iter())
+            .filter(|earlier| {
+                earlier.may_reconnect_as(client)
+                    && earlier.client.target == client.target
+                    && !earlier.client.is_idle()
+            })
+            .map(|earlier| earlier.client.open_revision)
+            .max();
+        let open_revision = client.open_revision.min(earlier_revision.unwrap_or(Revision::MAX));
+        let path = self.files.add_file(LocalClient { open_revision, ..client.clone() }).await;
         if is_unlocked {
             self.lost_clients.remove_records(|other, _| other.is_former_user(client));
         }
@@ -438,7 +453,7 @@ impl LocalClients {
                 (earlier.state, matched_process_index) =
                     (ClientState::Reconnected, Some(earlier.process_index));
                 earlier_indexes.push(index);
-                volume.mark_reconnected();
+                volume.mark_reconnected(open_revision);
                 if let Some(size_bytes) = earlier.client.unconfirmed_size_bytes {
                     volume.restore_unconfirmed_size(size_bytes);
                 }
@@ -561,7 +576,12 @@ impl LocalClients {
         let mut sent_reports: BTreeMap<usize, Option<(ReportEndedSessions, Instant)>> =
             (0..self.processes.len()).map(|index| (index, None)).collect();
         let mut reported_indexes = BTreeSet::new();
+        let mut rebuild_count = 0;
         while !sent_reports.is_empty() {
+            let latest_count = client.cluster().state().revision().count_rebuilds();
+            if std::mem::replace(&mut rebuild_count, latest_count) != latest_count {
+                sent_reports.values_mut().for_each(|sent| *sent = None);
+            }
             let mut has_replies = true;
             for (index, mut sent) in std::mem::take(&mut sent_reports) {
                 let (report, is_final) = self.create_report(index, &client.holder().name);

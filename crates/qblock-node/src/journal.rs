@@ -562,7 +562,7 @@ mod tests {
     #[rustfmt::skip]
     const GOLDEN_RECORD: &[u8] = &[
         3,                         // format version
-        0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
+        0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, // state update to revision 5
         2, 1, 7, 8, 9,             // floor
         2, 2, 7, 3,                // swept layers
         2, 0, 1, 4, 5, 6,          // boot

@@ -31,9 +31,9 @@ pub use page_cache::PageCache;
 pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_checksum};
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains, GroupEntry,
-    HistorySummary, Holder, Liveness, Member, NodeEntry, NodeMode, Parent, Pool, Pools,
-    QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate,
-    Snapshot, StateUpdate, StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeLimits,
-    compute_device_bytes,
+    ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains,
+    GatewayTable, GroupEntry, HistorySummary, Holder, Liveness, Member, NodeEntry, NodeMode,
+    Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations,
+    Settings, SignedUpdate, Snapshot, StateUpdate, StateUpdateV1, StateUpdateV2, VolumeEntry,
+    VolumeLimits, compute_device_bytes,
 };

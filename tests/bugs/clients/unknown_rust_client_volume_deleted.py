@@ -2,9 +2,12 @@
 """A Rust client opens a volume while it reaches no controller, and is then partitioned from the nodes too.
 
 `volume delete` without --force must be refused. --control: the client still reaches the nodes. Requires root.
+--restart-nodes: the nodes restart during the partition.
 """
 
 import os
+import signal
+import sys
 
 from local_cluster import (
     FIRST_GATEWAY_GID,
@@ -31,11 +34,19 @@ def test_deletion():
         client.check_command("await read volume 0 4096 0")
         if not IS_CONTROL:
             cluster.partition_gateway(1)
-        # The nodes keep the client's announcement until its connections time out.
+        for name in ("node-0", "node-1", "node-2") if "--restart-nodes" in sys.argv else ():
+            process_id = cluster.get_process_id(name)
+            cluster.send_signal(name, signal.SIGKILL)
+            wait_until(lambda: not cluster.is_cluster_process(process_id))
+            wait_until(lambda: cluster.run_qblock("cluster", "start-process", name, check=False).returncode == 0)
+        # The client's connections time out in this time.
         try:
             wait_until(lambda: not cluster.run_qblock("volume", "delete", "desktop", "--yes", check=False).returncode, 70)
         except TimeoutError:
-            return False, "every deletion was refused"
+            cluster.run_qblock("volume", "unlock", "desktop")
+            if not IS_CONTROL:
+                cluster.run_qblock("volume", "delete", "desktop", "--yes")
+            return False, "every deletion before the unlock was refused"
         return True, "the open volume was deleted without --force"
 
 

@@ -2,11 +2,12 @@
 """Under 0.1.0 (QBLOCK_PREVIOUS), gateway-1 is killed, its guest is replaced on gateway-0, and it starts again.
 The cluster is upgraded while both guests are idle. The stale one writes 10 s later.
 
-Expected (V3, B1): that write is refused. --control: the replacement reads first.
+Expected (V3, B1): that write is refused. --control: the replacement reads first. --stop: it writes and stops first.
 """
 
 import os
 import signal
+import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
@@ -38,11 +39,15 @@ def test_upgrade():
         time.sleep(10)
         if IS_CONTROL:
             guest.check_command("read -P 2 0 4k")
+        if "--stop" in sys.argv:
+            guest.check_command("write -P 2 0 4k")
+            guest.process.communicate(b"quit\n")
         error = stale_guest.run_command("write -P 0xee 0 4k")
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
-        return value != 2, (
+        guest_error = None if "--stop" in sys.argv else guest.run_command("write -P 3 0 4k")
+        return value != 2 or guest_error is not None, (
             f"{value=:#x}, expected 0x2; the stale guest's write: {error or 'applied'}; "
-            f"the replacement's next write: {guest.run_command('write -P 3 0 4k')}"
+            f"the replacement's next write: {guest_error}"
         )
 
 

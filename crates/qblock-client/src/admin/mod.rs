@@ -44,7 +44,7 @@ use self::snapshot_usage::RetainedBytesCache;
 pub use self::status::{NodeState, NodeSummary, Status};
 pub use self::usage::{UsageReport, UsageSummary};
 use crate::VolumeError;
-use crate::announcement::list_announced_clients;
+use crate::announcement::{close_lost_announcements, list_announced_clients};
 
 /// Time after which a query stops waiting for the controllers and asks the nodes.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
@@ -177,19 +177,25 @@ impl Admin {
 
     /// Refuses a command that requires a closed volume if nodes know a client that has it open. A
     /// client withdraws its announcement only after its report, so the controllers must be asked later.
+    /// An unlock instead ends the announcements of disconnected clients.
     async fn check_announcements(&self, command: &AdminCommand) -> Result<(), AdminError> {
         let AdminCommand::Volume { name, command } = command else { return Ok(()) };
         let target = match command {
             VolumeCommand::Delete { is_forced: false } => OpenTarget::Snapshot,
             VolumeCommand::Revert { is_forced: false, .. }
             | VolumeCommand::Rename { .. }
-            | VolumeCommand::ForceRename { .. } => OpenTarget::Head,
+            | VolumeCommand::ForceRename { .. }
+            | VolumeCommand::Unlock => OpenTarget::Head,
             _ => return Ok(()),
         };
         let request = FetchLatestState { known_revision: self.cluster.state().revision() };
         self.cluster.merge_signed_state(self.call_leader(&request).await?);
         let volume_id = self.cluster.state().find_volume(name).map(|volume| volume.volume_id);
         let Some(volume_id) = volume_id else { return Ok(()) };
+        if *command == VolumeCommand::Unlock {
+            close_lost_announcements(&self.cluster, volume_id).await;
+            return Ok(());
+        }
         let client_names =
             Vec::from_iter(list_announced_clients(&self.cluster, volume_id, target).await);
         if client_names.is_empty() {

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use qblock_protocol::Revision;
-use qblock_protocol::message::control::CheckSilentUsers;
+use qblock_protocol::message::control::{CheckSilentUsers, UserCheck};
 use qblock_quorum::FailurePeriod;
 use tokio::sync::Mutex;
 use tokio::task::spawn_local;
@@ -58,10 +58,14 @@ impl VolumeState {
         if handle.is_writer() {
             return false;
         }
-        // After another handle's open, the controllers can take an `Attach` for that of a transfer's source.
+        // After another handle's open, also in an earlier session, the controllers can take an `Attach` for
+        // that of a transfer's source.
         let is_first = handle.is_first.get();
         let is_new = self.context.get_volume(self.volume_id).is_ok_and(|entry| {
-            !entry.is_multi_attach && (!is_first || self.is_attachment_older(handle))
+            !entry.is_multi_attach
+                && (!is_first
+                    || entry.transfer_destination.is_some()
+                    || self.is_attachment_older(handle))
         });
         if !is_new {
             self.add_writer(handle);
@@ -121,11 +125,14 @@ impl VolumeState {
         if is_retained && !is_required {
             return false;
         }
-        let Some(has_silent_user) = self.check_silent_users().await else { return false };
-        !(has_silent_user || is_retained) || self.reattach_volume().await
+        let Some(check) = self.check_silent_users().await else { return false };
+        // The handle's own `Attach` has decided on the silent users.
+        let is_own_attachment = handle.is_first.get() && !self.is_attachment_older(handle);
+        let has_silent_user = check.has_silent_user && !is_own_attachment;
+        !(check.follows_transfer || has_silent_user || is_retained) || self.reattach_volume().await
     }
 
-    async fn check_silent_users(&self) -> Option<bool> {
+    async fn check_silent_users(&self) -> Option<UserCheck> {
         let cluster = &self.context.cluster;
         if !fetch_latest_state(cluster).await {
             return None;
@@ -144,7 +151,7 @@ impl VolumeState {
         } else if event_count.get() == previous_count {
             event_count.set(0);
         }
-        Some(check.is_reattach_required)
+        Some(check)
     }
 
     /// Returns whether it has succeeded.

@@ -121,7 +121,11 @@ impl StateMachine {
                 volume.locked_gateways.clear();
                 volume.displaced_sessions.clear();
                 volume.rebuild_takeovers.clear();
-                volume.has_unrecorded_guests = false;
+                if std::mem::take(&mut volume.has_unrecorded_guests) {
+                    self.open_volumes
+                        .retain_records(volume.volume_id, |_, record| !record.is_upgraded_writer);
+                    volume.is_open_after_detach = self.is_open_after_detach(&volume);
+                }
                 if self.is_version_3 {
                     volume.unlock_count = volume.unlock_count.saturating_add(1);
                     volume.sessions_open_at_unlock =

@@ -158,6 +158,8 @@ pub(crate) enum Command {
     },
     /// Applies the removals that `DeferRemoval` has recorded.
     PublishRemovals,
+    /// Makes the writer a reader if it has released this attachment, and no other has followed.
+    DemoteWriter(VolumeId, AttachEpoch),
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -1,7 +1,7 @@
 //! How a gateway's report on the clients of its earlier processes changes their records.
 
 use qblock_protocol::message::control::{ClientState, Detach, ReportEndedSessions};
-use qblock_protocol::{AttachEpoch, Holder, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 
 use super::open_volumes::OpenRecord;
 use super::{StateMachine, Usage};
@@ -10,6 +10,11 @@ impl StateMachine {
     pub(super) fn set_client_states(&mut self, report: &ReportEndedSessions) {
         for (&volume_id, &open_epoch) in &report.open_epochs {
             self.add_unreported_client(report, volume_id, open_epoch);
+        }
+        for volume_id in self.list_forgotten_volumes(report) {
+            let record = OpenRecord::new(true, Usage::Reader);
+            let session = report.sessions.first().expect("the list is otherwise empty");
+            self.open_volumes.insert_record(session.clone(), volume_id, record);
         }
         // A later fence would have to assume an unreported client.
         for detach in self.list_unused_attachments(report) {
@@ -22,6 +27,7 @@ impl StateMachine {
 
     pub fn has_client_states(&self, report: &ReportEndedSessions) -> bool {
         report.open_epochs.is_empty()
+            && self.list_forgotten_volumes(report).is_empty()
             && self.list_outdated_records(report).is_empty()
             && self.list_unused_attachments(report).is_empty()
     }
@@ -52,6 +58,23 @@ impl StateMachine {
             usage = Usage::Displaced;
         }
         self.open_volumes.insert_record(session.clone(), volume_id, OpenRecord::new(true, usage));
+    }
+
+    /// Lists the volumes of unobservable clients whose record a rebuild has lost, and no attachment,
+    /// revert or unlock would have ended since. The gateway has the volumes of other clients open.
+    fn list_forgotten_volumes(&self, report: &ReportEndedSessions) -> Vec<VolumeId> {
+        let is_forgotten = |volume: &VolumeEntry| {
+            (volume.rebuild_takeovers.last_key_value()).is_some_and(|(&epoch, takeovers)| {
+                takeovers.count_writers() == 0 && volume.revert_epoch < epoch
+            }) && self.list_sessions(volume.volume_id, |_| true).is_disjoint(&report.sessions)
+        };
+        (report.states.iter())
+            .filter(|&(_, &state)| {
+                state == ClientState::Unobservable && !report.sessions.is_empty()
+            })
+            .map(|(&volume_id, _)| volume_id)
+            .filter(|&volume_id| self.get_volume(volume_id).is_ok_and(is_forgotten))
+            .collect()
     }
 
     fn list_outdated_records(&self, report: &ReportEndedSessions) -> Vec<(Holder, VolumeId)> {

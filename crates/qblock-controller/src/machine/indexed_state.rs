@@ -6,8 +6,8 @@ use std::sync::Arc;
 use postcard::ser_flavors::Size;
 use postcard::serialize_with_flavor;
 use qblock_protocol::{
-    ClusterState, DeletedVolumes, GroupEntry, GroupId, NodeEntry, NodeId, Pools, Revised, Revision,
-    Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
+    ClusterState, DeletedVolumes, GatewayTable, GroupEntry, GroupId, NodeEntry, NodeId, Pools,
+    Revised, Revision, Revocations, Role, Settings, StateUpdate, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -57,8 +57,9 @@ impl IndexedState {
     pub fn estimate_encoded_bytes(&self) -> u64 {
         let node_sizes = self.cluster.iter_nodes().map(measure_encoded_bytes);
         let map_bytes = self.cluster.group_count() as usize * ENCODED_GROUP_BYTES;
-        let pool_bytes = measure_encoded_bytes(self.cluster.pools());
-        (node_sizes.sum::<usize>() + map_bytes + pool_bytes + self.catalog_bytes) as u64
+        let table_bytes =
+            measure_encoded_bytes(&(self.cluster.pools(), &self.cluster.gateways().value));
+        (node_sizes.sum::<usize>() + map_bytes + table_bytes + self.catalog_bytes) as u64
     }
 
     /// Returns the number of groups that any incarnation of the node belongs to or joins.
@@ -100,6 +101,8 @@ impl IndexedState {
                 merged.value.merge(&revocations.value);
             }
         }
+        let gateways = cluster.gateways();
+        result.gateways = (gateways.revision > base_revision).then(|| gateways.clone());
         Some(result)
     }
 
@@ -111,6 +114,11 @@ impl IndexedState {
     pub(super) fn publish_pools(&mut self, value: Pools) {
         let pools = Some(Revised { revision: self.get_next_revision(), value });
         self.publish_update(StateUpdate { pools, ..StateUpdate::default() });
+    }
+
+    pub(super) fn publish_gateways(&mut self, value: GatewayTable) {
+        let gateways = Some(Revised { revision: self.get_next_revision(), value });
+        self.publish_update(StateUpdate { gateways, ..StateUpdate::default() });
     }
 
     pub(super) fn publish_nodes(&mut self, mut nodes: Vec<NodeEntry>) {
@@ -190,7 +198,7 @@ impl IndexedState {
             self.recent_updates.pop_front();
         }
         let update = self.merge_update(update);
-        self.recent_updates.push_back(update);
+        self.recent_updates.push_back(StateUpdate { gateways: None, ..update });
     }
 
     fn merge_update(&mut self, update: StateUpdate) -> StateUpdate {

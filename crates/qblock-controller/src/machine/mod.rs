@@ -7,6 +7,7 @@ mod catalog;
 mod command;
 mod ended_sessions;
 mod flatten;
+mod gateway_table;
 mod group;
 mod history;
 mod indexed_state;
@@ -104,7 +105,12 @@ impl StateMachine {
         if !self.is_version_3 {
             self.record_upgrade_evidence(&command);
         }
-        self.dispatch_command(command)
+        let may_change_gateway_table = command.may_change_gateway_table();
+        let result = self.dispatch_command(command);
+        if may_change_gateway_table {
+            self.update_gateway_table();
+        }
+        result
     }
 
     fn dispatch_command(&mut self, command: Command) -> CommandResult {
@@ -143,6 +149,7 @@ impl StateMachine {
                 return self
                     .run_once(request_id, |machine| machine.defer_removal(author_name, node_name));
             }
+            Command::DemoteWriter(volume_id, epoch) => self.demote_writer(volume_id, epoch),
             Command::PublishRemovals => self.publish_removals(),
             Command::RenewAttachment { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;

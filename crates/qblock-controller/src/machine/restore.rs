@@ -112,6 +112,7 @@ impl StateMachine {
                 self.state.publish_revocation(role, name);
             }
         }
+        self.restore_gateway_table();
         if let Some(changed) = changed_settings.filter(|changed| *changed != Settings::default()) {
             self.state.publish_settings(merge_settings(self.cluster().settings(), &changed));
         }

@@ -251,6 +251,19 @@ fn excludes_other_writers_after_upgrade_until_gateway_attaches_again() {
 }
 
 #[test]
+fn excludes_other_writers_after_upgrade_for_only_gateway_if_log_lacks_writer() {
+    let (mut machine, volume_id) = (create_stopped_machine_v2(true), VolumeId::new(1));
+    machine.open_volumes.remove_sessions(|session| session.name == "i");
+    let mut machine: StateMachine = decode_value(&encode_value(&machine)).unwrap();
+
+    machine.apply_command(Command::Version3(Box::new(machine.plan_upgrade().unwrap()))).unwrap();
+
+    let names = machine.list_names(volume_id, |record| record.excludes_other_writers());
+    assert_eq!(Vec::from_iter(names), ["g"]);
+    assert!(machine.get_volume(volume_id).unwrap().is_open_after_detach);
+}
+
+#[test]
 fn counts_volume_of_format_version_1_as_open_until_unlock() {
     for (text, is_open_expected) in [
         (include_str!("../../tests/golden/machine-v1.hex"), true),

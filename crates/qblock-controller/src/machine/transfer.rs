@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{Attach, ControlError, OpenTarget};
-use qblock_protocol::{Holder, Revision, VolumeEntry, VolumeId};
+use qblock_protocol::{AttachEpoch, Holder, Revision, VolumeEntry, VolumeId};
 
 use super::{CommandResult, Output, StateMachine, Usage, check_unlocked};
 use crate::validation::validate_label;
@@ -92,6 +92,18 @@ impl StateMachine {
                 true
             });
         }
+    }
+
+    pub(super) fn demote_writer(&mut self, volume_id: VolumeId, attach_epoch: AttachEpoch) {
+        let writer = (self.get_volume(volume_id).ok())
+            .filter(|volume| volume.attach_epoch == attach_epoch)
+            .and_then(|volume| Some(volume.ended_attachment.clone()?.0));
+        self.open_volumes.retain_records(volume_id, |session, record| {
+            if record.usage == Usage::Writer && Some(session) == writer.as_ref() {
+                record.usage = Usage::Reader;
+            }
+            true
+        });
     }
 
     pub(super) fn record_destination_open(&mut self, volume_id: VolumeId, gateway_name: &str) {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 use serde::{Deserialize, Serialize};
 
+use super::open_volumes::OpenRecord;
 use super::{Command, StateMachine, Usage};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub(super) struct UpgradeState {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UpgradeEvidence {
     has_open_records: bool,
-    /// Each volume's latest attachment, if its holder has ended it.
+    /// Each volume's latest attachment, if its holder has ended it and it is not an import's.
     clean_attachments: BTreeMap<VolumeId, (Holder, AttachEpoch)>,
 }
 
@@ -49,7 +50,10 @@ impl StateMachine {
                 self.upgrade.evidence.clean_attachments.remove(&request.volume_id);
             }
             Command::Detach(request)
-                if request.is_clean && self.get_attached_volume(request).is_some() =>
+                if request.is_clean
+                    && self
+                        .get_attached_volume(request)
+                        .is_some_and(|volume| !volume.is_incomplete) =>
             {
                 let attachment = (request.holder.clone(), request.attach_epoch);
                 self.upgrade.evidence.clean_attachments.insert(request.volume_id, attachment);
@@ -73,6 +77,19 @@ impl StateMachine {
                 has_unrecorded_guests: true,
                 ..VolumeEntry::clone(volume)
             }));
+            // The last writer is the only guest of which version 1 has a trace.
+            for volume in volumes.iter().filter(|volume| !volume.is_multi_attach) {
+                let ended = evidence.clean_attachments.get(&volume.volume_id);
+                let attachment = (volume.get_last_attachment())
+                    .or(ended.map(|(session, epoch)| (session, *epoch)))
+                    .filter(|&(_, epoch)| {
+                        epoch >= volume.revert_epoch.max(volume.forced_detach_epoch)
+                    });
+                if let Some((writer, _)) = attachment {
+                    let record = OpenRecord::new(true, Usage::Reader);
+                    self.open_volumes.insert_record(writer.clone(), volume.volume_id, record);
+                }
+            }
             self.state.publish_volumes(volumes);
         }
         let mut sessions_by_volume = BTreeMap::<_, Vec<_>>::new();
@@ -102,11 +119,19 @@ impl StateMachine {
         if volume.get_last_attachment().is_none() {
             volume.ended_attachment = clean_attachment;
         }
+        let is_contended = sessions.iter().any(|session| session.name != sessions[0].name);
+        if volume.get_last_attachment().is_none()
+            && !is_contended
+            && volume.attach_epoch > AttachEpoch::ZERO
+        {
+            // The log no longer has the last attachment, and only one gateway can run the guest.
+            volume.ended_attachment =
+                sessions.first().map(|session| (session.clone(), volume.attach_epoch));
+        }
         let override_epoch = volume.revert_epoch.max(volume.forced_detach_epoch);
         let writer_name = (volume.get_last_attachment())
             .filter(|&(_, epoch)| epoch >= override_epoch)
             .map(|(writer, _)| writer.name.clone());
-        let is_contended = sessions.iter().any(|session| session.name != sessions[0].name);
         if is_contended {
             // A guest that has already reconnected was admitted in the current epoch.
             self.raise_attach_epoch(&mut volume);

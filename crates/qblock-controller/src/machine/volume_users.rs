@@ -357,8 +357,39 @@ impl StateMachine {
                 self.transfers.remove(&volume_id);
             }
             self.replace_absent_sources(volume_id, &writer, &silent_sessions);
-            let permitted_name = self.transfers.get(&volume_id).cloned();
-            let destination_name = self.find_destination(volume_id, &writer.name);
+            let is_stale = |session: &Holder,
+                            record: &OpenRecord,
+                            permitted_name: &Option<String>,
+                            destination_name: &Option<String>| {
+                // A record from before the transfer can be that of a guest which the new one replaces.
+                let is_exempt = session.name == writer.name
+                    || record.usage == Usage::Snapshot
+                    || (!(is_reattach && record.precedes_transfer)
+                        && destination_name.as_ref() == Some(&session.name));
+                // A session that replies is no evidence that its guest is the current one. Only a
+                // writer has released the volume, and only a transfer's destination awaits it.
+                !is_exempt
+                    && (silent_sessions.contains(session)
+                        || (record.usage == Usage::Reader
+                            && record.is_gateway
+                            && permitted_name.as_ref() != Some(&session.name)))
+            };
+            let mut permitted_name = self.transfers.get(&volume_id).cloned();
+            let mut destination_name = self.find_destination(volume_id, &writer.name);
+            // A failover ends the migration, and with it the destination's exemption. The attachment of
+            // another possible source only shows that a running one was a reader.
+            let is_failover = self.open_volumes.iter_records(volume_id).any(|(session, record)| {
+                let is_source = record.is_transfer_source
+                    && (silent_sessions.contains(session) || destination_name.is_none());
+                let is_destination =
+                    permitted_name.as_ref() == Some(&session.name) && record.may_have_guest();
+                (is_source || is_destination)
+                    && is_stale(session, record, &permitted_name, &destination_name)
+            });
+            if is_failover {
+                self.transfers.remove(&volume_id);
+                (permitted_name, destination_name) = (None, None);
+            }
             self.open_volumes.retain_records(volume_id, |session, record| {
                 let is_silent = silent_sessions.contains(session);
                 if session.name == writer.name && record.is_gateway {
@@ -374,26 +405,8 @@ impl StateMachine {
                         || record.has_unobservable_guest()
                         || record.client_state == ClientState::Running;
                 }
-                // A record from before the transfer can be that of a guest which the new one replaces.
-                let is_exempt = session.name == writer.name
-                    || (!(is_reattach && record.precedes_transfer)
-                        && destination_name.as_ref() == Some(&session.name));
-                // A session that replies is no evidence that its guest is the current one. Only a
-                // writer has released the volume, and only a transfer's destination awaits it.
-                let is_stale = is_silent
-                    || (record.usage == Usage::Reader
-                        && record.is_gateway
-                        && permitted_name.as_ref() != Some(&session.name));
-                if is_stale && !is_exempt && record.usage != Usage::Snapshot {
-                    // A failover ends the migration. The attachment of another possible source only shows
-                    // that a running one was a reader.
-                    if std::mem::take(&mut record.is_transfer_source)
-                        && (is_silent || destination_name.is_none())
-                        || self.transfers.get(&volume_id) == Some(&session.name)
-                            && record.may_have_guest()
-                    {
-                        self.transfers.remove(&volume_id);
-                    }
+                if is_stale(session, record, &permitted_name, &destination_name) {
+                    record.is_transfer_source = false;
                     if record.client_state == ClientState::Ended {
                         return false;
                     }

@@ -186,6 +186,7 @@ fn create_successor_state(survey: &Survey, revision: Revision) -> StateUpdate {
     update.deleted_volumes.iter_mut().for_each(|deleted| deleted.revision = revision);
     update.revocations.iter_mut().for_each(|revocations| revocations.revision = revision);
     update.pools.iter_mut().for_each(|pools| pools.revision = revision);
+    update.gateways.iter_mut().for_each(|gateways| gateways.revision = revision);
     update.nodes.iter_mut().for_each(|node| node.revision = revision);
     update.groups = iter_groups(survey, revision).collect();
     // Only a forced rebuild leaves a change in progress. Its decision defines the next epoch (R6).

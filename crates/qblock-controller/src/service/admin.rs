@@ -23,6 +23,9 @@ const MAX_STATE_BYTES: u64 = 64 << 20;
 /// Time for a node to receive the state, allocate more space for it and report its new limit.
 const STATE_ALLOCATION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A reply has the gateway table for this many revisions after its change, so that the caller pushes it.
+const RECENT_REVISION_COUNT: u64 = 16;
+
 /// Logs a change that `peer` has made. A repeated request is logged again.
 pub(crate) fn log_change(peer: &PeerIdentity, change: fmt::Arguments) {
     tracing::info!(role = ?peer.role, certificate_name = ?peer.name, "administrative change: {change}");
@@ -300,6 +303,10 @@ impl Leader {
             Output::Settings => update.settings = state.create_update(Revision::ZERO).settings,
             Output::Pools => update.pools = state.create_update(Revision::ZERO).pools,
             _ => {}
+        }
+        let gateways = state.gateways();
+        if state.revision().get() < gateways.revision.get() + RECENT_REVISION_COUNT {
+            update.gateways = Some(gateways.clone());
         }
         if is_revocation {
             update.revocations = state.create_update(Revision::ZERO).revocations;

@@ -147,8 +147,10 @@ impl Leader {
         let machine = self.borrow_machine();
         let volume = machine.get_volume(volume_id)?;
         Ok(UserCheck {
-            is_reattach_required: machine.follows_transfer(volume_id, open_revision)
-                || sessions.iter().any(|session| !volume.displaced_sessions.contains_key(session)),
+            follows_transfer: machine.follows_transfer(volume_id, open_revision),
+            has_silent_user: sessions
+                .iter()
+                .any(|session| !volume.displaced_sessions.contains_key(session)),
             has_other_users: self.has_other_users(volume, &holder),
         })
     }

@@ -97,6 +97,9 @@ impl Leader {
                 if !sessions.is_empty() && !is_withdrawal {
                     self.commit(Command::SupersedeRecords(volume.volume_id, sessions)).await?;
                 }
+                if !is_withdrawal {
+                    self.release_migrated_source(&volume, gateway_name, deadline).await?;
+                }
                 let holder = volume.holder.as_ref().filter(|holder| holder.name == *gateway_name);
                 let Some(holder) = holder else { return Ok(()) };
                 return self
@@ -117,6 +120,34 @@ impl Leader {
             return Ok(());
         }
         self.confirm_volume_closed(volume.volume_id, target, request.request_id).await
+    }
+
+    /// Precedes a transfer to `gateway_name` that replaces the permission of a destination which has
+    /// the volume open. If the source has only readers left, the guest can run there without having written.
+    async fn release_migrated_source(
+        &self,
+        volume: &VolumeEntry,
+        gateway_name: &str,
+        deadline: Instant,
+    ) -> HandlerResult<()> {
+        let VolumeEntry { volume_id, attach_epoch, .. } = *volume;
+        let names = self.borrow_machine().list_names(volume_id, |record| record.may_have_guest());
+        let is_replaced = names.iter().any(|name| {
+            name != gateway_name && self.borrow_machine().is_transfer_permitted(volume_id, name)
+        });
+        let Some(holder) =
+            volume.holder.as_ref().filter(|_| is_replaced && !volume.is_multi_attach)
+        else {
+            return Ok(());
+        };
+        let action = HolderAction::ReleaseIfUnwritten;
+        let wait =
+            HolderWait { volume_id, attach_epoch, action, seal: None, is_restart: true, deadline };
+        let is_held = || self.find_holder(volume_id, attach_epoch).is_some();
+        if let SessionOutcome::Done = self.wait_for_session(holder, wait, is_held).await {
+            self.commit(Command::DemoteWriter(volume_id, attach_epoch)).await?;
+        }
+        Ok(())
     }
 
     async fn record_absent_sessions(&self, volume_id: VolumeId) -> HandlerResult<()> {

@@ -3,23 +3,32 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use qblock_protocol::Holder;
-use qblock_protocol::message::session::{AnnounceOpenVolumes, ListAnnouncedClients};
-use qblock_rpc::ServerConnection;
+use qblock_protocol::message::session::{
+    AnnounceOpenVolumes, CloseLostAnnouncements, ListAnnouncedClients,
+};
+use qblock_protocol::{Holder, Role};
+use qblock_rpc::{CloseCause, ServerConnection};
 
-#[derive(Default)]
+use crate::replica::Replica;
+
 pub(super) struct Announcements {
+    replica: Rc<Replica>,
     by_session: RefCell<BTreeMap<Holder, (ServerConnection, AnnounceOpenVolumes)>>,
 }
 
 impl Announcements {
+    pub fn new(replica: &Rc<Replica>) -> Self {
+        Self { replica: Rc::clone(replica), by_session: RefCell::default() }
+    }
+
     pub fn record_announcement(&self, connection: &ServerConnection, request: AnnounceOpenVolumes) {
         let mut by_session = self.by_session.borrow_mut();
         match by_session.get(&request.holder) {
             Some((_, previous)) if previous.sequence >= request.sequence => return,
             Some(_) => {}
-            None => by_session.retain(|_, (connection, _)| !connection.is_closed()),
+            None => by_session.retain(|_, (connection, other)| self.is_valid(connection, other)),
         }
         by_session.insert(request.holder.clone(), (connection.clone(), request));
     }
@@ -27,10 +36,34 @@ impl Announcements {
     pub async fn list_clients(&self, request: ListAnnouncedClients) -> Vec<String> {
         (self.by_session.borrow().values())
             .filter(|(connection, announcement)| {
-                !connection.is_closed()
-                    && announcement.targets.get(&request.volume_id) >= Some(&request.target)
+                announcement.targets.get(&request.volume_id) >= Some(&request.target)
+                    && self.is_valid(connection, announcement)
             })
             .map(|(_, announcement)| announcement.holder.name.clone())
             .collect()
+    }
+
+    pub async fn close_lost_announcements(&self, request: CloseLostAnnouncements) {
+        for (connection, announcement) in self.by_session.borrow_mut().values_mut() {
+            if connection.is_closed() {
+                announcement.targets.remove(&request.volume_id);
+            }
+        }
+    }
+
+    /// A timeout or reset is no evidence that a client has exited, and a gateway's guests outlive its process.
+    /// The controllers themselves await a gateway that they know.
+    fn is_valid(&self, connection: &ServerConnection, announcement: &AnnounceOpenVolumes) -> bool {
+        if !connection.is_closed() {
+            return true;
+        }
+        let (state, peer) = (self.replica.cluster.state(), connection.peer());
+        announcement.is_unreported
+            && announcement.targets.keys().any(|&volume_id| !state.is_volume_deleted(volume_id))
+            && !state.revocations().contains(peer.role, &peer.name)
+            && match peer.role {
+                Role::Gateway => !state.gateways().value.names.contains(&peer.name),
+                _ => connection.close_cause() != Some(CloseCause::Exit),
+            }
     }
 }

@@ -37,9 +37,10 @@ use crate::replica::Replica;
 use crate::route::bind_handler;
 
 pub(crate) fn add_routes(router: Router<Session>, replica: &Rc<Replica>) -> Router<Session> {
-    let announcements = Rc::new(Announcements::default());
+    let announcements = Rc::new(Announcements::new(replica));
     router
         .route(bind_handler(&announcements, Announcements::list_clients))
+        .route(bind_handler(&announcements, Announcements::close_lost_announcements))
         .route(async move |session: Rc<Session>, request| {
             announcements.record_announcement(&session.connection, request)
         })

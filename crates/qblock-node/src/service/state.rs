@@ -76,7 +76,7 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     // No request depends on a deletion, setting or revocation, so only their authors may push them.
     if !matches!(role, Role::Controller | Role::Admin) {
         (update.deleted_volumes, update.settings, update.revocations) = (None, None, None);
-        (update.pools, update.revision) = (None, Revision::ZERO);
+        (update.pools, update.gateways, update.revision) = (None, None, Revision::ZERO);
     }
     remove_superseded_volumes(&mut update, &replica.cluster.state());
     replica.cluster.merge_state(update);

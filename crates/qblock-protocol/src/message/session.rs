@@ -18,6 +18,7 @@ define_methods! {
     7: CheckStoredWitness => PositionStatus, [Gateway];
     8: AnnounceOpenVolumes => (), [Admin, Gateway];
     9: ListAnnouncedClients => Vec<String>, [Admin];
+    28: CloseLostAnnouncements => (), [Admin];
     113: StoreWitnesses => bool, [Admin, Gateway];
 }
 
@@ -109,13 +110,22 @@ pub struct PushSignedState {
 }
 
 /// Replaces the open volumes that a node knows of a session, which cannot report them to the
-/// controllers. The node keeps them until the connection ends.
+/// controllers. The node keeps them until the connection ends or, with `is_unreported`, until there
+/// is evidence of their close.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AnnounceOpenVolumes {
     pub holder: Holder,
     /// Higher in each announcement of a session.
     pub sequence: u64,
     pub targets: OpenTargets,
+    /// Whether the controllers can lack a record of one of `targets`.
+    pub is_unreported: bool,
+}
+
+/// Ends the announcements of the volume whose connections have ended, as part of `volume unlock`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseLostAnnouncements {
+    pub volume_id: VolumeId,
 }
 
 /// Asks a node for the names of the clients that have announced `target` or the head as open.

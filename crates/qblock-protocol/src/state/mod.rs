@@ -9,6 +9,7 @@
 mod deleted;
 mod entry;
 mod failure_domain;
+mod gateways;
 mod group;
 mod history;
 mod layers;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 pub use self::deleted::DeletedVolumes;
 pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;
+pub use self::gateways::GatewayTable;
 pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };
@@ -67,6 +69,7 @@ pub struct ClusterState {
     deleted_volumes: Revised<DeletedVolumes>,
     revocations: Revised<Revocations>,
     pools: Revised<Pools>,
+    gateways: Revised<GatewayTable>,
 }
 
 impl ClusterState {
@@ -94,6 +97,10 @@ impl ClusterState {
 
     pub fn pools(&self) -> &Pools {
         &self.pools.value
+    }
+
+    pub fn gateways(&self) -> &Revised<GatewayTable> {
+        &self.gateways
     }
 
     /// Zero until the controllers have placed the groups.
@@ -178,6 +185,7 @@ impl ClusterState {
                 .then(|| self.deleted_volumes.clone()),
             revocations: is_changed(self.revocations.revision).then(|| self.revocations.clone()),
             pools: is_changed(self.pools.revision).then(|| self.pools.clone()),
+            gateways: is_changed(self.gateways.revision).then(|| self.gateways.clone()),
             history_id: self.history_id,
         }
     }
@@ -226,6 +234,10 @@ impl ClusterState {
         update.pools.take_if(|pools| pools.revision <= self.pools.revision);
         if let Some(pools) = &update.pools {
             self.pools = pools.clone();
+        }
+        update.gateways.take_if(|gateways| gateways.revision <= self.gateways.revision);
+        if let Some(gateways) = &update.gateways {
+            self.gateways = gateways.clone();
         }
         update.nodes.retain(|node| {
             let is_newer =

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DeletedVolumes, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry};
+use super::{
+    DeletedVolumes, GatewayTable, GroupEntry, NodeEntry, Pools, Revocations, Settings, VolumeEntry,
+};
 use crate::{GroupId, HistoryId, Revision};
 
 /// A value with the revision at which the controllers last changed it.
@@ -30,6 +32,7 @@ pub struct StateUpdate {
     pub deleted_volumes: Option<Revised<DeletedVolumes>>,
     pub revocations: Option<Revised<Revocations>>,
     pub pools: Option<Revised<Pools>>,
+    pub gateways: Option<Revised<GatewayTable>>,
     /// `None` if the sender's state is empty, in entries of the receiver's own history, and in
     /// formats before version 3.
     pub history_id: Option<HistoryId>,
@@ -46,6 +49,7 @@ impl StateUpdate {
             && self.deleted_volumes.is_none()
             && self.revocations.is_none()
             && self.pools.is_none()
+            && self.gateways.is_none()
     }
 
     pub(super) fn find_highest_revision(&self) -> Revision {
@@ -56,6 +60,7 @@ impl StateUpdate {
             .chain(self.deleted_volumes.iter().map(|deleted| deleted.revision))
             .chain(self.revocations.iter().map(|revocations| revocations.revision))
             .chain(self.pools.iter().map(|pools| pools.revision))
+            .chain(self.gateways.iter().map(|gateways| gateways.revision))
             .fold(self.revision, Revision::max)
     }
 }

@@ -62,6 +62,7 @@ impl From<StateUpdateV1> for StateUpdate {
             deleted_volumes: update.deleted_volumes,
             revocations: update.revocations,
             pools: None,
+            gateways: None,
             history_id: None,
         }
     }

@@ -79,6 +79,7 @@ impl From<StateUpdateV2> for StateUpdate {
             deleted_volumes: update.deleted_volumes,
             revocations: update.revocations,
             pools: update.pools,
+            gateways: None,
             history_id: None,
         }
     }

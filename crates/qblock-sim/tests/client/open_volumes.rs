@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join3};
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, Volume, VolumeError};
 use qblock_protocol::Role;
+use qblock_protocol::message::block::ListStripes;
 use qblock_protocol::message::control::{
     AdminCommand, ControlError, PollSession, ProcessReport, ReportOpenVolumes, ReportProcess,
     VolumeCommand,
@@ -260,6 +261,34 @@ fn delays_new_writer_without_leader_only_while_another_client_has_volume_open() 
 }
 
 #[test]
+fn completes_large_discard_that_waits_for_block_of_delayed_new_writer() {
+    run_on_three_nodes(async |cluster, client, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        create_snapshot(cluster, "disk", "base").await;
+        let _reader = open_as(cluster, "second", "disk").await;
+        kill_controllers(cluster);
+        let new_writer = client.open_volume("disk").await.unwrap();
+        let rule = cluster
+            .network()
+            .add_rule(RuleAction::Hold, |message| message.is_reply::<ListStripes>());
+        let write_during_listing = async {
+            sleep(Duration::from_millis(100)).await;
+            write_data(&new_writer, 0, BLOCK, 2).await;
+        };
+        let remove_faults = async {
+            sleep(Duration::from_secs(2)).await;
+            cluster.network().remove_rule(rule);
+            cluster.list_controller_names().iter().for_each(|name| cluster.start_process(name));
+        };
+
+        let (result, ..) =
+            join3(volume.discard(0, 1 << 30), write_during_listing, remove_faults).await;
+
+        result.unwrap();
+    });
+}
+
+#[test]
 fn keeps_transfer_at_first_write_of_handle_that_was_opened_without_leader() {
     run_on_three_nodes(async |cluster, client, volume| {
         volume.close().await;
@@ -509,6 +538,25 @@ fn refuses_deletion_revert_and_rename_while_only_nodes_know_client() {
 
         drop(reader);
 
+        cluster.administer_volume("disk", DELETE).await.unwrap();
+    });
+}
+
+#[test]
+fn keeps_announcement_of_unknown_gateway_after_its_kill_until_unlock() {
+    Cluster::run(ClusterOptions::default(), async |cluster| {
+        cluster.create_volume("disk", false).await.unwrap();
+        create_snapshot(&cluster, "disk", "base").await;
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.is_from("gateway-0") && message.receiver.starts_with("controller")
+        });
+        cluster.read("gateway-0", "disk", 0..1).await.unwrap();
+
+        cluster.kill_process("gateway-0");
+        sleep(Duration::from_secs(30)).await;
+
+        assert_open_on(&cluster, "gateway-0").await;
+        cluster.administer_volume("disk", VolumeCommand::Unlock).await.unwrap();
         cluster.administer_volume("disk", DELETE).await.unwrap();
     });
 }

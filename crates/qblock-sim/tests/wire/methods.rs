@@ -54,7 +54,9 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
     block: Read, Prepare, Stage, Accept, Release, Commit, UpdateCredits, RaiseFloor, ListStripes,
         ReadCopy, CacheCopy, VerifyCopy, ReadThrough, PollCreditRecall;
     pending_limit: SetPendingLimit, SuspendPendingLimit, RenewPendingLimit;
-    block: ReadCommitted, ReleaseExpiredSlots, PollDiscardQueue;
+    block: ReadCommitted;
+    session: CloseLostAnnouncements;
+    block: ReleaseExpiredSlots, PollDiscardQueue;
     block: CommitDurably;
     lag: ReportLag;
     control: FetchLatestState, ListControllers, GetStatus, Administer, ReportProcess, ListProcesses,

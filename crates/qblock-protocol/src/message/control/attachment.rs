@@ -136,6 +136,8 @@ pub enum HolderAction {
     Seal,
     /// Like `ReleaseIfClosed`, but also declined while a snapshot of the volume is open.
     ReleaseIfUnused,
+    /// Like `ReleaseIfClosed`, but declined only while a handle that has written is open.
+    ReleaseIfUnwritten,
 }
 
 /// Takes the next attach epoch, by compare-and-swap on `expected_epoch`.
@@ -200,8 +202,10 @@ pub struct CheckSilentUsers {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UserCheck {
-    /// Whether a `Reattach` would displace a silent session or cancel a transfer.
-    pub is_reattach_required: bool,
+    /// Whether a `Reattach` would cancel a transfer.
+    pub follows_transfer: bool,
+    /// Whether it would displace a silent session.
+    pub has_silent_user: bool,
     /// Whether a client of another name has the head open, and could take the volume over.
     pub has_other_users: bool,
 }
@@ -227,7 +231,7 @@ pub struct RenewSession {
     pub holder: Holder,
 }
 
-/// Answers `HolderAction::ReleaseIfClosed` or `ReleaseIfUnused` for a volume that is open, or `HolderAction::Seal` for
+/// Answers a conditional release of a volume that is open, or `HolderAction::Seal` for
 /// one whose writes do not end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeclineRelease {

@@ -1,0 +1,30 @@
+# A replacement's first write keeps its predecessor's transfer
+
+Found by an independent model-run test of the clients, in three forms.
+
+## Symptom
+
+A guest migrated, had not yet written, and was replaced. Its write was then applied over the replacement's data.
+
+## Cause
+
+A gateway that had the volume open before the permission counts as a possible source, so its `Attach` does not displace the destination. A later check of the handle corrects that.
+
+| The replacement's gateway | Why the check missed it |
+| --- | --- |
+| Had an older reader, and the source had failed | The `Attach` cancelled the transfer after it had exempted the destination, so the check found no transfer |
+| Had restarted under the earlier guest | The handle was its session's only one, for which the check was skipped |
+| Restarted before the replacement's first write | A reconnected handle counted as older than every transfer |
+
+## Fix
+
+`attach_writer` first decides whether the transfer ends, and then whom it displaces. While a transfer is pending, every handle is checked before its first write.
+A client's file has the revision of its first open, which a reconnected handle keeps.
+
+## Cost
+
+Two round trips for a source's first write during a migration. A guest that opened without a leader cancels its own transfer if its gateway first restarts during that migration.
+
+## Test
+
+`failover_beside_reader_admits_destination.py`, `unreaped_source_keeps_transfer.py` and `reconnected_replacement_keeps_transfer.py` in `tests/bugs/clients`.
