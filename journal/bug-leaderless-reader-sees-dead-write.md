@@ -61,6 +61,16 @@ changes and purges would all change. Each such read would also sync on two membe
 A resolver with all three promises may discard a record that only one member holds. That would pass the test below, but the write would still appear if the
 resolver reached only A and B. It would also discard an acknowledged write whose other holder was rolled back unnoticed.
 
+## Attempt: every write takes two phases
+
+Step 3 fails if a majority knows each ballot before any member votes for it. In [this patch](../experiments/two-phase-writes.patch), a writer always persists its blocks on two members first (R15's first phase).
+A reader without a leader resolves a key whose promise exceeds its highest accepted ballot. That needs no controller, no new format and no fence of a live holder, so promise 3 and C9 do not exclude a fix.
+
+The test below then passed 3 of 3 runs on real processes. But the median 4 KiB write of a healthy cluster went from 2.9 and 4.8 ms to 11.8 and 14.2 ms, in two runs of debug builds on a busy machine.
+16 of 236 client tests in the simulator failed, among them those of one round trip per write; the others were not diagnosed.
+
+It was not kept. It would break the promise of one synced round trip for every write, to extend promise 2 to a reader that it excludes. A writer cannot do it only when needed, since it does not know that a later reader will lack a leader.
+
 ## Test
 
 `tests/bugs/clients/leaderless_reader_sees_dead_write.py --all-members`, which failed before. Without the option it is an expected failure.
