@@ -17,7 +17,7 @@ The source then counts as a reader, so either gateway's first write makes it the
 
 ## Limit
 
-A source that does not reply within 1 s, or that was fenced, remains the writer.
+A source that does not reply within 3 s, or that was fenced, remains the writer.
 
 ## Test
 

@@ -5,7 +5,9 @@ its transfer to gateway-2 is permitted.
 The running guest's write must succeed. --control: no second transfer.
 """
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test
+from pathlib import Path
+
+from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
 
 
 def test_transfer():
@@ -16,6 +18,8 @@ def test_transfer():
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         guest = cluster.start_qemu(1, "quickstart")
         source.process.communicate(b"quit\n")
+        # The gateway has one file for each connection.
+        wait_until(lambda: len(list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*"))) == 1)
         if not IS_CONTROL:
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-2")
         error = guest.run_command("write -P 2 0 64k")

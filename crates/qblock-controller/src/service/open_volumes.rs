@@ -1,6 +1,7 @@
 //! Which sessions have a volume open, and what a session leaves behind when it ends.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use qblock_protocol::message::control::{
@@ -16,6 +17,9 @@ use super::leader::Leader;
 use super::session::{HolderWait, SessionOutcome};
 use crate::machine::{Command, Usage};
 use crate::validation::validate_name;
+
+/// Below the time for which an operator's call waits for its reply.
+const SOURCE_RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Leader {
     pub async fn handle_report_open_volumes(
@@ -98,7 +102,7 @@ impl Leader {
                     self.commit(Command::SupersedeRecords(volume.volume_id, sessions)).await?;
                 }
                 if !is_withdrawal {
-                    self.release_migrated_source(&volume, gateway_name, deadline).await?;
+                    self.release_migrated_source(&volume, gateway_name).await?;
                 }
                 let holder = volume.holder.as_ref().filter(|holder| holder.name == *gateway_name);
                 let Some(holder) = holder else { return Ok(()) };
@@ -128,7 +132,6 @@ impl Leader {
         &self,
         volume: &VolumeEntry,
         gateway_name: &str,
-        deadline: Instant,
     ) -> HandlerResult<()> {
         let VolumeEntry { volume_id, attach_epoch, .. } = *volume;
         let names = self.borrow_machine().list_names(volume_id, |record| record.may_have_guest());
@@ -140,7 +143,8 @@ impl Leader {
         else {
             return Ok(());
         };
-        let action = HolderAction::ReleaseIfUnwritten;
+        let (action, deadline) =
+            (HolderAction::ReleaseIfUnwritten, Instant::now() + SOURCE_RELEASE_TIMEOUT);
         let wait =
             HolderWait { volume_id, attach_epoch, action, seal: None, is_restart: true, deadline };
         let is_held = || self.find_holder(volume_id, attach_epoch).is_some();
