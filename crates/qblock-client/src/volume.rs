@@ -46,6 +46,8 @@ pub struct Volume {
     state: Rc<VolumeState>,
     target: ReadTarget,
     origin: HandleOrigin,
+    creation_id: u64,
+    snapshot_unix_seconds: Option<u64>,
     initial_size_bytes: Cell<u64>,
     handle: Rc<HandleState>,
     /// Whether the previous read fell through to the parent snapshot.
@@ -65,6 +67,7 @@ impl Volume {
         snapshot: Option<Snapshot>,
     ) -> Self {
         let origin = HandleOrigin { open_epoch: entry.attach_epoch, name: entry.name.clone() };
+        let snapshot_unix_seconds = snapshot.as_ref().map(|snapshot| snapshot.created_unix_seconds);
         let (target, initial_size_bytes) = match snapshot {
             Some(snapshot) => {
                 state.snapshot_open_count.update(|count| count + 1);
@@ -87,6 +90,8 @@ impl Volume {
             state,
             target,
             origin,
+            creation_id: entry.creation_id,
+            snapshot_unix_seconds,
             initial_size_bytes: initial_size_bytes.into(),
             handle,
             is_parent_expected,
@@ -225,6 +230,16 @@ impl Volume {
     /// The leader's revision when this handle was opened, or the maximum if that is unknown.
     pub fn open_revision(&self) -> Revision {
         self.handle.open_revision.get()
+    }
+
+    /// See [`VolumeEntry::creation_id`].
+    pub fn creation_id(&self) -> u64 {
+        self.creation_id
+    }
+
+    /// The creation time of a snapshot.
+    pub fn snapshot_unix_seconds(&self) -> Option<u64> {
+        self.snapshot_unix_seconds
     }
 
     pub fn volume_id(&self) -> VolumeId {

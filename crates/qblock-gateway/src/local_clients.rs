@@ -14,7 +14,9 @@ use std::time::Duration;
 use qblock_client::{Client, Volume};
 use qblock_nbd::{Session, query_peer_inode};
 use qblock_protocol::message::control::{ClientState, ReportEndedSessions};
-use qblock_protocol::{AttachEpoch, ClusterState, Holder, LayerId, Revision, VolumeId};
+use qblock_protocol::{
+    AttachEpoch, ClusterState, Holder, LayerId, Revision, VolumeEntry, VolumeId,
+};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
@@ -75,6 +77,30 @@ impl Peer {
     }
 }
 
+/// A volume or snapshot. Another history, or a restored cluster, issues `volume_id` and `layer_id` again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Target {
+    volume_id: VolumeId,
+    creation_id: u64,
+    layer_id: Option<LayerId>,
+    snapshot_unix_seconds: Option<u64>,
+}
+
+impl Target {
+    fn from_volume(volume: &Volume) -> Self {
+        Self {
+            volume_id: volume.volume_id(),
+            creation_id: volume.creation_id(),
+            layer_id: volume.snapshot_layer_id(),
+            snapshot_unix_seconds: volume.snapshot_unix_seconds(),
+        }
+    }
+
+    fn find_entry(self, state: &ClusterState) -> Option<&Arc<VolumeEntry>> {
+        state.get_volume(self.volume_id).filter(|entry| entry.creation_id == self.creation_id)
+    }
+}
+
 #[derive(Clone)]
 pub struct LocalClient {
     peer: Peer,
@@ -95,8 +121,7 @@ pub struct LocalClient {
     open_revision: Revision,
     /// The volume's count when the client was last known to be connected.
     pub unlock_count: u32,
-    /// The volume, and the layer of a snapshot.
-    target: (VolumeId, Option<LayerId>),
+    target: Target,
     pub export_name: String,
 }
 
@@ -126,7 +151,7 @@ impl LocalClient {
             open_epoch: volume.open_epoch(),
             open_revision: volume.open_revision(),
             unlock_count: 0,
-            target: (volume.volume_id(), volume.snapshot_layer_id()),
+            target: Target::from_volume(volume),
             export_name: export_name.into(),
         }
     }
@@ -146,13 +171,14 @@ impl LocalClient {
 
     /// Returns the fields that a client's connections to one volume or snapshot share.
     pub fn format_key(&self) -> String {
-        let Self { target: (volume_id, layer_id), export_name, .. } = self;
+        let Target { volume_id, creation_id, layer_id, snapshot_unix_seconds } = self.target;
+        let snapshot = [format_field(layer_id), format_field(snapshot_unix_seconds)].join(" ");
         let (peer, owner) = (self.peer.format_record(), self.socket_owner.format_record());
-        format!("{peer} {owner} {volume_id} {} {export_name}", format_field(*layer_id))
+        format!("{peer} {owner} {volume_id} {creation_id} {snapshot} {}", self.export_name)
     }
 
     pub fn parse_record(text: &str) -> Option<Self> {
-        let mut fields = text.strip_suffix('\n')?.splitn(13, ' ');
+        let mut fields = text.strip_suffix('\n')?.splitn(15, ' ');
         let flags = fields.next()?.as_bytes();
         let has_flag = |flag: ClientFlag| flags.get(flag as usize) == Some(&b'1');
         Some(Self {
@@ -167,10 +193,12 @@ impl LocalClient {
             unlock_count: fields.next()?.parse().ok()?,
             peer: Peer::parse_record(fields.next()?)?,
             socket_owner: Peer::parse_record(fields.next()?)?,
-            target: (
-                VolumeId::new(fields.next()?.parse().ok()?),
-                fields.next()?.parse().ok().map(LayerId::new),
-            ),
+            target: Target {
+                volume_id: VolumeId::new(fields.next()?.parse().ok()?),
+                creation_id: fields.next()?.parse().ok()?,
+                layer_id: fields.next()?.parse().ok().map(LayerId::new),
+                snapshot_unix_seconds: fields.next()?.parse().ok(),
+            },
             export_name: fields.next()?.into(),
         })
     }
@@ -216,13 +244,13 @@ impl LocalClient {
     }
 
     pub fn update_unlock_count(&mut self, state: &ClusterState) {
-        if let Some(entry) = state.get_volume(self.target.0) {
+        if let Some(entry) = self.target.find_entry(state) {
             self.unlock_count = entry.unlock_count;
         }
     }
 
     pub fn has_target(&self, volume: &Volume) -> bool {
-        self.target == (volume.volume_id(), volume.snapshot_layer_id())
+        self.target == Target::from_volume(volume)
     }
 }
 
@@ -281,10 +309,10 @@ impl LocalClients {
                 if !is_closed && !client.is_identified() {
                     lost_clients.add_record(&client, false);
                 }
-                let state = match (is_closed, client.socket_inode, client.target) {
+                let state = match (is_closed, client.socket_inode, client.target.layer_id) {
                     (true, ..) => ClientState::Reconnected,
-                    (_, None, (_, None)) => ClientState::Unobservable,
-                    (_, Some(_), (_, None)) => ClientState::Running,
+                    (_, None, None) => ClientState::Unobservable,
+                    (_, Some(_), None) => ClientState::Running,
                     _ => ClientState::Disconnected,
                 };
                 clients.push(EarlierClient {
@@ -367,7 +395,7 @@ impl LocalClients {
     pub fn mark_unconfirmed(&self, client: &mut LocalClient, size_bytes: u64) {
         let is_reconnection = (self.lock_clients().iter())
             .any(|earlier| earlier.may_reconnect_as(client) && !earlier.client.is_idle());
-        client.is_unreported = !is_reconnection && client.target.1.is_none();
+        client.is_unreported = !is_reconnection && client.target.layer_id.is_none();
         client.unconfirmed_size_bytes = client.is_unreported.then_some(size_bytes);
     }
 
@@ -477,13 +505,13 @@ impl LocalClients {
         };
         // A remaining record shows that the unlock preceded the disconnection, or was for another gateway.
         let is_unlocked = |other: &LocalClient| {
-            state.get_volume(other.target.0).is_some_and(|entry| {
+            other.target.find_entry(&state).is_some_and(|entry| {
                 entry.unlock_count > other.unlock_count
                     && !entry.sessions_open_at_unlock.iter().any(is_ended_session)
             })
         };
         self.lost_clients.remove_records(|other, is_closed| {
-            is_unlocked(other) || (is_closed && state.is_volume_deleted(other.target.0))
+            is_unlocked(other) || (is_closed && state.is_volume_deleted(other.target.volume_id))
         });
         for earlier in self.lock_clients().iter_mut() {
             if !earlier.client.is_identified() && is_unlocked(&earlier.client) {
@@ -541,7 +569,7 @@ impl LocalClients {
             if earlier.state >= ClientState::Disconnected && !earlier.client.is_running() {
                 self.finish_client(earlier);
             }
-            let state = states.entry(earlier.client.target.0).or_insert(earlier.state);
+            let state = states.entry(earlier.client.target.volume_id).or_insert(earlier.state);
             *state = earlier.state.max(*state);
             is_final &= earlier.is_final;
         }
@@ -563,7 +591,7 @@ impl LocalClients {
         for earlier in self.lock_clients().iter() {
             let LocalClient { is_unreported, admitted_epoch, target, .. } = earlier.client;
             if earlier.process_index == process_index && is_unreported && !earlier.is_final {
-                let epoch = report.open_epochs.entry(target.0).or_insert(admitted_epoch);
+                let epoch = report.open_epochs.entry(target.volume_id).or_insert(admitted_epoch);
                 *epoch = admitted_epoch.min(*epoch);
                 paths.push(earlier.path.clone());
             }

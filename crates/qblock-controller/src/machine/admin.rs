@@ -51,7 +51,7 @@ impl StateMachine {
     pub(super) fn apply_admin_request(&mut self, request: AdminRequest) -> CommandResult {
         let AdminRequest { request, unix_seconds, silent_names } = request;
         let Administer { request_id, command, pool, stored_fence } = request;
-        let context = CommandContext { pool, stored_fence, unix_seconds, silent_names };
+        let context = CommandContext { request_id, pool, stored_fence, unix_seconds, silent_names };
         self.run_once(request_id, |machine| machine.apply_admin_command(command, context))
     }
 

@@ -21,6 +21,7 @@ const MAX_LISTED_CLONES: usize = 20;
 /// The parts of an `AdminRequest` that a command needs besides its own arguments.
 #[derive(Default)]
 pub(super) struct CommandContext {
+    pub request_id: u64,
     pub pool: Option<String>,
     pub stored_fence: Option<(VolumeId, AttachEpoch)>,
     pub unix_seconds: u64,
@@ -45,7 +46,12 @@ impl StateMachine {
             return Ok(obstacle);
         }
         self.last_volume_id = self.last_volume_id.next();
-        self.state.publish_volumes([VolumeEntry { volume_id: self.last_volume_id, ..volume }]);
+        let creation_id = if self.is_version_3 { context.request_id } else { 0 };
+        self.state.publish_volumes([VolumeEntry {
+            volume_id: self.last_volume_id,
+            creation_id,
+            ..volume
+        }]);
         Ok(Output::Volume(self.last_volume_id))
     }
 

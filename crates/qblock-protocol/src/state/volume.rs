@@ -101,6 +101,9 @@ pub struct VolumeEntry {
     pub has_unrecorded_guests: bool,
     /// Keyed by the attach epoch that each rebuild of the controllers since the latest unlock started.
     pub rebuild_takeovers: BTreeMap<AttachEpoch, Takeovers>,
+    /// Random, or 0 for a volume of format version 2. Unlike `volume_id`, it differs in another history
+    /// and after a restore of the whole cluster.
+    pub creation_id: u64,
     pub unlock_count: u32,
     /// The gateway sessions whose records the latest unlock has not ended.
     pub sessions_open_at_unlock: BTreeSet<Holder>,
