@@ -19,6 +19,8 @@ has not compared its copies since an absence, or has a repair backlog above a tw
 If such nodes have most of the groups, as after a restart of the cluster, all reports count. Omitting them could then refuse writes
 far below the quota because of a small sample, or leave no measurement at all.
 
+[A sum over replica sets](bug-down-node-fills-pool.md) has since replaced this extrapolation.
+
 ## Test
 
 `tests/bugs/history/replaced_disk_lifts_pool_quota.py`, with and without `--missed-writes`.

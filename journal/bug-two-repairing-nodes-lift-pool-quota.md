@@ -8,11 +8,9 @@ Once most nodes are catching up, `estimate_bytes` used their low reports althoug
 
 ## Fix
 
-The estimate is then the higher of those with and without these nodes, if the current nodes have a sixth of all replicas, or 256 MiB of the pool.
-
-Taking the higher one always was rejected by reasoning. After a restart of 600 nodes, one stripe on the first current node would count as 200 MiB,
-and a small pool would refuse writes far below its quota. So a pool with less data can still exceed its quota while five sixths of the nodes catch up.
+A first fix took the higher of the estimates with and without these nodes, if the current nodes were a large enough sample.
+It was replaced by [a sum over replica sets](bug-down-node-fills-pool.md), in which one current member gives a set's size.
 
 ## Test
 
-`tests/bugs/history/two_repairing_nodes_lift_pool_quota.py`, and the unit tests of `estimate_bytes`. One of those had expected the low mean, and now expects the exact size.
+`tests/bugs/history/two_repairing_nodes_lift_pool_quota.py`.

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use qblock_protocol::ClusterState;
 use qblock_protocol::message::control::NodeReport;
 use qblock_protocol::message::inspect::PoolUsage;
+use qblock_protocol::{ClusterState, NodeId, REPLICA_COUNT};
 use qblock_store::Store;
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -44,17 +44,10 @@ impl Reporter {
     }
 
     pub fn get_pool_usage(&self) -> PoolUsage {
-        let (replica, mut cached) = (&*self.replica, self.cached_pool_usage.borrow_mut());
+        let mut cached = self.cached_pool_usage.borrow_mut();
         cached.take_if(|(time, _)| time.elapsed() > MAX_POOL_USAGE_AGE);
-        let (_, usage) = cached.get_or_insert_with(|| {
-            let report = self.create_report();
-            let usage = PoolUsage {
-                group_count: replica.groups.borrow().len() as u32,
-                is_catching_up: report.is_catching_up(),
-                pool_bytes: report.pool_bytes,
-            };
-            (Instant::now(), usage)
-        });
+        let (_, usage) = cached
+            .get_or_insert_with(|| (Instant::now(), PoolUsage::from_report(&self.create_report())));
         usage.clone()
     }
 
@@ -76,6 +69,10 @@ impl Reporter {
             counters,
             ..NodeReport::default()
         };
+        if !report.pool_bytes.is_empty() {
+            report.replica_set_slots =
+                sum_replica_set_slots(&replica.store, &replica.cluster.state());
+        }
         self.sections.iter().for_each(|extend_report| extend_report(&mut report));
         if report.abstaining_group_count > 0 {
             report.wait_reasons.push(format!(
@@ -100,6 +97,21 @@ fn sum_pool_bytes(store: &Store, state: &ClusterState) -> BTreeMap<String, u64> 
         }
     }
     totals.into_iter().map(|(name, bytes)| (name.clone(), bytes)).collect()
+}
+
+fn sum_replica_set_slots(
+    store: &Store,
+    state: &ClusterState,
+) -> Vec<([NodeId; REPLICA_COUNT], u32)> {
+    let mut totals = BTreeMap::<_, u32>::new();
+    for group_id in store.list_group_ids().into_iter().filter(|&id| !store.is_group_surplus(id)) {
+        if let Some(group) = state.get_group(group_id) {
+            let mut node_ids = group.members.map(|member| member.node_id);
+            node_ids.sort_unstable();
+            *totals.entry(node_ids).or_default() += store.get_group_counts(group_id).slot_count;
+        }
+    }
+    totals.into_iter().collect()
 }
 
 /// Adds the numbers in `value` to `counters`. The names of nested fields are joined by `_`.

@@ -1,5 +1,6 @@
 //! Refusal of new blocks in a pool that has reached its quota.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use qblock_protocol::message::block::BlockQuery;
 use qblock_protocol::message::inspect::{GetPoolUsage, PoolUsage};
 use qblock_protocol::message::session::FetchState;
-use qblock_protocol::{NodeMode, PageMask, Pool};
+use qblock_protocol::{NodeId, NodeMode, PageMask, Pool};
 use qblock_quorum::{Cluster, ReadTarget};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -97,10 +98,10 @@ impl Session {
             return;
         }
         let reports = fetch_pool_usages(&self.context.cluster).await;
-        let group_count = self.context.cluster.state().group_count();
+        let pool_bytes = PoolUsage::estimate_pool_bytes(&reports, &self.context.cluster.state());
         for (volume, name) in volumes {
             if let Some(volume) = volume.upgrade()
-                && let Some(bytes) = PoolUsage::estimate_bytes(&reports, &name, group_count)
+                && let Some(&bytes) = pool_bytes.get(&name)
             {
                 volume.measured_pool_bytes.set(Some(bytes));
             }
@@ -109,12 +110,12 @@ impl Session {
 }
 
 /// Also merges the state of one node.
-async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> Vec<PoolUsage> {
+async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> BTreeMap<NodeId, PoolUsage> {
     let node_ids: Vec<_> = (cluster.state().iter_nodes())
         .filter(|node| node.mode != NodeMode::Removed)
         .map(|node| node.node_id)
         .collect();
-    let (mut reports, mut answered_ids) = (Vec::new(), Vec::new());
+    let mut reports = BTreeMap::new();
     for (index, node_ids) in node_ids.chunks(NODES_PER_INTERVAL).enumerate() {
         if index > 0 {
             sleep(MEASUREMENT_INTERVAL).await;
@@ -124,15 +125,16 @@ async fn fetch_pool_usages(cluster: &Rc<Cluster>) -> Vec<PoolUsage> {
         });
         for (&node_id, reply) in node_ids.iter().zip(join_all(calls).await) {
             if let Ok(Ok(report)) = reply {
-                reports.push(report);
-                answered_ids.push(node_id);
+                reports.insert(node_id, report);
             }
         }
     }
     // A leader that only this client cannot reach may have changed a quota or a volume's pool.
-    if let Some(index) = (cluster.generate_random() as usize).checked_rem(answered_ids.len()) {
+    if let Some(index) = (cluster.generate_random() as usize).checked_rem(reports.len())
+        && let Some(&node_id) = reports.keys().nth(index)
+    {
         let request = FetchState { known_revision: cluster.state().revision() };
-        if let Ok(update) = cluster.call_node(answered_ids[index], &request).await {
+        if let Ok(update) = cluster.call_node(node_id, &request).await {
             cluster.merge_signed_state(update);
         }
     }

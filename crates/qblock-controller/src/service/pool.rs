@@ -1,10 +1,11 @@
 //! The usage of each pool, from the nodes' reports.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use qblock_protocol::message::control::{ControlError, ListPools, PoolStatus};
 use qblock_protocol::message::inspect::PoolUsage;
-use qblock_protocol::{Liveness, NodeMode};
+use qblock_protocol::{Liveness, NodeEntry, NodeMode};
 use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
@@ -13,6 +14,8 @@ use crate::machine::Command;
 
 /// A full pool's published usage is renewed once it differs by this fraction of the quota.
 const USAGE_STEP_DIVISOR: u64 = 20;
+/// Time for which a new leader awaits the reports of all nodes that are up.
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Leader {
     pub async fn handle_list_pools(
@@ -44,7 +47,14 @@ impl Leader {
     }
 
     pub fn plan_pool_usage(&self) -> Option<Command> {
+        let is_new_leader = self.get_silence_start(None).elapsed() < FIRST_REPORT_TIMEOUT;
         let machine = self.borrow_machine();
+        let lacks_report = |node: &NodeEntry| {
+            is_node_measured(node) && self.nodes.borrow().get_report(node.node_id).is_none()
+        };
+        if is_new_leader && machine.cluster().iter_nodes().any(lacks_report) {
+            return None;
+        }
         let is_outdated = |(name, used_bytes): &(String, u64)| {
             let pool = machine.cluster().pools()[name];
             let step_bytes = pool.quota_bytes.unwrap_or(0) / USAGE_STEP_DIVISOR;
@@ -61,19 +71,16 @@ impl Leader {
     fn measure_pool_usage(&self) -> BTreeMap<String, u64> {
         let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
         let state = machine.cluster();
-        let reports: Vec<_> = (state.iter_nodes())
-            .filter(|node| node.liveness == Liveness::Up && node.mode != NodeMode::Removed)
+        let reports = (state.iter_nodes())
+            .filter(|node| is_node_measured(node))
             .filter_map(|node| {
-                monitor.get_report(node.node_id).map(|report| PoolUsage {
-                    group_count: machine.state().get_group_count(node.node_id),
-                    pool_bytes: report.pool_bytes.clone(),
-                    is_catching_up: report.is_catching_up(),
-                })
+                Some((node.node_id, PoolUsage::from_report(monitor.get_report(node.node_id)?)))
             })
             .collect();
-        let estimate_usage = |name: &String| {
-            Some((name.clone(), PoolUsage::estimate_bytes(&reports, name, state.group_count())?))
-        };
-        state.pools().keys().filter_map(estimate_usage).collect()
+        PoolUsage::estimate_pool_bytes(&reports, state)
     }
+}
+
+fn is_node_measured(node: &NodeEntry) -> bool {
+    node.liveness == Liveness::Up && node.mode != NodeMode::Removed
 }

@@ -1,5 +1,7 @@
 //! Messages that report what one node holds. None of them is a vote or changes a record.
 
+mod pool_usage;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::control::NodeReport;
 use crate::{
-    BlockIndex, BlockKey, BlockState, GroupId, LayerId, Record, Revision, Version, VolumeEntry,
-    VolumeId, define_methods,
+    BlockIndex, BlockKey, BlockState, GroupId, LayerId, NodeId, REPLICA_COUNT, Record, Revision,
+    Version, VolumeEntry, VolumeId, define_methods,
 };
 
 define_methods! {
@@ -112,43 +114,12 @@ pub struct GetPoolUsage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PoolUsage {
-    /// Groups that the node belongs to or joins.
-    pub group_count: u32,
     /// Size of the required copies of each pool that has any.
     pub pool_bytes: BTreeMap<String, u64>,
+    /// See `NodeReport::replica_set_slots`.
+    pub replica_set_slots: Vec<([NodeId; REPLICA_COUNT], u32)>,
     /// See `NodeReport::is_catching_up`.
     pub is_catching_up: bool,
-}
-
-/// A sample of 256 stripes has a standard error of about 6%.
-const MIN_SAMPLE_BYTES: u128 = 256 * crate::STRIPE_BYTES as u128;
-
-impl PoolUsage {
-    /// Returns the size of the pool `name`, or `None` if `reports` cover no group. Blocks are spread
-    /// evenly over the groups, so the mean size per group also stands for silent nodes, and for those
-    /// that are catching up. If those have most of the groups, the rest is a small sample: it can only
-    /// raise the mean of all reports, and only if it has enough groups or bytes.
-    pub fn estimate_bytes(reports: &[Self], name: &str, group_count: u32) -> Option<u64> {
-        let sum_reports = |is_selected: fn(&&Self) -> bool| {
-            reports.iter().filter(is_selected).fold((0, 0), |(bytes, groups), report| {
-                let pool_bytes = report.pool_bytes.get(name).copied().unwrap_or(0);
-                (bytes + u128::from(pool_bytes), groups + u128::from(report.group_count))
-            })
-        };
-        let (all_bytes, all_groups) = sum_reports(|_| true);
-        let (current_bytes, current_groups) = sum_reports(|report| !report.is_catching_up);
-        let group_count = u128::from(group_count);
-        let all_estimate = (all_bytes * group_count).checked_div(all_groups);
-        let current_estimate = (current_bytes * group_count).checked_div(current_groups);
-        let bytes = if 2 * current_groups >= all_groups {
-            current_estimate
-        } else if 2 * current_groups >= group_count || current_bytes >= MIN_SAMPLE_BYTES {
-            current_estimate.max(all_estimate)
-        } else {
-            all_estimate
-        }?;
-        Some(u64::try_from(bytes).unwrap_or(u64::MAX))
-    }
 }
 
 /// Like [`GetNodeReport`], but the node first writes to its disk, and returns the request too.
@@ -214,43 +185,4 @@ pub struct SnapshotUsage {
     pub retained_bytes: u64,
     /// The part that only one snapshot sees, by that snapshot's layer.
     pub exclusive_bytes: BTreeMap<LayerId, u64>,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::PoolUsage;
-
-    #[test]
-    fn estimates_pool_size_from_few_nodes_only_if_they_hold_much_of_it() {
-        let create_report = |bytes, is_catching_up| PoolUsage {
-            group_count: 1,
-            pool_bytes: [("pool".into(), bytes)].into(),
-            is_catching_up,
-        };
-
-        let sizes = [1 << 20, 1 << 30].map(|bytes| {
-            let mut reports = vec![create_report(0, true); 47];
-            reports.push(create_report(bytes, false));
-            PoolUsage::estimate_bytes(&reports, "pool", 16)
-        });
-
-        assert_eq!(sizes, [Some((1 << 20) / 3), Some(16 << 30)]);
-    }
-
-    #[test]
-    fn estimates_pool_size_without_nodes_that_are_catching_up() {
-        let reports =
-            [(40, false), (40, false), (10, true), (10, true)].map(|(bytes, is_catching_up)| {
-                PoolUsage {
-                    group_count: 16,
-                    pool_bytes: [("pool".into(), bytes)].into(),
-                    is_catching_up,
-                }
-            });
-
-        let sizes = [0..3, 1..4, 2..4, 0..0]
-            .map(|range| PoolUsage::estimate_bytes(&reports[range], "pool", 16));
-
-        assert_eq!(sizes, [Some(40), Some(40), Some(10), None]);
-    }
 }

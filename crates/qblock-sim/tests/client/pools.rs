@@ -5,12 +5,12 @@ use std::time::Duration;
 use qblock_client::admin::AdminError;
 use qblock_client::{ErrorKind, VolumeError};
 use qblock_protocol::message::control::{AdminCommand, PoolCommand, VolumeCommand};
-use qblock_sim::Cluster;
+use qblock_sim::{Cluster, ClusterOptions};
 use tokio::time::sleep;
 
 use crate::support::{
-    BLOCK, PAGE, STRIPE, assert_content, create_clone, create_snapshot, generate_data,
-    get_error_kind, run_on_three_nodes, write_data,
+    BLOCK, PAGE, STRIPE, assert_content, create_clone, create_config, create_options,
+    create_snapshot, generate_data, get_error_kind, run_on_three_nodes, run_scenario, write_data,
 };
 
 /// Covers a heartbeat, the leader's tick and a poll.
@@ -86,6 +86,32 @@ fn keeps_pool_full_while_node_is_down_and_leader_changes() {
             matches!(result, Err(VolumeError::PoolFull { used_bytes: STRIPE, .. })),
             "result={result:?}"
         );
+    });
+}
+
+/// Most groups are empty, so no node's size is in proportion to its number of groups.
+#[test]
+fn measures_exact_usage_while_nodes_restart_and_leader_changes() {
+    let options = ClusterOptions { group_count: 64, ..create_options(&[400; 6]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        let used_bytes = 5 * STRIPE;
+        write_data(&volume, 0, used_bytes, 1).await;
+        move_to_new_pool(cluster, "disk", used_bytes).await;
+        let check_usage = async || {
+            for _ in 0..40 {
+                sleep(Duration::from_millis(250)).await;
+                assert_eq!(cluster.borrow_state().pools()["pool"].exceeded_bytes, Some(used_bytes));
+            }
+        };
+
+        for name in cluster.list_node_names() {
+            cluster.kill_process(&name);
+            check_usage().await;
+            cluster.start_process(&name);
+            check_usage().await;
+            cluster.controller_log().rotate_leader();
+            check_usage().await;
+        }
     });
 }
 

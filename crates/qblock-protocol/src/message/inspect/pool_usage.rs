@@ -1,0 +1,108 @@
+//! The size of each pool, from the reports of any subset of the nodes.
+
+use std::collections::BTreeMap;
+
+use crate::message::control::NodeReport;
+use crate::message::inspect::PoolUsage;
+use crate::{ClusterState, NodeId, REPLICA_COUNT};
+
+/// The weight of a whole block. Every number of members divides it.
+const BLOCK_WEIGHT: u128 = 6;
+
+type Reports = BTreeMap<NodeId, PoolUsage>;
+
+impl PoolUsage {
+    pub fn from_report(report: &NodeReport) -> Self {
+        Self {
+            pool_bytes: report.pool_bytes.clone(),
+            replica_set_slots: report.replica_set_slots.clone(),
+            is_catching_up: report.is_catching_up(),
+        }
+    }
+
+    /// Returns the size of each pool in `state`, or nothing if `reports` cover no group. The groups
+    /// without a reporting member count with the mean size of the others.
+    pub fn estimate_pool_bytes(reports: &Reports, state: &ClusterState) -> BTreeMap<String, u64> {
+        if state.pools().is_empty() {
+            return BTreeMap::new();
+        }
+        let covered_count = (state.iter_groups())
+            .filter(|(_, group)| group.members.iter().any(|it| reports.contains_key(&it.node_id)))
+            .count();
+        let sizes = sum_pool_bytes(reports);
+        let estimate_bytes = |name: &String| {
+            let bytes = sizes.get(name).copied().unwrap_or(0) * u128::from(state.group_count());
+            let bytes = bytes.checked_div(covered_count as u128)?;
+            Some((name.clone(), u64::try_from(bytes).unwrap_or(u64::MAX)))
+        };
+        state.pools().keys().filter_map(estimate_bytes).collect()
+    }
+}
+
+/// Counts each block once. A node's pools are assumed to have equal shares of its replica sets.
+fn sum_pool_bytes(reports: &Reports) -> BTreeMap<&String, u128> {
+    let mut totals = BTreeMap::<_, u128>::new();
+    for (&node_id, report) in reports {
+        let (mut total_slots, mut weighted_slots) = (0, 0);
+        for &(member_ids, slot_count) in &report.replica_set_slots {
+            total_slots += u128::from(slot_count);
+            weighted_slots += u128::from(slot_count) * compute_weight(reports, node_id, member_ids);
+        }
+        for (name, &bytes) in &report.pool_bytes {
+            let weighted_bytes = u128::from(bytes) * weighted_slots;
+            *totals.entry(name).or_default() +=
+                weighted_bytes.checked_div(total_slots).unwrap_or(0);
+        }
+    }
+    totals.into_iter().map(|(name, total)| (name, total / BLOCK_WEIGHT)).collect()
+}
+
+/// Divides `BLOCK_WEIGHT` among the reporting `member_ids`, and returns the part of `node_id`. Those
+/// that are catching up count only if all are.
+fn compute_weight(reports: &Reports, node_id: NodeId, member_ids: [NodeId; REPLICA_COUNT]) -> u128 {
+    let flags = member_ids.map(|id| reports.get(&id).map(|report| report.is_catching_up));
+    let counted_flag = Some(!flags.contains(&Some(false)));
+    if !member_ids.into_iter().zip(flags).any(|member| member == (node_id, counted_flag)) {
+        return 0;
+    }
+    BLOCK_WEIGHT / flags.iter().filter(|&&flag| flag == counted_flag).count() as u128
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{NodeId, PoolUsage, sum_pool_bytes};
+
+    /// A node's index, its slots in the replica sets `[0, 1, 2]` and `[1, 2, 3]`, and `is_catching_up`.
+    type Report = (u32, [u32; 2], bool);
+
+    fn sum_slots(reports: &[Report]) -> u128 {
+        let create_usage = |&(index, slot_counts, is_catching_up): &Report| {
+            let replica_sets = [[0, 1, 2], [1, 2, 3]].map(|indexes| indexes.map(NodeId::new));
+            let usage = PoolUsage {
+                pool_bytes: [("pool".into(), slot_counts.into_iter().map(u64::from).sum())].into(),
+                replica_set_slots: replica_sets.into_iter().zip(slot_counts).collect(),
+                is_catching_up,
+            };
+            (NodeId::new(index), usage)
+        };
+        sum_pool_bytes(&reports.iter().map(create_usage).collect()).into_values().sum()
+    }
+
+    #[test]
+    fn counts_each_block_once_whichever_members_are_silent_or_catching_up() {
+        let [first, second, third, fourth] =
+            [(0, [40, 0]), (1, [40, 7]), (2, [40, 7]), (3, [0, 7])].map(|it| (it.0, it.1, false));
+        let cases: [(&str, &[Report]); 6] = [
+            ("all current", &[first, second, third, fourth]),
+            ("one silent", &[second, third, fourth]),
+            ("two silent", &[first, fourth]),
+            ("two catching up", &[first, (1, [10, 0], true), (2, [0, 9], true), fourth]),
+            ("all catching up", &[(1, [40, 7], true), (2, [40, 7], true)]),
+            ("one joining", &[first, second, third, (3, [20, 7], false)]),
+        ];
+
+        for (name, reports) in cases {
+            assert_eq!(sum_slots(reports), 47, "case={name}");
+        }
+    }
+}

@@ -1,0 +1,30 @@
+# A down or restarted node changes a pool's usage
+
+Found by an independent model-run test of the core. 965defd has the first symptom too.
+
+## Symptom
+
+With one of six nodes down, a pool with 90 of 100 MiB reported 108 and refused new blocks, and a full one reported 78 of 90 and accepted them.
+A rolling restart gave `ENOSPC` too, which was a regression of [omitting nodes that catch up](bug-replaced-disk-lifts-pool-quota.md).
+
+## Cause
+
+The estimate multiplied the reporting nodes' bytes per group by the number of groups. Rebalancing moves only nonempty groups, so one node had 475 groups and another 34, with equal bytes.
+
+## Fix
+
+A node that stores a pool also reports its slots for each replica set. Each set counts once, divided among its reporting members; those that are catching up count only
+if all are. Copies of a joining node do not count. Only groups without any reporting member are still extrapolated, and a new leader awaits the first reports for up to 2 s.
+
+Rejected by reasoning: a silent node's last report, which a new leader and gateways lack; and weights that nodes compute from their own maps, which lag the leader's by a heartbeat.
+
+## Cost
+
+Up to 11 bytes per heartbeat for each of the node's replica sets, about 3 KiB at 600 nodes; this was computed, not measured.
+The store counts slots per group and per volume, not per pair. So while a node is absent or joining, a pool's part of each set is assumed to be its part of the node.
+That is exact for three nodes, and for a pool that holds all data.
+
+## Test
+
+`pools::measures_exact_usage_while_nodes_restart_and_leader_changes` in the simulator, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
+The tester's three runs on real processes passed with the fix, and reported 90 MiB where they print it.
