@@ -22,7 +22,8 @@ Rejected by reasoning: a silent node's last report, which a new leader and gatew
 
 Up to 11 bytes per heartbeat for each of the node's replica sets, about 3 KiB at 600 nodes; this was computed, not measured.
 The store counts slots per group and per volume, not per pair. So while a node is absent or joining, a pool's part of each set is assumed to be its part of the node.
-That is exact for three nodes, and for a pool that holds all data.
+That is exact for three nodes, and for a pool that holds all data. Otherwise an error remains: `pools::measures_exact_usage_beside_other_data_while_nodes_restart`
+is an expected failure. Removing it needs a counter for each volume and group in the store.
 
 ## Test
 

@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use crate::support::{
     BLOCK, PAGE, STRIPE, assert_content, create_clone, create_config, create_options,
-    create_snapshot, generate_data, get_error_kind, run_on_three_nodes, run_scenario, write_data,
+    create_snapshot, create_volume, generate_data, get_error_kind, run_on_three_nodes,
+    run_scenario, write_data,
 };
 
 /// Covers a heartbeat, the leader's tick and a poll.
@@ -90,17 +91,22 @@ fn keeps_pool_full_while_node_is_down_and_leader_changes() {
 }
 
 /// Most groups are empty, so no node's size is in proportion to its number of groups.
-#[test]
-fn measures_exact_usage_while_nodes_restart_and_leader_changes() {
+fn check_usage_during_restarts(unpooled_stripe_count: u64) {
     let options = ClusterOptions { group_count: 64, ..create_options(&[400; 6]) };
-    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+    run_scenario(options, create_config("first"), async |cluster, client, volume| {
+        create_volume(cluster, "unpooled", false).await;
+        let unpooled = client.open_volume("unpooled").await.unwrap();
+        for index in 0..unpooled_stripe_count {
+            write_data(&unpooled, index * STRIPE, STRIPE, 2).await;
+        }
         let used_bytes = 5 * STRIPE;
         write_data(&volume, 0, used_bytes, 1).await;
         move_to_new_pool(cluster, "disk", used_bytes).await;
         let check_usage = async || {
             for _ in 0..40 {
                 sleep(Duration::from_millis(250)).await;
-                assert_eq!(cluster.borrow_state().pools()["pool"].exceeded_bytes, Some(used_bytes));
+                let exceeded_bytes = cluster.borrow_state().pools()["pool"].exceeded_bytes;
+                assert_eq!(exceeded_bytes, Some(used_bytes), "the pool's usage has changed");
             }
         };
 
@@ -113,6 +119,18 @@ fn measures_exact_usage_while_nodes_restart_and_leader_changes() {
             check_usage().await;
         }
     });
+}
+
+#[test]
+fn measures_exact_usage_while_nodes_restart_and_leader_changes() {
+    check_usage_during_restarts(0);
+}
+
+/// An open bug: see `journal/bug-down-node-fills-pool.md`.
+#[test]
+#[should_panic(expected = "the pool's usage has changed")]
+fn measures_exact_usage_beside_other_data_while_nodes_restart() {
+    check_usage_during_restarts(10);
 }
 
 #[test]
