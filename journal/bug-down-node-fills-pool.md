@@ -14,18 +14,18 @@ The estimate multiplied the reporting nodes' bytes per group by the number of gr
 ## Fix
 
 A node that stores a pool also reports its slots for each replica set. Each set counts once, divided among its reporting members; those that are catching up count only
-if all are. Copies of a joining node do not count. Only groups without any reporting member are still extrapolated, and a new leader awaits the first reports for up to 2 s.
+if all are, or if their slots are within 1% of their partners', as after a short restart. Copies of a joining node do not count. Only groups without any reporting member are still extrapolated, and a new leader awaits the first reports for up to 2 s.
 
 Rejected by reasoning: a silent node's last report, which a new leader and gateways lack; and weights that nodes compute from their own maps, which lag the leader's by a heartbeat.
 
 ## Cost
 
 Up to 11 bytes per heartbeat for each of the node's replica sets, about 3 KiB at 600 nodes; this was computed, not measured.
-The store counts slots per group and per volume, not per pair. So while a node is absent or joining, a pool's part of each set is assumed to be its part of the node.
-That is exact for three nodes, and for a pool that holds all data. Otherwise an error remains: `pools::measures_exact_usage_beside_other_data_while_nodes_restart`
+The store counts slots per group and per volume, not per pair. So while a node is down, joining or far behind, a pool's part of each set is assumed to be its part of the node.
+That is exact for three nodes, and for a pool that holds all data. Otherwise an error remains: `pools::measures_exact_usage_beside_other_data_while_node_is_down`
 is an expected failure. Removing it needs a counter for each volume and group in the store.
 
 ## Test
 
-`pools::measures_exact_usage_while_nodes_restart_and_leader_changes` in the simulator, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
+`pools::measures_exact_usage_while_nodes_restart_and_leader_changes` and `pools::measures_exact_usage_beside_other_data_during_rolling_restart` in the simulator, and the unit test in `inspect/pool_usage.rs`, which replaces those of the extrapolation.
 The tester's three runs on real processes passed with the fix, and reported 90 MiB where they print it.

@@ -91,7 +91,7 @@ fn keeps_pool_full_while_node_is_down_and_leader_changes() {
 }
 
 /// Most groups are empty, so no node's size is in proportion to its number of groups.
-fn check_usage_during_restarts(unpooled_stripe_count: u64) {
+fn check_usage_during_restarts(unpooled_stripe_count: u64, is_restart_delayed: bool) {
     let options = ClusterOptions { group_count: 64, ..create_options(&[400; 6]) };
     run_scenario(options, create_config("first"), async |cluster, client, volume| {
         create_volume(cluster, "unpooled", false).await;
@@ -112,7 +112,9 @@ fn check_usage_during_restarts(unpooled_stripe_count: u64) {
 
         for name in cluster.list_node_names() {
             cluster.kill_process(&name);
-            check_usage().await;
+            if is_restart_delayed {
+                check_usage().await;
+            }
             cluster.start_process(&name);
             check_usage().await;
             cluster.controller_log().rotate_leader();
@@ -123,14 +125,19 @@ fn check_usage_during_restarts(unpooled_stripe_count: u64) {
 
 #[test]
 fn measures_exact_usage_while_nodes_restart_and_leader_changes() {
-    check_usage_during_restarts(0);
+    check_usage_during_restarts(0, true);
+}
+
+#[test]
+fn measures_exact_usage_beside_other_data_during_rolling_restart() {
+    check_usage_during_restarts(10, false);
 }
 
 /// An open bug: see `journal/bug-down-node-fills-pool.md`.
 #[test]
 #[should_panic(expected = "the pool's usage has changed")]
-fn measures_exact_usage_beside_other_data_while_nodes_restart() {
-    check_usage_during_restarts(10);
+fn measures_exact_usage_beside_other_data_while_node_is_down() {
+    check_usage_during_restarts(10, true);
 }
 
 #[test]

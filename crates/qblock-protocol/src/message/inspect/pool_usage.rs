@@ -1,6 +1,6 @@
 //! The size of each pool, from the reports of any subset of the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::message::control::NodeReport;
 use crate::message::inspect::PoolUsage;
@@ -8,6 +8,9 @@ use crate::{ClusterState, NodeId, REPLICA_COUNT};
 
 /// The weight of a whole block. Every number of members divides it.
 const BLOCK_WEIGHT: u128 = 6;
+
+/// A node that is catching up counts if its slots differ from its partners' by at most this fraction.
+const MAX_DIFFERENCE_DIVISOR: u64 = 100;
 
 type Reports = BTreeMap<NodeId, PoolUsage>;
 
@@ -41,12 +44,13 @@ impl PoolUsage {
 
 /// Counts each block once. A node's pools are assumed to have equal shares of its replica sets.
 fn sum_pool_bytes(reports: &Reports) -> BTreeMap<&String, u128> {
-    let mut totals = BTreeMap::<_, u128>::new();
+    let (lagging_ids, mut totals) = (find_lagging_nodes(reports), BTreeMap::<_, u128>::new());
     for (&node_id, report) in reports {
         let (mut total_slots, mut weighted_slots) = (0, 0);
         for &(member_ids, slot_count) in &report.replica_set_slots {
             total_slots += u128::from(slot_count);
-            weighted_slots += u128::from(slot_count) * compute_weight(reports, node_id, member_ids);
+            let weight = compute_weight(reports, &lagging_ids, node_id, member_ids);
+            weighted_slots += u128::from(slot_count) * weight;
         }
         for (name, &bytes) in &report.pool_bytes {
             let weighted_bytes = u128::from(bytes) * weighted_slots;
@@ -57,10 +61,44 @@ fn sum_pool_bytes(reports: &Reports) -> BTreeMap<&String, u128> {
     totals.into_iter().map(|(name, total)| (name, total / BLOCK_WEIGHT)).collect()
 }
 
+/// Returns the nodes that are catching up, except those that have about the slots of their current
+/// partners, as after a short restart. A node's own report is more exact than its partners' shares.
+fn find_lagging_nodes(reports: &Reports) -> BTreeSet<NodeId> {
+    let mut lagging_ids = BTreeSet::from_iter(
+        reports.iter().filter(|(_, report)| report.is_catching_up).map(|(&node_id, _)| node_id),
+    );
+    let mut expected_slots = BTreeMap::<NodeId, BTreeMap<_, u32>>::new();
+    for report in reports.values().filter(|report| !report.is_catching_up) {
+        for &(member_ids, slot_count) in &report.replica_set_slots {
+            for node_id in member_ids.into_iter().filter(|node_id| lagging_ids.contains(node_id)) {
+                let count =
+                    expected_slots.entry(node_id).or_default().entry(member_ids).or_default();
+                *count = slot_count.max(*count);
+            }
+        }
+    }
+    for (node_id, slot_counts) in expected_slots {
+        let expected_count: u64 = slot_counts.values().map(|&count| u64::from(count)).sum();
+        let actual_count: u64 = (reports[&node_id].replica_set_slots.iter())
+            .filter(|(member_ids, _)| slot_counts.contains_key(member_ids))
+            .map(|&(_, count)| u64::from(count))
+            .sum();
+        if actual_count.abs_diff(expected_count) <= expected_count / MAX_DIFFERENCE_DIVISOR {
+            lagging_ids.remove(&node_id);
+        }
+    }
+    lagging_ids
+}
+
 /// Divides `BLOCK_WEIGHT` among the reporting `member_ids`, and returns the part of `node_id`. Those
-/// that are catching up count only if all are.
-fn compute_weight(reports: &Reports, node_id: NodeId, member_ids: [NodeId; REPLICA_COUNT]) -> u128 {
-    let flags = member_ids.map(|id| reports.get(&id).map(|report| report.is_catching_up));
+/// in `lagging_ids` count only if all are.
+fn compute_weight(
+    reports: &Reports,
+    lagging_ids: &BTreeSet<NodeId>,
+    node_id: NodeId,
+    member_ids: [NodeId; REPLICA_COUNT],
+) -> u128 {
+    let flags = member_ids.map(|id| reports.contains_key(&id).then(|| lagging_ids.contains(&id)));
     let counted_flag = Some(!flags.contains(&Some(false)));
     if !member_ids.into_iter().zip(flags).any(|member| member == (node_id, counted_flag)) {
         return 0;
