@@ -219,6 +219,7 @@ Both come from 201,000 schedules. Message traces showed that both are errors of 
 
 The check now repeats its first write until the gateway knows the catalog's attach epoch, and allows `NotFound` there only for another volume's identifier.
 `allows_error_of_handle_whose_volume_was_replaced_during_faults` runs the second seed. The first one passes on later commits even without this change.
+On da91c36 with only this change, both seeds pass and seed 2000107949 still fails.
 
 The fence of seed 2000107949 is later than the faults, and remains open: `keeps_attachment_of_holder_that_misses_one_poll_reply` is an expected failure.
 Renewing the session while a reply is overdue was rejected by reasoning. A holder that can only send would then not be fenced within 4 s.
