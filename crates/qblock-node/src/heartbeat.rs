@@ -7,7 +7,7 @@ use qblock_protocol::message::control::{
     ControlError, Heartbeat, HeartbeatReply, RegisterNode, RegisterNodeReply,
 };
 use qblock_protocol::message::session::Witness;
-use qblock_protocol::{Member, Revision, StateUpdate};
+use qblock_protocol::{Member, Revision, StateUpdate, VolumeEntry};
 use qblock_quorum::ControllersUnavailable;
 use qblock_rpc::Refusal;
 use tokio::sync::Notify;
@@ -169,8 +169,19 @@ async fn send_heartbeats(
     let mut is_first_reply = true;
     let mut stored_revision = Revision::ZERO;
     let mut last_failure = None;
+    // No volume is omitted until the next rebuild, so the catalog needs no scan.
+    let mut scanned_rebuild_count = 0;
     loop {
         let known_revision = replica.cluster.state().revision();
+        let mut omitted_volumes = Vec::new();
+        if known_revision.count_rebuilds() > scanned_rebuild_count {
+            let state = replica.cluster.state();
+            let volumes = state.iter_volumes().filter(|volume| state.is_volume_omitted(volume));
+            omitted_volumes.extend(volumes.map(|volume| VolumeEntry::clone(volume)));
+            if omitted_volumes.is_empty() {
+                scanned_rebuild_count = known_revision.count_rebuilds();
+            }
+        }
         if replica.log.is_metadata_durable() {
             stored_revision = known_revision;
         }
@@ -182,6 +193,7 @@ async fn send_heartbeats(
             highest_revision: replica.cluster.state().highest_revision(),
             history: replica.cluster.state().summarize_history(),
             stored_revision,
+            omitted_volumes,
             report: sender.reporter.create_report(),
         };
         let failure = match replica.cluster.call_controller(&request).await {

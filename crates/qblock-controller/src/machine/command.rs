@@ -9,7 +9,7 @@ use qblock_protocol::message::control::{
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
     AttachEpoch, ClusterState, GroupEpoch, GroupId, HistoryId, HistorySummary, Holder, Liveness,
-    Member, NodeId, REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeId,
+    Member, NodeId, REPLICA_COUNT, Revision, StateUpdateV1, StateUpdateV2, VolumeEntry, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,6 +158,8 @@ pub(crate) enum Command {
     },
     /// Applies the removals that `DeferRemoval` has recorded.
     PublishRemovals,
+    /// Lists the volumes that a forced rebuild has omitted, as that rebuild would have.
+    AdoptVolumes(Vec<VolumeEntry>),
     /// Makes the writer a reader if it has released this attachment, and no other has followed.
     DemoteWriter(VolumeId, AttachEpoch),
 }

@@ -42,7 +42,7 @@ use self::node::Registration;
 use self::open_volumes::OpenVolumeTable;
 pub(crate) use self::open_volumes::Usage;
 use self::released_names::NameRelease;
-pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds};
+pub(crate) use self::restore::{REBUILD_MARGIN, count_rebuilds, fence_volume};
 use self::upgrade::UpgradeState;
 #[cfg(any(test, feature = "raft"))]
 pub(crate) use self::version_1::StateMachineV1;
@@ -150,6 +150,9 @@ impl StateMachine {
                     .run_once(request_id, |machine| machine.defer_removal(author_name, node_name));
             }
             Command::DemoteWriter(volume_id, epoch) => self.demote_writer(volume_id, epoch),
+            Command::AdoptVolumes(volumes) => {
+                volumes.into_iter().for_each(|it| self.adopt_volume(it))
+            }
             Command::PublishRemovals => self.publish_removals(),
             Command::RenewAttachment { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;

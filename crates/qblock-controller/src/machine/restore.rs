@@ -2,7 +2,8 @@
 
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{
-    ClusterState, Incarnation, NodeId, Revision, Settings, StateUpdate, VolumeId,
+    AttachEpoch, ClusterState, Incarnation, LayerId, NodeId, Revision, Settings, StateUpdate,
+    VolumeEntry, VolumeId,
 };
 
 use super::{CommandResult, Output, StateMachine};
@@ -14,6 +15,21 @@ pub(crate) const REBUILD_MARGIN: u32 = 1 << 16;
 
 pub(crate) fn count_rebuilds(revision: Revision) -> u64 {
     revision.count_rebuilds()
+}
+
+/// Ends every attachment that the lost controllers can have issued. The new head layer lies above
+/// any layer that they started, so writes that were acknowledged in such a layer stay visible.
+pub(crate) fn fence_volume(volume: &mut VolumeEntry) {
+    let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
+    // The holder can have renewed its attachment up to this epoch, which keeps its volume open.
+    volume.attach_epoch = unclean_epoch;
+    volume.is_open_after_detach |= volume.holder.is_some();
+    volume.remove_holder();
+    volume.unclean_epoch = Some(unclean_epoch);
+    volume.attach_epoch = unclean_epoch.next();
+    volume.rebuild_takeovers.entry(volume.attach_epoch).or_default();
+    volume.head_layer_id =
+        LayerId::new(volume.head_layer_id.get().saturating_add(REBUILD_MARGIN)).next();
 }
 
 /// Overrides `restored` with the values of `changed` that are not the default. The space limits
@@ -151,8 +167,41 @@ impl StateMachine {
             "the rebuilt state has an identifier, epoch or revision in the upper half of its range"
         );
         *self = restored;
-        self.restore_open_records();
+        let volume_ids = Vec::from_iter(self.cluster().iter_volumes().map(|it| it.volume_id));
+        volume_ids.into_iter().for_each(|volume_id| self.restore_open_records(volume_id));
         Ok(())
+    }
+
+    /// Returns whether a rebuild has omitted `volume`, and the catalog has its parent snapshot.
+    pub fn can_adopt_volume(&self, volume: &VolumeEntry) -> bool {
+        let (state, volume_id) = (self.cluster(), volume.volume_id);
+        count_rebuilds(volume.revision) < count_rebuilds(state.revision())
+            && volume_id <= self.last_volume_id
+            && state.get_volume(volume_id).is_none()
+            && !state.is_volume_deleted(volume_id)
+            && volume.attach_epoch.get().max(volume.head_layer_id.get()) <= u32::MAX / 2
+            && volume.parent.is_none_or(|parent| {
+                let mut snapshots =
+                    state.get_volume(parent.volume_id).into_iter().flat_map(|it| &it.snapshots);
+                snapshots.any(|snapshot| snapshot.layer_id == parent.layer_id)
+            })
+    }
+
+    pub(super) fn adopt_volume(&mut self, mut volume: VolumeEntry) {
+        if !self.can_adopt_volume(&volume) {
+            return;
+        }
+        let volume_id = volume.volume_id;
+        fence_volume(&mut volume);
+        while self.state.find_volume(&volume.name).is_some()
+            || self.released_names.contains_key(&volume.name)
+        {
+            volume.name = format!("{}.{volume_id}", volume.name);
+        }
+        volume.pool.take_if(|name| self.get_pool(name).is_err());
+        self.unclean_revisions.insert(volume_id, self.state.get_next_revision());
+        self.state.publish_volumes([volume]);
+        self.restore_open_records(volume_id);
     }
 
     /// Returns whether every counter is far from the overflow that would stop all controllers.

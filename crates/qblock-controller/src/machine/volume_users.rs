@@ -464,8 +464,10 @@ impl StateMachine {
     }
 
     /// Recreates the records that a rebuilt catalog implies. A session that is alive corrects them.
-    pub(super) fn restore_open_records(&mut self) {
-        for volume in self.state.cluster().iter_volumes().filter(|volume| !volume.is_incomplete) {
+    pub(super) fn restore_open_records(&mut self, volume_id: VolumeId) {
+        if let Some(volume) =
+            self.state.cluster().get_volume(volume_id).filter(|it| !it.is_incomplete)
+        {
             let writer = (volume.ended_attachment.as_ref())
                 .filter(|_| volume.is_open_after_detach)
                 .map(|(session, _)| (session, Usage::Writer));

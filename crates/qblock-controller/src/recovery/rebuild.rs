@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use qblock_protocol::message::control::{BeginRebuild, PrepareRebuild, RestoreState};
 use qblock_protocol::{
-    AttachEpoch, GroupEntry, GroupEpoch, GroupId, HistoryId, LayerId, QUORUM_SIZE, Revision,
-    StateUpdate, VolumeEntry, VolumeId,
+    GroupEntry, GroupEpoch, GroupId, HistoryId, QUORUM_SIZE, Revision, StateUpdate, VolumeId,
 };
 use qblock_quorum::Cluster;
 use qblock_rpc::Network;
@@ -17,7 +16,7 @@ use tokio::time::sleep;
 
 use super::survey::Survey;
 use super::{Backup, RecoveryError};
-use crate::machine::{REBUILD_MARGIN, StateMachine, count_rebuilds};
+use crate::machine::{REBUILD_MARGIN, StateMachine, count_rebuilds, fence_volume};
 
 /// The pauses between the rounds add up to over a minute, in which members can end a change.
 const MAX_ROUND_COUNT: u32 = 13;
@@ -216,19 +215,4 @@ fn delete_unknown_volumes(update: &mut StateUpdate) {
     let highest_id = live_ids.clone().chain(deleted.last()).max();
     let last_id = StateMachine::add_rebuild_margin(highest_id.map(VolumeId::get), update.revision);
     deleted.insert_complement(live_ids, VolumeId::new(last_id));
-}
-
-/// Ends every attachment that the lost controllers can have issued. The new head layer lies above
-/// any layer that they started, so writes that were acknowledged in such a layer stay visible.
-fn fence_volume(volume: &mut VolumeEntry) {
-    let unclean_epoch = AttachEpoch::new(volume.attach_epoch.get().saturating_add(REBUILD_MARGIN));
-    // The holder can have renewed its attachment up to this epoch, which keeps its volume open.
-    volume.attach_epoch = unclean_epoch;
-    volume.is_open_after_detach |= volume.holder.is_some();
-    volume.remove_holder();
-    volume.unclean_epoch = Some(unclean_epoch);
-    volume.attach_epoch = unclean_epoch.next();
-    volume.rebuild_takeovers.entry(volume.attach_epoch).or_default();
-    volume.head_layer_id =
-        LayerId::new(volume.head_layer_id.get().saturating_add(REBUILD_MARGIN)).next();
 }

@@ -14,6 +14,7 @@ use super::confirmation::Confirmation;
 use super::holds::HoldDeadlines;
 use super::links::LinkMonitor;
 use super::liveness::NodeMonitor;
+use super::omitted_volumes::OmittedVolumes;
 use super::process::ProcessReports;
 use super::resolution::ResolutionTracker;
 use super::session::Sessions;
@@ -34,6 +35,7 @@ pub(super) struct Leader {
     pub links: RefCell<LinkMonitor>,
     pub hold_deadlines: RefCell<HoldDeadlines>,
     pub resolution: RefCell<ResolutionTracker>,
+    pub omitted_volumes: RefCell<OmittedVolumes>,
     /// Address of each node that was refused because the state is lost, by name.
     pub refused_addresses: RefCell<BTreeMap<String, String>>,
     /// The latest limit of a node that the state's size has reached, and when it first did.
@@ -69,6 +71,7 @@ impl Leader {
             links: RefCell::default(),
             hold_deadlines: RefCell::default(),
             resolution: RefCell::default(),
+            omitted_volumes: RefCell::default(),
             refused_addresses: RefCell::default(),
             reached_state_limit: Cell::new(None),
             changed: Notify::new(),

@@ -13,6 +13,7 @@ mod liveness;
 mod margin;
 mod node;
 mod node_processes;
+mod omitted_volumes;
 mod open_volumes;
 mod pool;
 mod process;

@@ -70,6 +70,7 @@ impl Leader {
             highest_revision,
             history,
             stored_revision,
+            omitted_volumes,
             report,
         } = request;
         let name = &connection.peer().name;
@@ -93,6 +94,7 @@ impl Leader {
         let (node_id, boot_id) = (witness.member.node_id, witness.position.boot_id);
         self.nodes.borrow_mut().processes.record_heartbeat(node_id, connection, boot_id);
         self.nodes.borrow_mut().stored_revisions.insert(witness.member.node_id, stored_revision);
+        self.omitted_volumes.borrow_mut().record_report(node_id, known_revision, omitted_volumes);
         self.replica.record_witness(witness);
         self.confirmation.borrow_mut().record_report(witness.member.node_id);
         self.update_revision_check();

@@ -19,6 +19,7 @@ impl Leader {
             Self::plan_placement,
             Self::plan_removal_publication,
             Self::plan_liveness,
+            Self::plan_volume_adoption,
             Self::plan_hold_countdown,
             Self::plan_distributed_revision,
             Self::plan_fence_publication,

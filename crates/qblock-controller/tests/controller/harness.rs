@@ -121,6 +121,7 @@ impl TestNode {
             known_revision: Revision::ZERO,
             highest_revision: Revision::ZERO,
             stored_revision: Revision::ZERO,
+            omitted_volumes: Vec::new(),
             history: self.peer.cluster.state().summarize_history(),
             report: NodeReport::default(),
         }

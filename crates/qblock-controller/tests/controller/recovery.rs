@@ -7,9 +7,10 @@ use qblock_controller::{
     Backup, DecodeError, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers,
 };
 use qblock_protocol::message::control::{
-    AdminCommand, BeginRebuild, ControlError, NodeCommand, PoolCommand, RestoreState, Setting,
-    VolumeCommand,
+    AdminCommand, BeginRebuild, ControlError, Heartbeat, NodeCommand, PoolCommand, RestoreState,
+    Setting, VolumeCommand,
 };
+use qblock_protocol::message::session::LogPosition;
 use qblock_protocol::{
     ChangeOutcome, ClusterId, ClusterState, GroupEntry, GroupId, Member, NodeId, NodeMode,
     ReplicaSetChange, Revision, Role, StateUpdate, VolumeEntry, VolumeId,
@@ -426,6 +427,43 @@ async fn restores_omitted_volume_under_another_name_than_listed_volume() {
 
         assert_eq!(find_id(&cluster.fetch_state().await), listed_id);
         assert_eq!(cluster.fetch_volume("disk.2").await.volume_id, omitted_id);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn adopts_latest_entry_of_omitted_volume_once_two_members_have_reported() {
+    run_test(async {
+        let mut cluster = TestCluster::start(3, 4).await;
+        let volume_id = cluster.create_volume("disk").await.next();
+        let first =
+            VolumeEntry { volume_id, ..VolumeEntry::clone(&*cluster.fetch_volume("disk").await) };
+        let second =
+            VolumeEntry { revision: first.revision.next(), size_bytes: 512, ..first.clone() };
+        cluster.wait_for_distribution().await;
+        for node in &mut cluster.nodes[..2] {
+            node.stop_tasks().await;
+        }
+        cluster.replace_with_empty_controllers().await;
+        run_rebuild(&cluster, RebuildOptions { backup: None, is_forced: true }).await.unwrap();
+        cluster.nodes[2].stop_tasks().await;
+        cluster.log.rotate_leader();
+        let mut adopted_volumes = Vec::new();
+
+        for (node, volume) in cluster.nodes.iter().zip([&first, &second]) {
+            let heartbeat = Heartbeat {
+                known_revision: cluster.log.borrow_state().revision(),
+                omitted_volumes: vec![volume.clone()],
+                ..node.create_heartbeat(LogPosition::default())
+            };
+            node.peer.call_leader(&heartbeat).await.unwrap();
+            sleep(Duration::from_secs(10)).await;
+            adopted_volumes.push(cluster.log.borrow_state().get_volume(volume_id).cloned());
+        }
+
+        let [None, Some(volume)] = &adopted_volumes[..] else { panic!("{adopted_volumes:?}") };
+        assert_eq!((&*volume.name, volume.size_bytes), ("disk.2", 512));
+        assert!(volume.unclean_epoch > Some(second.attach_epoch), "volume={volume:?}");
     })
     .await;
 }

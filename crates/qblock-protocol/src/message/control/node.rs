@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::message::session::Witness;
-use crate::{HistoryId, HistorySummary, Member, NodeId, Revision, StateUpdate};
+use crate::{HistoryId, HistorySummary, Member, NodeId, Revision, StateUpdate, VolumeEntry};
 
 /// A node's own configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub struct Heartbeat {
     pub history: Option<HistorySummary>,
     /// The latest `known_revision` that was durable.
     pub stored_revision: Revision,
+    /// The node's entries that the rebuild of the controllers before `known_revision` did not find.
+    pub omitted_volumes: Vec<VolumeEntry>,
     pub report: NodeReport,
 }
 
