@@ -21,18 +21,24 @@ as missing, and nodes refuse their writes to it. Nodes keep its entry and blocks
 | --- | --- |
 | Record the volume as deleted | The returning nodes would drop intact, acknowledged data |
 | Refuse writes from the rebuild's first fence on | An interrupted rebuild would stop every attached volume |
-| List the volume again when a node returns | The first node's entry can lack a snapshot or revert. After `group rebuild`, the volume would return with losses that no report listed |
+| List the volume again when the first node returns | The first node's entry can lack a snapshot or revert. After `group rebuild`, the volume would return with losses that no report listed |
+
+That left the volume unreadable until a second rebuild, and a group that moved before it did not copy its blocks.
+
+- Nodes now report omitted entries in their heartbeats. Once no group has two members that are neither lost nor have reported, the leader lists the latest entry, fenced as in a
+  rebuild. Those are the members that an unforced rebuild would read. `group rebuild` needs every node, so its report normally includes the volume.
+- A joining node fetches the entry of each unknown volume that a member lists, and copies its blocks. No test covers that.
 
 ## Limit
 
-Open: the volume is unreadable until that second rebuild, and a group that moves before it does not copy its blocks. Two nodes and a gateway
-that have all not yet received the rebuilt catalog still accept writes, which the second rebuild also restores.
+Open: a clone stays omitted if the rebuild has listed its parent without the clone's snapshot. The rebuilt entry has replaced the parent's on every node, and later writes can have
+dropped the snapshot's blocks, so the clone would return wrong data. Keeping those blocks would mean that no volume frees a lower layer after any forced rebuild.
 
 ## Cost
 
-One comparison for each request.
+One comparison for each request, and one scan of the catalog on each node after a start or rebuild.
 
 ## Test
 
-`tests/bugs/recovery/omitted_volume_accepts_writes.py` failed before the fix; `--single-rebuild` is an expected failure.
-Also `refuses_write_to_volume_that_rebuilt_state_omits` and `restores_omitted_volume_under_another_name_than_listed_volume`.
+`tests/bugs/recovery/omitted_volume_accepts_writes.py` failed before each fix; `--clone` is an expected failure. Also `refuses_write_to_volume_that_rebuilt_state_omits`,
+`restores_omitted_volume_under_another_name_than_listed_volume` and `adopts_latest_entry_of_omitted_volume_once_two_members_have_reported`.

@@ -1,0 +1,22 @@
+# A later node undoes a restore of the whole cluster
+
+Open. Found by an independent model-run test of the operator's tools.
+
+## Symptom
+
+The stopped cluster returned to a backup, and a node that was added after it started with its own disk. `status` advised `controller rebuild`, which deleted a
+restored volume again. The backup still had it.
+
+## Cause
+
+A restore copies files and removes the witnesses, so no process can tell that it took place. The later node looks like the only survivor of an accidental rollback, whose
+catalog is the right one.
+
+## Attempts
+
+None was built. The rebuild could refuse a node that no other node's map lists. But a later node that the backup does list, or one that shares groups with restored nodes, would
+still pass on its catalog. A fix needs a command that starts a new history in the restored cluster. The procedure now says to erase such disks.
+
+## Test
+
+`tests/bugs/recovery/later_node_undoes_cluster_restore.py` is expected to fail.
