@@ -143,6 +143,7 @@ impl VolumeState {
         &self,
         stamps: &[&RequestStamp],
     ) -> Result<(Rc<Attachment>, RwLockReadGuard<'_, ()>), VolumeError> {
+        self.refresh_after_pause().await;
         self.refresh_lock().await;
         loop {
             let guard = self.attachment.drain_lock.read().await;

@@ -110,6 +110,9 @@ pub(crate) struct WriterHistory {
     refused_sequence: Cell<u64>,
     lock_lookup: SharedCall<()>,
     stamp_lookup: SharedCall<()>,
+    pause_lookup: SharedCall<()>,
+    /// The number of this process's pauses that preceded the latest `pause_lookup`.
+    checked_pause_count: Cell<u64>,
     /// Its clones count the handles that have written.
     writer_token: Rc<()>,
 }
@@ -276,6 +279,28 @@ impl VolumeState {
             });
         }
         Ok(())
+    }
+
+    /// Fetches the latest entry after a pause of the holder, in which another client can have taken
+    /// over. Members that lag would still accept the waiting writes.
+    pub async fn refresh_after_pause(&self) {
+        let (history, contact) = (&self.writer_history, &self.context.leader_contact);
+        let is_unchecked = || contact.count_pauses() > history.checked_pause_count.get();
+        if self.get_attachment().is_none() {
+            // The next `Attach` returns the latest entry.
+            history.checked_pause_count.set(contact.count_pauses());
+        }
+        if !is_unchecked() {
+            return;
+        }
+        let look_up_entry = async {
+            if is_unchecked() {
+                let pause_count = contact.count_pauses();
+                fetch_latest_state(&self.context.cluster).await;
+                history.checked_pause_count.set(pause_count);
+            }
+        };
+        Box::pin(history.pause_lookup.run_call(look_up_entry)).await;
     }
 
     /// Fetches the latest entry if the cached one locks this client, so that an unlock applies to the

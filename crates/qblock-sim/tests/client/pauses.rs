@@ -1,8 +1,9 @@
-//! A pause of the gateway does not use up a request's timeout.
+//! A pause of the gateway does not use up a request's timeout, or hide a takeover.
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use qblock_protocol::message::block::Accept;
 use qblock_protocol::message::control::Attach;
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction};
@@ -72,4 +73,47 @@ fn repeats_read_and_block_status_whose_quorum_returns_during_pause() {
 
         assert_eq!((read.await.unwrap(), is_hole.await.unwrap()), (vec![value], false));
     });
+}
+
+/// Resumes the gateway directly after a takeover that most nodes have missed.
+fn check_waiting_writes_after_takeover(is_leader_reachable: bool) {
+    let options = ClusterOptions { gateway_count: 2, ..create_options(&[200; 6]) };
+    Cluster::run(options, async |cluster| {
+        cluster.create_volume(VOLUME, false).await.unwrap();
+        let list_pages = || (1..12).map(|stripe_index| stripe_index * 256..stripe_index * 256 + 1);
+        for pages in list_pages().chain(list_pages()) {
+            cluster.write(GATEWAY, VOLUME, pages).await.unwrap();
+        }
+        cluster.pause_process(GATEWAY);
+        let writes =
+            Vec::from_iter(list_pages().map(|pages| cluster.write(GATEWAY, VOLUME, pages)));
+        sleep(Duration::from_secs(2)).await;
+        cluster.network().add_rule(RuleAction::Drop, move |message| {
+            let is_cut_off = message.receiver.starts_with("node")
+                || (message.is_to(GATEWAY) && !is_leader_reachable);
+            is_cut_off && message.sender.starts_with("controller")
+        });
+        cluster.write("gateway-1", VOLUME, 0..1).await.unwrap();
+        cluster.network().add_rule(RuleAction::Drop, |message| {
+            message.sender.starts_with("node") && message.receiver.starts_with("node")
+        });
+
+        cluster.resume_process(GATEWAY);
+
+        let applied_count = join_all(writes).await.into_iter().flatten().count();
+        assert!(applied_count == 0, "waiting writes followed the takeover: {applied_count}");
+        cluster.network().remove_faults();
+    });
+}
+
+#[test]
+fn refuses_writes_that_have_waited_through_pause_and_takeover() {
+    check_waiting_writes_after_takeover(true);
+}
+
+/// An open bug; see `journal/bug-paused-gateway-writes-after-takeover.md`.
+#[test]
+#[should_panic(expected = "waiting writes followed the takeover")]
+fn refuses_writes_that_have_waited_through_takeover_without_reaching_leader() {
+    check_waiting_writes_after_takeover(false);
 }
