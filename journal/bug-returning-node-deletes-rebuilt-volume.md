@@ -33,7 +33,7 @@ A node still drops the layers of a deleted snapshot on its own knowledge. A wait
 ## Cost
 
 A revocation that the rebuild did not find is now lost on every process, instead of on all but a few. The command
-[fails](bug-rebuild-drops-attached-volume.md) unless an unforced rebuild will find it. A deleted volume's space is freed up to one heartbeat later, and not while no partner that knows of the deletion is reachable.
+[fails](bug-rebuild-drops-attached-volume.md) unless an unforced rebuild will find it. A deleted volume's space is freed up to one heartbeat later, and not while neither a partner that knows of the deletion nor [the leader](bug-isolated-nodes-keep-deleted-volume.md) is reachable.
 
 ## Test
 

@@ -1,7 +1,8 @@
 //! Limits the revisions that no node is known to have, so that a rebuild's margin covers them.
 
-use qblock_protocol::QUORUM_SIZE;
-use qblock_protocol::message::control::{AdminCommand, ControlError};
+use qblock_protocol::message::control::{AdminCommand, ControlError, FetchStoredDeletions};
+use qblock_protocol::{DeletedVolumes, GroupEntry, QUORUM_SIZE, Revision};
+use qblock_rpc::ServerConnection;
 
 use super::HandlerResult;
 use super::leader::Leader;
@@ -49,22 +50,40 @@ impl Leader {
 
     /// A rebuild reads two members of every group, and so one of any two that have a revision.
     pub fn plan_distributed_revision(&self) -> Option<Command> {
-        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
-        let revisions = &monitor.stored_revisions;
+        let machine = self.borrow_machine();
         let undistributed_count = machine.count_undistributed_revisions();
         if undistributed_count < RECORD_STEP_COUNT {
             return None;
         }
-        let group_revisions = machine.cluster().iter_groups().map(|(_, group)| {
-            let mut member_revisions = group.members.map(|member| {
-                machine.get_current_node(member).and(revisions.get(&member.node_id).copied())
-            });
-            member_revisions.sort();
-            member_revisions[QUORUM_SIZE - 1]
-        });
+        let group_revisions =
+            machine.cluster().iter_groups().map(|(_, group)| self.find_stored_revision(group));
         let revision = group_revisions.max()??;
         let remaining_count = machine.cluster().revision().get().saturating_sub(revision.get());
         (remaining_count + RECORD_STEP_COUNT <= undistributed_count)
             .then_some(Command::SetDistributedRevision(revision))
+    }
+
+    pub async fn handle_fetch_stored_deletions(
+        &self,
+        _: &ServerConnection,
+        _: FetchStoredDeletions,
+    ) -> HandlerResult<Option<DeletedVolumes>> {
+        let machine = self.borrow_machine();
+        machine.check_not_lost()?;
+        let deleted = machine.cluster().deleted_volumes();
+        let is_stored = (machine.cluster().iter_groups())
+            .any(|(_, group)| self.find_stored_revision(group) >= Some(deleted.revision));
+        Ok(is_stored.then(|| deleted.value.clone()))
+    }
+
+    /// Returns the highest revision that two members of `group` have reported as stored.
+    fn find_stored_revision(&self, group: &GroupEntry) -> Option<Revision> {
+        let (machine, monitor) = (self.borrow_machine(), self.nodes.borrow());
+        let mut revisions = group.members.map(|member| {
+            (machine.get_current_node(member))
+                .and(monitor.stored_revisions.get(&member.node_id).copied())
+        });
+        revisions.sort();
+        revisions[QUORUM_SIZE - 1]
     }
 }

@@ -140,6 +140,7 @@ impl Service {
             .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_begin_rebuild)
+            .add_leader_route(Leader::handle_fetch_stored_deletions)
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)
             .add_leader_route(Leader::handle_heartbeat)

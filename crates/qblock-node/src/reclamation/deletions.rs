@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 
 use futures::future::select_all;
+use qblock_protocol::message::control::FetchStoredDeletions;
 use qblock_protocol::message::session::FetchEntries;
 use qblock_protocol::timeouts::{CALL_TIMEOUT, MAX_RETRY_DELAY};
 use qblock_protocol::{NodeId, VolumeId};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::member_health::{MemberHealth, get_member_health};
 use crate::partners::list_partners;
@@ -18,7 +19,8 @@ use crate::replica::Replica;
 const PARTNER_COUNT: usize = 3;
 
 /// Returns those of `volume_ids` whose deletion another member of one of the node's groups has
-/// stored, or nothing after `CALL_TIMEOUT`. Without such a member, no copy counts towards a majority.
+/// stored, or the leader confirms after `CALL_TIMEOUT`. Without such a member, no copy counts towards
+/// a majority.
 pub(super) async fn confirm_deletions(
     replica: &Replica,
     volume_ids: &BTreeSet<VolumeId>,
@@ -45,7 +47,17 @@ pub(super) async fn confirm_deletions(
         sleep(MAX_RETRY_DELAY).await;
     };
     let calls = partners.iter().take(PARTNER_COUNT).map(|it| Box::pin(wait_for_deletion(it.2)));
-    let Ok((deleted, ..)) = timeout(CALL_TIMEOUT, select_all(calls)).await else {
+    // The leader's check visits the groups, so it serves only a node whose partners do not reply.
+    let ask_leader = async {
+        sleep(CALL_TIMEOUT).await;
+        cluster.call_controller(&FetchStoredDeletions).await.ok()?.ok()?
+    };
+    let deleted = tokio::select! {
+        biased;
+        (deleted, ..) = select_all(calls) => Some(deleted),
+        deleted = ask_leader => deleted,
+    };
+    let Some(deleted) = deleted else {
         return BTreeSet::new();
     };
     volume_ids.iter().copied().filter(|&volume_id| deleted.contains(volume_id)).collect()

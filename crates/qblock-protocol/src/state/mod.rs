@@ -142,6 +142,10 @@ impl ClusterState {
         group.members.iter().filter(|&&member| !self.is_member_lost(member)).count() < QUORUM_SIZE
     }
 
+    pub fn deleted_volumes(&self) -> &Revised<DeletedVolumes> {
+        &self.deleted_volumes
+    }
+
     pub fn is_volume_deleted(&self, volume_id: VolumeId) -> bool {
         self.deleted_volumes.value.contains(volume_id)
     }

@@ -68,7 +68,8 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         RaiseEpochs, ReportResolved, ReportEndedSessions, CheckSilentUsers, Reattach,
         PollSession, Attach, Detach, RenewAttachment, DeclineRelease,
         FenceSilentHolder, ReportOpenVolumes, ListOpenVolumes,
-        RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild;
+        RenewSession, PrepareRebuild, RestoreState, RemoveController, BeginRebuild,
+        FetchStoredDeletions;
     repair: CompareDigests, ListEntries, ReadEntries, ReportMissed, FindSettledGroups;
     rows: GrantRows, RequestRows, CountFreeRows;
     inspect: ListCopies, LocateBlock, GetNodeReport, GetVolumeUsage, MeasureSnapshots, ProbeNode,
