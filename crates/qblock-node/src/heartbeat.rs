@@ -79,7 +79,7 @@ async fn register_node(sender: &HeartbeatSender) -> Result<(), NodeError> {
     let Some(Registration::Requested { request_id, replaces }) = registration else {
         unreachable!("the node has no member, but registration={registration:?}");
     };
-    drop_cached_copies(replica, replaces).await;
+    drop_cached_copies(replica).await;
     replica.log.wait_until_metadata_durable().await;
     if let Some(replaced) = replaces {
         // Entries from before a placement can give `replaced` to a node of another history.

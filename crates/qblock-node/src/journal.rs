@@ -391,11 +391,6 @@ impl Journal {
         }
     }
 
-    /// Returns whether the store is known to hold nothing that an earlier release has written.
-    pub fn is_created_in_current_format(&self) -> bool {
-        self.contents.borrow().upgrade_revision == Some(Revision::ZERO)
-    }
-
     /// Must precede the first write of each start. `state` is the recovered one.
     pub fn record_upgrade_revision(&self, outcome: RecoveryOutcome, state: &ClusterState) {
         if outcome == RecoveryOutcome::Empty {

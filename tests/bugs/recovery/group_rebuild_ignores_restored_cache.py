@@ -3,16 +3,12 @@
 has those too. The other two members lose their disks.
 
 Expected (O17): `group rebuild` takes the cached copies. With --control, that node is not restored.
-With --upgrade, QBLOCK_PREVIOUS (0.1.0) has stored the copies.
 """
 
-import os
 import re
 import signal
-import sys
 
 from local_cluster import (
-    CONTROLLERS,
     IS_CONTROL,
     HarnessError,
     LocalCluster,
@@ -21,8 +17,6 @@ from local_cluster import (
     wait_until,
     write_generation,
 )
-
-IS_UPGRADE = "--upgrade" in sys.argv
 
 
 def create_cached_copies(cluster):
@@ -45,8 +39,7 @@ def is_ready_for_rebuild(cluster):
 
 
 def run_test():
-    binary = os.environ["QBLOCK_PREVIOUS" if IS_UPGRADE else "QBLOCK"]
-    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16, binary=binary) as cluster:
+    with LocalCluster("--quota", "64MiB", "--nodes", 3, "--groups", 16) as cluster:
         cluster.wait_until_healthy()
         cluster.kill_processes("node-0", signal_number=signal.SIGTERM)
         write_generation(cluster.open_volume("quickstart"), 1, 4)
@@ -57,10 +50,6 @@ def run_test():
         if not (cached_indexes := wait_until(lambda: create_cached_copies(cluster), 150)):
             raise HarnessError("node-3 has no cached copy")
         cluster.kill_processes("node-3", signal_number=signal.SIGTERM)
-        if IS_UPGRADE:
-            cluster.kill_processes("gateway-0", "monitor-0", "node-1", "node-2", *CONTROLLERS, signal_number=signal.SIGTERM)
-            cluster.binary = os.environ["QBLOCK"]
-            cluster.start_processes(*CONTROLLERS)
         if not IS_CONTROL:
             cluster.save_image("node-3", "image")
             cluster.start_processes("node-3")

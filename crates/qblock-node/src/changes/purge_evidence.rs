@@ -53,19 +53,26 @@ impl PurgeEvidence {
     }
 
     /// Returns whether a copy of `version` counts as purged if no other disk has a later entry.
-    pub fn is_purged(&self, volume_id: VolumeId, version: Version, age: CopyAge) -> bool {
-        // A tombstone has a higher version than every copy that it hides.
+    ///
+    /// A tombstone has a higher version than every copy that it hides, unless `may_be_flattened`.
+    pub fn is_purged(
+        &self,
+        volume_id: VolumeId,
+        version: Version,
+        may_be_flattened: bool,
+        age: CopyAge,
+    ) -> bool {
         let precedes_purge = Some(&version) <= self.purges.versions.get(&volume_id);
         match (age, self.survivor_revisions) {
             (CopyAge::Current, _) => false,
             (_, None) => precedes_purge,
-            (CopyAge::Checked(revision), Some((join_revision, _))) if revision < join_revision => {
-                true
+            (CopyAge::Checked(revision), Some((join_revision, purge_revision))) => {
+                revision < join_revision
+                    || (revision < purge_revision && (precedes_purge || may_be_flattened))
             }
-            (
-                CopyAge::Checked(revision) | CopyAge::Estimated(revision),
-                Some((_, purge_revision)),
-            ) => revision < purge_revision && precedes_purge,
+            (CopyAge::Estimated(revision), Some((_, purge_revision))) => {
+                revision < purge_revision && precedes_purge
+            }
         }
     }
 }
@@ -79,7 +86,7 @@ mod tests {
     const VOLUME_ID: VolumeId = VolumeId::new(1);
 
     /// The survivor has joined at revision 10, and purged up to sequence 5 at revision 20.
-    fn is_purged(sequence: u64, age: CopyAge) -> bool {
+    fn is_purged(sequence: u64, may_be_flattened: bool, age: CopyAge) -> bool {
         let create_version = |sequence| Version { attach_epoch: AttachEpoch::new(1), sequence };
         let mut evidence = PurgeEvidence::default();
         evidence.add_survivor(&CopyPage {
@@ -88,23 +95,26 @@ mod tests {
             purge_revision: Some(Revision::new(20)),
             ..CopyPage::default()
         });
-        evidence.is_purged(VOLUME_ID, create_version(sequence), age)
+        evidence.is_purged(VOLUME_ID, create_version(sequence), may_be_flattened, age)
     }
 
     #[test]
     fn takes_unchecked_copy_whose_version_follows_every_purge_since_join() {
-        let list_results = |sequence| {
-            [9, 10, 20]
-                .map(|revision| is_purged(sequence, CopyAge::Checked(Revision::new(revision))))
+        let list_results = |sequence, may_be_flattened| {
+            [9, 10, 20].map(|revision| {
+                is_purged(sequence, may_be_flattened, CopyAge::Checked(Revision::new(revision)))
+            })
         };
 
-        assert_eq!(list_results(4), [true, true, false]);
-        assert_eq!(list_results(6), [true, false, false]);
+        assert_eq!(list_results(4, false), [true, true, false]);
+        assert_eq!(list_results(6, false), [true, false, false]);
+        assert_eq!(list_results(6, true), [true, true, false]);
     }
 
     #[test]
     fn ignores_damaged_member_only_for_versions_that_survivor_has_purged_without_it() {
-        let list_results = |page| [4, 6].map(|it| is_purged(it, CopyAge::from_lost_member(page)));
+        let list_results =
+            |page| [4, 6].map(|it| is_purged(it, false, CopyAge::from_lost_member(page)));
         let image = CopyPage { join_revision: Some(Revision::ZERO), ..CopyPage::default() };
         let current = CopyPage { purge_revision: Some(Revision::new(20)), ..image.clone() };
         let without_journal = CopyPage::default();

@@ -15,7 +15,8 @@ use qblock_protocol::message::inspect::{
 };
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
-    Ballot, BlockKey, BlockState, GroupId, NodeId, NodeMode, Pages, Record, RecordKind, Version,
+    Ballot, BlockKey, BlockState, GroupId, LayerId, NodeId, NodeMode, Pages, Record, RecordKind,
+    Version,
 };
 use qblock_quorum::CallError;
 use qblock_store::{Reservation, SpaceClass};
@@ -100,8 +101,13 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
     stream::iter(sources)
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_BLOCK_COUNT, async |(key, sources)| {
+            // A flatten writes the lowest layer, also below earlier tombstones.
+            let may_be_flattened = key.layer_id == LayerId::ZERO
+                && (replica.cluster.state().get_volume(key.volume_id))
+                    .is_some_and(|volume| volume.is_flattened || volume.parent.is_some());
             let is_purged = |source: &Source| {
-                evidence.is_purged(key.volume_id, source.copy.state.record.version, source.age)
+                let version = source.copy.state.record.version;
+                evidence.is_purged(key.volume_id, version, may_be_flattened, source.age)
             };
             if sources.iter().all(is_purged) {
                 drop_entry(replica, header, key).await

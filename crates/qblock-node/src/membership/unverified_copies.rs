@@ -2,7 +2,7 @@
 //!
 //! Under disk formats 1 and 2, such a copy can have valid checksums and the pages of another version.
 
-use qblock_protocol::{BlockKey, Incarnation, Member};
+use qblock_protocol::{BlockKey, Incarnation};
 use qblock_store::{CopyClass, DropEvidence};
 use tokio::task::yield_now;
 
@@ -24,15 +24,8 @@ pub(crate) fn is_copy_trusted(replica: &Replica, key: BlockKey) -> bool {
             || !replica.store.has_slot(key))
 }
 
-/// Call it before the node obtains a new incarnation, which would trust them. A node that `replaces`
-/// a member keeps them if their checksums prove their versions, because they can be the last copies.
-pub(crate) async fn drop_cached_copies(replica: &Replica, replaces: Option<Member>) {
-    if replaces.is_some()
-        && replica.cluster.state().has_volumes()
-        && replica.journal.is_created_in_current_format()
-    {
-        return;
-    }
+/// Call it before the node obtains a new incarnation, which would trust them.
+pub(crate) async fn drop_cached_copies(replica: &Replica) {
     let mut copies = replica.store.select_oldest_copies(usize::MAX);
     copies.retain(|copy| copy.class == CopyClass::Cached);
     for copies in copies.chunks(MUTATION_BATCH_SIZE) {

@@ -79,7 +79,14 @@ async fn check_surplus_copies(replica: &Replica) -> Vec<GroupId> {
         let group = replica.cluster.state().get_group(group_id).copied();
         let is_member = (group.iter().flat_map(|group| group.members))
             .any(|member| replica.identity.is_own_node(member.node_id));
-        if is_member || !needs_check(replica, group_id) {
+        if !needs_check(replica, group_id) {
+            continue;
+        }
+        if is_member {
+            // A disk that was rolled back has not taken part in the purges.
+            if !group.is_some_and(|group| replica.identity.is_trusted_member(&group.members)) {
+                failed_ids.push(group_id);
+            }
             continue;
         }
         let mut after = None;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use qblock_protocol::message::block::{Accept, Commit, Read, ReadCommitted, ReadCopy};
 use qblock_protocol::message::change::ConfirmPurge;
 use qblock_protocol::message::control::{Heartbeat, NodeCommand, VolumeCommand};
-use qblock_protocol::message::inspect::FindDiscardedBlocks;
+use qblock_protocol::message::inspect::{CopyCursor, FindDiscardedBlocks, ListCopies};
 use qblock_protocol::message::pending_limit::SetPendingLimit;
 use qblock_protocol::message::repair::{ListEntries, ReadEntries};
 use qblock_protocol::message::session::PushState;
@@ -156,6 +156,31 @@ fn former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down() {
         sleep(OBSERVATION_PERIOD).await;
 
         assert_eq!(get_usage(&cluster, &roles.leaving).surplus_slots, 1);
+    });
+}
+
+#[test]
+fn restored_member_reports_no_check_of_its_copies_before_it_has_rejoined() {
+    Cluster::run(create_options(), async |cluster| {
+        let roles = create_volume_and_assign_roles(&cluster).await;
+        write_block(&cluster, 0).await;
+        cluster.wait_until_healed().await;
+        let image = cluster.get_disk(&roles.leaving).take_snapshot();
+        discard_block(&cluster, VOLUME, 0).await;
+        wait_until_true(|| count_tombstones(&cluster) == 0).await;
+        cluster.cut_power(&roles.first);
+        cluster.roll_back_disk(&roles.leaving, &image);
+
+        cluster.start_process(&roles.leaving);
+        sleep(OBSERVATION_PERIOD).await;
+
+        let admin = cluster.connect_admin();
+        let node_id = admin.fetch_state().await.unwrap().find_node(&roles.leaving).unwrap().node_id;
+        let start = CopyCursor { group_id: GROUP_ID, after: None };
+        let request = ListCopies { start, end_group_id: GROUP_ID.next(), is_verified: false };
+        let page = admin.cluster().call_node(node_id, &request).await.unwrap();
+        assert_eq!(page.copies.len(), 1);
+        assert!(page.checked_revision < get_group(&cluster).revision, "page={page:?}");
     });
 }
 
