@@ -29,12 +29,16 @@ A second fix removed most of what that left (`changes/purge_evidence.rs`):
 - One group that a node could not check made all its copies count as unchecked. It now reports each group's revision.
 - The survivor journals its join apart from its purges. A copy that was checked since that join also counts if its version is above the
   survivor's highest purged one. A survivor that has neither joined, purged nor been upgraded accepts every copy.
-- A restored or damaged node dropped its cached copies, because the [checksums of earlier releases](bug-stale-page-passes-checksum.md) do not prove a version.
-  It keeps them if no earlier release has used its store.
+  An independent model-run test then got back 64 of 64 discarded blocks of a clone, because a flatten writes later versions below earlier tombstones. A clone's lowest layer is now exempt.
+
+The same test found that a restored member counted its copies as checked before it had rejoined. Once it was replaced, 128 of 128 purged blocks returned. Such a group now keeps its earlier
+revision (`restored_member_reports_no_check_of_its_copies_before_it_has_rejoined`).
 
 ## Limit
 
-Open: an upgraded node still drops them, since it cannot tell them from another version's pages without reading them all before it registers.
+Open: a restored or damaged node drops its cached copies. a52c9b6a kept them if no [earlier release](bug-stale-page-passes-checksum.md) had used the store, and the script passed 10 of 10 runs. That was
+undone: after a restore of the whole cluster, versions repeat, and an image from the abandoned period served 48 of 64 wrong blocks to plain reads. Keeping the copies for
+the rebuild alone would give it the same wrong blocks.
 
 Also open: a copy that its node has not checked since the survivor's join, or since its purge of a later version. Consider two executions. In one, the
 survivor missed the block, and then purged another discard before its repair. In the other, it had the block, which was discarded and purged with that discard. The
@@ -50,5 +54,5 @@ After each change of a group's entry, a scan of the node's cached copies, and th
 
 `tests/bugs/recovery/group_rebuild_with_survivor_ignores_cached_copies.py` failed before the fix. `group_rebuild_restores_discarded_blocks.py --survivor` guards against
 the opposite error.
-`tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` failed before the second fix; `--upgrade` is an expected failure.
+`tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` is an expected failure for a restored node's cached copies.
 Also `changes_nothing_while_node_that_is_no_member_is_down`, and the unit tests of `purge_evidence.rs`.

@@ -39,7 +39,7 @@ that the node already holds.
 Two versions of a page that an earlier release wrote still have one checksum, and a fallback read or a repair could fetch the old one from a
 restored node before its rejoin. With read errors on the other members, 430 of 480 pages were old.
 
-A node that has lost an incarnation now refuses `ReadCopy` for the groups that it has not joined since, and drops its cached copies if an earlier release has used its store. A join or
+A node that has lost an incarnation now refuses `ReadCopy` for the groups that it has not joined since, and drops its cached copies. A join or
 rebuild uses such a copy, through `ReadUnverifiedCopy`, only if no current member supplies one. Refusing only CRC-32C pages was rejected,
 because a stale row can also report a page as zeros. `stale_page_passes_legacy_checksum.py --read-errors` is the test; none covers the cached copies.
 
