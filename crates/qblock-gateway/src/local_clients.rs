@@ -243,6 +243,10 @@ impl LocalClient {
         matches!(self.peer, Peer::Address(Some(_)) | Peer::Proxy)
     }
 
+    pub fn find_entry<'a>(&self, state: &'a ClusterState) -> Option<&'a Arc<VolumeEntry>> {
+        self.target.find_entry(state)
+    }
+
     pub fn update_unlock_count(&mut self, state: &ClusterState) {
         if let Some(entry) = self.target.find_entry(state) {
             self.unlock_count = entry.unlock_count;
@@ -497,7 +501,8 @@ impl LocalClients {
         }
     }
 
-    /// Ends the unidentified clients that an unlock of their volume has declared stopped.
+    /// Ends the unidentified clients that an unlock of their volume has declared stopped, and marks the
+    /// others that another gateway has replaced.
     pub fn apply_unlocks(&self, client: &Client, predecessors: &Predecessors) {
         let state = client.cluster().state();
         let is_ended_session = |session: &Holder| {
@@ -513,6 +518,7 @@ impl LocalClients {
         self.lost_clients.remove_records(|other, is_closed| {
             is_unlocked(other) || (is_closed && state.is_volume_deleted(other.target.volume_id))
         });
+        self.lost_clients.mark_replaced(&state, &client.holder().name);
         for earlier in self.lock_clients().iter_mut() {
             if !earlier.client.is_identified() && is_unlocked(&earlier.client) {
                 self.finish_client(earlier);

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
 use qblock_client::Volume;
-use qblock_protocol::VolumeEntry;
+use qblock_protocol::{ClusterState, VolumeEntry};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::client_files::{TaskSender, start_file_task};
@@ -25,6 +25,19 @@ struct LostClient {
     /// Whether the peer has closed the connection, which a killed guest and a proxy both do. The name
     /// of such a client's export can be reused.
     is_closed: bool,
+    /// Whether `has_foreign_writer` has ever held. A later attachment of this gateway hides that writer.
+    is_replaced: bool,
+}
+
+impl LostClient {
+    /// Returns whether another gateway than `gateway_name` has made the last attachment, after the client's
+    /// open. The source of a transfer to this gateway does not count.
+    fn has_foreign_writer(&self, entry: &VolumeEntry, gateway_name: &str) -> bool {
+        !entry.is_multi_attach
+            && entry.get_last_attachment().is_some_and(|(writer, _)| writer.name != gateway_name)
+            && entry.transfer_destination.as_deref() != Some(gateway_name)
+            && self.client.open_epoch < entry.writer_epoch
+    }
 }
 
 pub struct LostClients {
@@ -41,12 +54,15 @@ impl LostClients {
         let read_record = |entry: fs::DirEntry| {
             entry.file_name().to_str()?.strip_prefix(FILE_PREFIX)?;
             let text = fs::read_to_string(entry.path()).ok()?;
-            let [file_boot_id, is_closed, client] = Vec::from_iter(text.splitn(3, ' '))[..] else {
+            let [file_boot_id, is_closed, is_replaced, client] =
+                Vec::from_iter(text.splitn(4, ' '))[..]
+            else {
                 return None;
             };
             let (client, is_closed) = (LocalClient::parse_record(client)?, is_closed.parse().ok()?);
+            let is_replaced = is_replaced.parse().ok()?;
             (file_boot_id == boot_id || client.is_remote())
-                .then(|| (entry.path(), LostClient { client, is_closed }))
+                .then(|| (entry.path(), LostClient { client, is_closed, is_replaced }))
         };
         let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
         let records = Mutex::new(entries.filter_map(read_record).collect());
@@ -65,8 +81,11 @@ impl LostClients {
     /// The record is only in memory until `store_record`.
     pub fn add_record(&self, client: &LocalClient, is_closed: bool) {
         let mut records = self.lock_records();
-        let record = (records.entry(self.get_path(client)))
-            .or_insert_with(|| LostClient { client: client.clone(), is_closed });
+        let record = (records.entry(self.get_path(client))).or_insert_with(|| LostClient {
+            client: client.clone(),
+            is_closed,
+            is_replaced: false,
+        });
         record.is_closed &= is_closed;
         record.client.open_epoch = client.open_epoch.min(record.client.open_epoch);
         record.client.unlock_count = client.unlock_count.max(record.client.unlock_count);
@@ -75,8 +94,10 @@ impl LostClients {
     /// Writes the record of `client`, if it has one. This must precede the removal of its connection's file.
     pub fn store_record(&self, client: &LocalClient) {
         let (records, path) = (self.lock_records(), self.get_path(client));
-        let Some(LostClient { client, is_closed }) = records.get(&path) else { return };
-        let text = format!("{} {is_closed} {}", self.boot_id, client.format_record());
+        let Some(LostClient { client, is_closed, is_replaced }) = records.get(&path) else {
+            return;
+        };
+        let text = format!("{} {is_closed} {is_replaced} {}", self.boot_id, client.format_record());
         let (directory, is_remote) = (self.directory.clone(), client.is_remote());
         self.start_task(move || {
             // The rename keeps the previous record if this process ends during the write.
@@ -115,19 +136,25 @@ impl LostClients {
             .any(|lost| !lost.is_closed && lost.client.is_former_user(client))
     }
 
-    /// Returns whether `client` can be one that opened the volume before its last attachment, which another
-    /// gateway than `gateway_name` has made. A transfer declares that a new guest is expected.
+    pub fn mark_replaced(&self, state: &ClusterState, gateway_name: &str) {
+        let mut clients = Vec::new();
+        for lost in self.lock_records().values_mut().filter(|lost| !lost.is_replaced) {
+            lost.is_replaced = (lost.client.find_entry(state))
+                .is_some_and(|entry| lost.has_foreign_writer(entry, gateway_name));
+            clients.extend(lost.is_replaced.then(|| lost.client.clone()));
+        }
+        clients.iter().for_each(|client| self.store_record(client));
+    }
+
+    /// Returns whether `client` can be one that opened the volume before another gateway attached it.
     pub fn may_be_stale(
         &self,
         client: &LocalClient,
         entry: &VolumeEntry,
         gateway_name: &str,
     ) -> bool {
-        !entry.is_multi_attach
-            && entry.get_last_attachment().is_some_and(|(writer, _)| writer.name != gateway_name)
-            && entry.transfer_destination.as_deref() != Some(gateway_name)
-            && (self.lock_records().get(&self.get_path(client)))
-                .is_some_and(|lost| lost.client.open_epoch < entry.writer_epoch)
+        (self.lock_records().get(&self.get_path(client)))
+            .is_some_and(|lost| lost.is_replaced || lost.has_foreign_writer(entry, gateway_name))
     }
 
     fn remove_file(&self, path: PathBuf) {

@@ -151,11 +151,19 @@ struct Export {
     silent_sessions: RefCell<HashMap<VolumeId, BTreeSet<Holder>>>,
     /// For each unidentified client's `format_key`, the latest first write of a connection.
     first_write_times: RefCell<HashMap<String, Instant>>,
+    /// The connections of remote clients. Each can be half-open, and its client can have reconnected.
+    remote_connections: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
     /// The writable handles of `keep_export_open` that no connection has taken yet.
     placeholders: RefCell<Vec<(LocalClient, Weak<Volume>)>>,
 }
 
 impl Export {
+    fn has_remote_connection(&self, is_selected: impl Fn(&LocalClient, &Volume) -> bool) -> bool {
+        (self.remote_connections.borrow().iter()).any(|(client, volume)| {
+            volume.upgrade().is_some_and(|volume| is_selected(client, &volume))
+        })
+    }
+
     fn list_placeholders(&self) -> Vec<Rc<Volume>> {
         self.placeholders.borrow().iter().filter_map(|(_, volume)| volume.upgrade()).collect()
     }
@@ -254,6 +262,7 @@ impl Worker {
                 timed_out_handles: RefCell::default(),
                 silent_sessions: RefCell::default(),
                 first_write_times: RefCell::default(),
+                remote_connections: RefCell::default(),
                 placeholders: RefCell::default(),
             })
         });
@@ -306,14 +315,25 @@ impl Worker {
         )
     }
 
-    fn may_be_lost_guest(&self, client: &LocalClient, volume_id: VolumeId) -> bool {
+    fn is_transfer_destination(&self, client: &LocalClient) -> bool {
+        (client.find_entry(&self.client.cluster().state())).is_some_and(|entry| {
+            entry.transfer_destination.as_ref() == Some(&self.client.holder().name)
+        })
+    }
+
+    fn may_be_lost_guest(&self, export: &Export, client: &LocalClient) -> bool {
         let may_be_stale = || {
-            (self.client.cluster().state().get_volume(volume_id)).is_some_and(|entry| {
+            client.find_entry(&self.client.cluster().state()).is_some_and(|entry| {
                 self.local_clients.lost_clients.may_be_stale(
                     client,
                     entry,
                     &self.client.holder().name,
-                )
+                ) || export.has_remote_connection(|other, volume| {
+                    other.has_same_process_and_export(client)
+                        && other.open_epoch < client.open_epoch
+                        && other.unlock_count >= entry.unlock_count
+                        && volume.is_stale()
+                })
             })
         };
         // This worker can know of an unlock before the one that watches for them.
@@ -381,7 +401,13 @@ impl Worker {
             .local_clients
             .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
             .await;
-        device.is_target_replaced = registration.is_target_replaced;
+        device.is_target_replaced = registration.is_target_replaced
+            || export.has_remote_connection(|other, _| other.is_former_user(&client));
+        if client.is_remote() {
+            let mut connections = export.remote_connections.borrow_mut();
+            connections.retain(|(_, volume)| volume.strong_count() > 0);
+            connections.push((client.clone(), Rc::downgrade(volume)));
+        }
         device.is_former_user_running = registration.is_former_user_running;
         let confirm_size = || self.local_clients.confirm_size(&registration);
         if volume.is_lookup_unconfirmed() {
@@ -401,7 +427,12 @@ impl Worker {
             lost_clients.remove_record(&client);
             self.close_silent_sessions(export, volume);
         };
-        let may_be_lost_guest = || self.may_be_lost_guest(&client, volume.volume_id());
+        // A transfer declares that a new guest is expected. That guest can migrate on before it writes.
+        let is_expected = Cell::new(self.is_transfer_destination(&client));
+        let may_be_lost_guest = || {
+            is_expected.set(is_expected.get() || self.is_transfer_destination(&client));
+            !is_expected.get() && self.may_be_lost_guest(export, &client)
+        };
         if !client.is_identified() {
             device.record_first_write.set(Some(&record_first_write));
             device.may_be_lost_guest = Some(&may_be_lost_guest);

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A TCP guest is killed, which looks like the close of its proxy, and a new one starts: on the same gateway, after a revert,
 after the reuse of the volume's name, and on another gateway, from which it migrates back.
+Its next transfer is permitted before it writes there.
 
 Expected (V3, V12): every new guest writes, without `volume unlock`.
 """
@@ -31,7 +32,10 @@ def test_replacements():
         source.check_command("write 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
         source.process.communicate(b"quit\n")
-        run_guest("migration")
+        guest = TcpQemuIo(cluster, 0, "quickstart")
+        wait_until(lambda: cluster.get_volume_info("quickstart")["open_on"] == ["gateway-0"], 90)
+        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        errors["migration"] = guest.run_command("write 0 4k")
         return any(errors.values()), f"{errors=}"
 
 

@@ -3,6 +3,8 @@
 
 The old guest's write must be refused, and a new guest's must succeed after `volume unlock`. Requires socat.
 --unix: the proxy uses the gateway's Unix socket. --restart: the gateway restarts before the proxy returns.
+--return: a later guest writes on the first gateway's Unix socket. --cancel: a forced detach cancels a transfer to that gateway.
+--migrate: the replacement migrates to that socket, and stops without a write.
 --delete: the replacement writes to a new volume of the same name.
 """
 
@@ -38,8 +40,19 @@ def test_proxy():
             cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
         guest = cluster.start_qemu(1, "quickstart")
         wait_until(lambda: guest.run_command("write -P 0xbb 0 4k") is None, 90)
+        if {"--cancel", "--migrate"} & set(sys.argv):
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
+        if "--cancel" in sys.argv:
+            cluster.run_qblock("volume", "detach", "quickstart", "--force")
+        destination = cluster.start_qemu(0, "quickstart") if "--migrate" in sys.argv else None
         guest.process.communicate(b"quit\n")
         wait_until(lambda: "gateway-1" not in cluster.get_volume_info("quickstart")["open_on"], 90)
+        if "--return" in sys.argv:
+            destination = cluster.start_qemu(0, "quickstart")
+            destination.check_command("write -P 0xbb 0 4k")
+        if destination:
+            destination.process.communicate(b"quit\n")
+            wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 90)
         if "--restart" in sys.argv:
             wait_until(lambda: not list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*")))
             cluster.restart_gateway(0)

@@ -127,7 +127,7 @@ impl StateMachine {
         if volume.holder.is_none() && !context.has_fence(&volume) {
             return Ok(Output::FenceRequired(volume_id));
         }
-        self.cancel_transfer(&volume);
+        self.cancel_transfer(&mut volume);
         volume.locked_gateways.extend(self.list_gateways_in_use(&volume));
         if volume.holder.is_some() {
             self.raise_attach_epoch(&mut volume);

@@ -23,13 +23,7 @@ impl StateMachine {
             true
         });
         if self.is_transfer_source(volume, &gateway_name) {
-            self.transfers.remove(&volume_id);
-            if volume.transfer_destination.is_some() {
-                self.state.publish_volumes([VolumeEntry {
-                    transfer_destination: None,
-                    ..volume.clone()
-                }]);
-            }
+            self.end_transfer(volume_id);
             return Ok(if self.is_version_3 { Output::Done } else { Output::Volume(volume_id) });
         }
         if self.is_version_3 {
@@ -44,9 +38,21 @@ impl StateMachine {
         Ok(Output::Volume(volume_id))
     }
 
+    /// Removes the pending transfer, also from the volume's entry.
+    pub(super) fn end_transfer(&mut self, volume_id: VolumeId) {
+        self.transfers.remove(&volume_id);
+        if let Ok(volume) = self.get_volume(volume_id)
+            && volume.transfer_destination.is_some()
+        {
+            let volume = VolumeEntry { transfer_destination: None, ..volume.clone() };
+            self.state.publish_volumes([volume]);
+        }
+    }
+
     /// Withdraws the permission for a guest that a revert or forced detach has stopped.
-    pub(super) fn cancel_transfer(&mut self, volume: &VolumeEntry) {
+    pub(super) fn cancel_transfer(&mut self, volume: &mut VolumeEntry) {
         if self.is_version_3 {
+            volume.transfer_destination = None;
             self.transfers.remove(&volume.volume_id);
         }
     }
@@ -133,7 +139,7 @@ impl StateMachine {
     ) -> Result<(), ControlError> {
         let mut volume = self.get_volume(request.volume_id)?.clone();
         if volume.attach_epoch == request.expected_epoch {
-            self.cancel_transfer(&volume);
+            self.cancel_transfer(&mut volume);
             // The waiting writes arrived in the current epoch.
             self.raise_attach_epoch(&mut volume);
             let epoch = volume.attach_epoch;

@@ -211,7 +211,7 @@ impl StateMachine {
                     .list_sessions(volume_id, |record| record.is_blocking(OpenTarget::Head))
                     .is_empty()
             {
-                self.transfers.remove(&volume_id);
+                self.end_transfer(volume_id);
             }
         }
         if report.sequence == ReportOpenVolumes::FINAL_SEQUENCE {
