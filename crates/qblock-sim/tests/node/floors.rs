@@ -115,6 +115,9 @@ fn merges_floors_without_waiting_for_groups_whose_partners_are_both_silent() {
         sleep(Duration::from_secs(15)).await;
 
         assert!(get_counters(&cluster, "node-0").merged_floor_count > 0);
+        // A merge that waits ends after the reads, which then raise about 300 floors one by one.
+        let raised_count = get_counters(&cluster, "node-0").raised_floor_count;
+        assert!(raised_count < 100, "raised_count={raised_count}");
     });
 }
 
