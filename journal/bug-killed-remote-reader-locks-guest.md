@@ -17,7 +17,8 @@ which is worse, so the rule stays. Limiting the refusal to the reader's address 
 
 ## Test
 
-`tests/bugs/clients/killed_remote_reader_locks_guest.py` is an expected failure.
+`tests/bugs/clients/killed_remote_reader_locks_guest.py` is an expected failure, also with `--running`.
+A guest that was already writing is neither the reader nor its replacement, so its later writes do not end the record.
 
 ## Review
 

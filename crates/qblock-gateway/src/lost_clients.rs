@@ -61,7 +61,8 @@ impl LostClients {
             };
             let (client, is_closed) = (LocalClient::parse_record(client)?, is_closed.parse().ok()?);
             let is_replaced = is_replaced.parse().ok()?;
-            (file_boot_id == boot_id || client.is_remote())
+            // The guest behind a local proxy can outlive this machine's reboot.
+            (file_boot_id == boot_id || client.may_be_proxy())
                 .then(|| (entry.path(), LostClient { client, is_closed, is_replaced }))
         };
         let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
@@ -98,12 +99,12 @@ impl LostClients {
             return;
         };
         let text = format!("{} {is_closed} {is_replaced} {}", self.boot_id, client.format_record());
-        let (directory, is_remote) = (self.directory.clone(), client.is_remote());
+        let (directory, needs_sync) = (self.directory.clone(), client.may_be_proxy());
         self.start_task(move || {
             // The rename keeps the previous record if this process ends during the write.
             let temporary_path = directory.join(format!("temporary-{}", std::process::id()));
             fs::write(&temporary_path, text)?;
-            let sync_path = |path| is_remote.then(|| File::open(path)?.sync_all()).transpose();
+            let sync_path = |path| needs_sync.then(|| File::open(path)?.sync_all()).transpose();
             sync_path(&temporary_path)?;
             fs::rename(&temporary_path, path)?;
             sync_path(&directory).map(drop)

@@ -5,6 +5,7 @@ The old guest's write must be refused, and a new guest's must succeed after `vol
 --unix: the proxy uses the gateway's Unix socket. --restart: the gateway restarts before the proxy returns.
 --return: a later guest writes on the first gateway's Unix socket. --cancel: a forced detach cancels a transfer to that gateway.
 --migrate: the replacement migrates to that socket, and stops without a write.
+--reboot: with --restart, the gateway's records are those of an earlier boot.
 --delete: the replacement writes to a new volume of the same name.
 """
 
@@ -55,7 +56,13 @@ def test_proxy():
             wait_until(lambda: not cluster.get_volume_info("quickstart")["open_on"], 90)
         if "--restart" in sys.argv:
             wait_until(lambda: not list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*")))
-            cluster.restart_gateway(0)
+            cluster.stop_gateway(0)
+            if "--reboot" in sys.argv:
+                boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+                [path] = Path(cluster.directory).glob("gateway-0/nbd-clients/lost-*")
+                assert boot_id in path.read_text()
+                path.write_text(path.read_text().replace(boot_id, "earlier-boot"))
+            cluster.start_gateway(0)
         proxy = start_proxy(cluster, socket_path)
         error = stale_guest.run_command("write -P 0xaa 0 4k")
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]
