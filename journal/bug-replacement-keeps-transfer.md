@@ -25,6 +25,12 @@ A client's file has the revision of its first open, which a reconnected handle k
 
 Two round trips for a source's first write during a migration. A guest that opened without a leader cancels its own transfer if its gateway first restarts during that migration.
 
+## What remains
+
+A restarted gateway takes a TCP replacement from the idle guest's address for that guest's reconnection, so it keeps the transfer. The gateway and the controllers see the same events
+if the idle guest itself reconnects and writes during its migration, which must succeed. Cancelling the transfer would give that migrated guest `EPERM`, and was not attempted.
+
 ## Test
 
 `failover_beside_reader_admits_destination.py`, `unreaped_source_keeps_transfer.py` and `reconnected_replacement_keeps_transfer.py` in `tests/bugs/clients`.
+`unreaped_source_keeps_transfer.py --tcp` is an expected failure.

@@ -41,3 +41,4 @@ sends `SIGHUP` to a newly orphaned process group that has a stopped member.
   A namespace for the test would do the same to the other tests' mounts.
 - `bounds_repair_traffic_*` had failed at high load earlier. It passed all of 21 runs, so that cause is unknown. In six runs that printed their figures, the disks read less than the clients.
 - The benchmarks' copy checker never asks a node again after one failed call, so a stall of 5 s can still give `lowest_count=1` (from the code).
+- `guest_survives_*` once got no line from QEMU within its timeout, at a load average of about 80 and without a log of the step. It passed the next 11 runs, so that cause is unknown.
