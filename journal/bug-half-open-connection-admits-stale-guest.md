@@ -14,8 +14,9 @@ An open connection of a remote address counts like that record while its handle 
 ## Cost and limit
 
 While such a connection is open, a new client of its address needs a transfer or `volume unlock`, or must connect again after its close.
-A loopback connection does not count, because all local clients share that address.
+A loopback connection does not count, because all local clients share that address, and a new connection would be refused beside any stale one.
+That case is open. A probe of the old connection could tell the two apart unless a proxy acknowledges it; there was no time to try.
 
 ## Test
 
-`tests/bugs/clients/half_open_connection_admits_stale_guest.py`, also with `--delete`.
+`tests/bugs/clients/half_open_connection_admits_stale_guest.py`, also with `--delete`. `--delete --loopback` is an expected failure.

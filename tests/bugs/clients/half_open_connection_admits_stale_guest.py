@@ -4,6 +4,7 @@ The guest reconnects before the gateway has timed the old connection out. Its wr
 
 Default: gateway-0 is cut off for a few seconds, during which a replacement writes on gateway-1 and stops.
 --delete: no gateway fault; the volume is deleted with --force and created again. --control: the connection stays intact.
+--loopback: the guest has a loopback address, as behind a local proxy.
 """
 
 import subprocess
@@ -25,7 +26,8 @@ def forget_connection(guest):
 
 def test_half_open_connection():
     with LocalCluster(quota="64MiB") as cluster:
-        use_remote_address(cluster, 0)
+        if "--loopback" not in sys.argv:
+            use_remote_address(cluster, 0)
         stale_guest = TcpQemuIo(cluster, 0, "quickstart")
         stale_guest.check_command("write -P 1 0 4k")
         if not IS_CONTROL:
