@@ -18,6 +18,7 @@ Requiring a last report instead would leave the volumes of every program open th
 ## Cost
 
 The kernel also resets the connection of a process that ends with unread data, as one does that was paused or had blocked its thread. Its volumes then stay open until `volume unlock`.
+An independent model-run test saw that for 11 and 18 of 40 clients that were killed while they read another holder's volume. The fix stays, because the deletion was worse.
 
 ## What remains
 
@@ -25,4 +26,4 @@ A reset still ends a session that has only snapshots open, so that a killed expo
 
 ## Test
 
-`tests/bugs/clients/one_way_partition_closes_rust_client.py`, also with `--reset --revert`. `--reset --snapshot` is an expected failure.
+`tests/bugs/clients/one_way_partition_closes_rust_client.py`, also with `--reset --revert`. `--reset --snapshot` and `killed_rust_client_keeps_volume.py` are expected failures.

@@ -27,6 +27,10 @@ A volume that was not written since the upgrade needs `volume unlock` before a r
 Rebuilt controllers at first knew only the gateways that had reached them since, and a forced command locked no other. They now take the names from the
 [gateway table](bug-rebuild-forgets-unwritten-guest.md).
 
+## Limit
+
+A rebuild loses the mark, like any change, if the controllers are lost before two nodes have stored it. One run under load failed, probably for that reason; the test now awaits a stored command.
+
 ## Test
 
 `tests/bugs/recovery/rebuild_forgets_guest_of_restarted_gateway.py --upgrade`, also with `--rebuild`, and `counts_volume_of_format_version_1_as_open_until_unlock` in `qblock-controller`.

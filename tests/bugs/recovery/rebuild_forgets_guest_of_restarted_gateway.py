@@ -54,6 +54,11 @@ def run_test():
             cluster.kill_processes(*CONTROLLERS)
             cluster.start_processes(*CONTROLLERS)
         elif not IS_UPGRADE or "--rebuild" in sys.argv:
+            if IS_UPGRADE:
+                # The upgrade precedes this command, which succeeds once two nodes have stored the volume's entry.
+                command = ["volume", "set", "quickstart", "--max-iops", 0]
+                if not wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0, 60):
+                    raise HarnessError("the upgraded controllers accept no command")
             cluster.restart_controllers_empty()
             cluster.run_command("controller", "rebuild", "--yes")
         cluster.wait_until_healthy()
