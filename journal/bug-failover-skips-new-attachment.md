@@ -59,3 +59,9 @@ guest that reconnects during an outage. "Attached volumes keep working" forbids 
 `tests/bugs/clients/failover_skips_new_attachment.py`, with `--election`, `--writer`, `--unwritten`, `--kill-source` and `--hang`, and `snapshot_cancels_reattachment.py`.
 `failover_within_outage.py` is an expected failure for what remains.
 `completes_transfer_unless_both_source_and_destination_have_failed` and `delays_new_writer_without_leader_only_while_another_client_has_volume_open` in `crates/qblock-sim/tests/client/open_volumes.rs`.
+
+## Review
+
+An independent model-run review refuted that the holder must refuse every new writer. A client that opens without a leader [announces
+that](bug-unknown-client-volume-deleted.md) to the members of the volume's first stripe, which all run in `failover_within_outage.py`. The holder could ask them before it
+admits a new writer without a leader, and wait only if they list another gateway. The argument holds only if the two gateways reach no common member of that group.

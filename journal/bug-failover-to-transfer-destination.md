@@ -38,3 +38,7 @@ A stale guest that outlives a transfer back can write before the migrating guest
 ## Test
 
 `tests/bugs/clients/failover_to_transfer_destination.py`, also with `--late-transfer`, `--reader`, `--tcp` and `--tcp-reader`.
+
+## Review
+
+An independent model-run review upheld this for two guests with one address and one certificate. No expected failure shows it.

@@ -41,3 +41,8 @@ Since this fix, neither that script nor `transient_read_error_loses_block.py --c
 
 In the simulator: `two_votes::acknowledges_write_only_with_marks_*` and `syncs_marks_of_blocks_that_retry_omits`. `writes_in_one_synced_round_trip_while_member_is_down` is the expected failure.
 The random schedules now take this round trip too. Other scripted scenarios do not: several construct writes without marks, and the mutants rely on their schedules.
+
+## Review
+
+An independent model-run review upheld that one round trip cannot suffice: whatever the writer sends together with its accepts, to any process, is the same in both
+executions.

@@ -30,3 +30,7 @@ and it may not read another user's descriptors. Refusing both would lock every g
 ## Test
 
 `tests/bugs/clients/forking_proxy_admits_stale_guest.py`, also with `--exec --socat`. `--exec` alone is an expected failure.
+
+## Review
+
+An independent model-run review upheld this. The two processes have one parent, but so have two guests that one shell or service manager starts.

@@ -37,3 +37,8 @@ A block that the survivor still lacked at that later purge is not taken from the
 
 `tests/bugs/recovery/group_rebuild_overrides_survivor_discard.py` failed before the fix, and with `--damaged` or `--upgrade` before the second one. With both, it is an expected failure.
 `group_rebuild_keeps_blocks_that_survivor_missed.py` guards against the opposite error.
+
+## Review
+
+An independent model-run review upheld the limit for a lost journal and for purges before the upgrade. It does not hold for a join: the members that have the purged
+versions could pass them to the joining node.

@@ -47,3 +47,10 @@ restored member had missed at its image is not taken from a surplus copy.
 With `--erased`, the first script failed before the second fix. The simulator's
 `former_member_drops_only_copy_of_block_that_was_purged_while_it_was_down` covers a restart.
 `tests/bugs/recovery/group_rebuild_undoes_unpurged_discard.py` is an expected failure for a discard that only the lost disks knew.
+
+## Review
+
+An independent model-run review upheld the argument for a discard during which only the members are reachable, if the writer's disk is lost too. It fails for the expected
+failure, in which the controllers and the gateway's disk survive. C9 forbids a wait only for absent controllers, and the [witness
+tables](bug-restored-node-votes-despite-gateway.md) already use both places. A record of discards there, while a former member has unchecked copies, would separate the
+two executions. That a fourth disk can be lost too is no argument against a fix for three.

@@ -56,3 +56,9 @@ After each change of a group's entry, a scan of the node's cached copies, and th
 the opposite error.
 `tests/bugs/recovery/group_rebuild_ignores_restored_cache.py` is an expected failure for a restored node's cached copies.
 Also `changes_nothing_while_node_that_is_no_member_is_down`, and the unit tests of `purge_evidence.rs`.
+
+## Review
+
+An independent model-run review upheld that the two executions leave the same disks today, but not that only tombstones or a wait would separate them. The survivor could
+journal whether its digest equalled its partners' at the purge, which it does only in the second. A survivor that lagged in both would remain ambiguous. The dropped cache
+of a restored node is a choice between two wrong results, and the undone attempt is real.

@@ -27,3 +27,6 @@ so the argument covers only clients that share both, as in the test.
 
 The transfer is no evidence either. If it lifted the displacement, a reset guest that had yet to write could reconnect during the transfer and overwrite data, which is refused today.
 Nor is another address: a guest's host can get a new one during the partition that has reset it.
+
+An independent model-run review of the later additions upheld the arguments about the transfer and the address. But the test's reader is libnbd without a metadata
+context, which [its handshake tells from QEMU](bug-reset-connection-locks-reused-name.md). The argument therefore covers a killed QEMU, not this test.

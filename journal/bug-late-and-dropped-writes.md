@@ -64,3 +64,9 @@ as both patches showed. A fix must therefore separate the two histories, and the
 | Wait until the proxy drops its silent client | That takes 15 minutes with Linux's defaults, and has no upper bound |
 | Close only a client that reconnects | QEMU and libnbd can send the same handshake |
 | Close only if the newer connection has another address | A successor behind the same proxy has the same one. It would pass the test, whose successor uses the Unix socket, and fail two live clients of different addresses |
+
+## Final review
+
+An independent model-run review upheld the table for two connections with one address and no TLS, and found no further way to separate them. It shows that a fix must fail
+some live client, not that none exists. Both patches prevent the overwrite, so an acknowledged write is lost here in exchange for availability. Applying one only to
+connections with different addresses or TLS certificates would narrow both.

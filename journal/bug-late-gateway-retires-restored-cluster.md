@@ -37,3 +37,6 @@ They still retire if the gateway stops or loses its connection in that time, sin
 
 An independent model-run review agreed that the gateway cannot tell the two cases apart while those processes are down. But that requires only that the nodes abstain,
 which is reversible, until a partner or the controllers return. Ending their incarnations after a timeout is a choice, which was then reversed.
+
+An independent model-run review of the later additions upheld that the nodes must abstain. It did not uphold their retirement when the gateway stops: the evidence need
+not vanish, because a node could journal its suspension.

@@ -23,3 +23,8 @@ still pass on its catalog. A fix needs a command that starts a new history in th
 ## Test
 
 `tests/bugs/recovery/later_node_undoes_cluster_restore.py` and `abandoned_image_retires_intact_nodes.py` are expected to fail.
+
+## Review
+
+An independent model-run review upheld that no process can detect a restore by itself. A command that starts a new history would fix it, so this loss is open without an
+attempt.

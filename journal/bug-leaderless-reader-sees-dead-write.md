@@ -81,3 +81,6 @@ An independent model-run review found no error in the four steps, and no fix tha
 protocol change, not that none exists.
 
 A second such review agreed with the rejection of resolutions that abort: a resolver of A and B cannot exclude that C has accepted the write.
+
+An independent model-run review of the later additions upheld that a writer cannot limit the two phases to the writes that need them. The attempt shows that a fix exists,
+and was rejected for its latency. Its 16 failed tests were not all diagnosed, so it does not show that this patch is correct.

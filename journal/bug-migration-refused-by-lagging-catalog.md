@@ -29,3 +29,7 @@ arrived first, and the source attached and wrote afterwards. In that order the w
 
 `tests/bugs/clients/migration_refused_by_lagging_catalog.py`.
 `tests/bugs/clients/migration_refused_by_lagging_members.py` is an expected failure for members that lack the source's attachment.
+
+## Review
+
+An independent model-run review upheld this: without a clock, no process can order the write's arrival and an attachment that its gateway learns of only later.

@@ -23,3 +23,7 @@ An independent model-run review confirmed that NBD's handshake has no client ide
 ## Test
 
 `tests/bugs/clients/new_tcp_guest_inherits_old_size.py`. `--old-end` is an expected failure.
+
+## Review
+
+An independent model-run review upheld the argument for the read that ends at the old size, if both clients have one address and one certificate.

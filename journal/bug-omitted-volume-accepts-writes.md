@@ -42,3 +42,8 @@ One comparison for each request, and one scan of the catalog on each node after 
 
 `tests/bugs/recovery/omitted_volume_accepts_writes.py` failed before each fix; `--clone` is an expected failure. Also `refuses_write_to_volume_that_rebuilt_state_omits`,
 `restores_omitted_volume_under_another_name_than_listed_volume` and `adopts_latest_entry_of_omitted_volume_once_two_members_have_reported`.
+
+## Review
+
+An independent model-run review did not uphold the limit as stated. Lower layers would have to be kept only until the absent members have reported or are lost, which is
+the condition that the adoption already awaits. That costs space for that time, and the parent's entry would have to be merged.

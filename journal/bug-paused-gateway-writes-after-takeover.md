@@ -22,3 +22,9 @@ unavailable group would then block the failover of every volume. That was not bu
 ## Test
 
 `pauses::refuses_writes_that_have_waited_through_pause_and_takeover` in the simulator, which failed before. `*_without_reaching_leader` is the expected failure.
+
+## Review
+
+An independent model-run review upheld the argument for two members that neither the controllers nor the new holder can reach. In the expected failure, the new holder
+reaches them all. It could push its epoch to the volume's groups before its first write, and wait for a limited time, so that an unavailable group would delay a failover
+and not block it.

@@ -34,3 +34,8 @@ if the idle guest itself reconnects and writes during its migration, which must 
 
 `failover_beside_reader_admits_destination.py`, `unreaped_source_keeps_transfer.py` and `reconnected_replacement_keeps_transfer.py` in `tests/bugs/clients`.
 `unreaped_source_keeps_transfer.py --tcp` is an expected failure.
+
+## Review
+
+An independent model-run review upheld that the events are the same. But cancelling the transfer costs only availability, and [the same ambiguity after a
+reset](bug-reset-source-cancels-transfer.md) is decided that way. This overwrite is therefore open by choice, without an attempt.

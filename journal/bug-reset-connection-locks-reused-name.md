@@ -21,3 +21,9 @@ An unlock now also applies if it precedes the new snapshot. One unlock ends the 
 ## Test
 
 `tests/bugs/clients/reset_connection_locks_reused_name.py`, an expected failure.
+
+## Review
+
+An independent model-run review upheld the argument for a killed QEMU. It fails for the expected failure, whose libnbd client asks for no metadata context.
+`Session::may_reconnect` already recognizes such a handshake as not QEMU's, but only after a close. Using it after a reset too would admit the next backup, and expose
+only other clients that reconnect by themselves.

@@ -23,3 +23,7 @@ In the second, so does another client's read followed by a stale guest's write w
 ## Test
 
 `tests/bugs/clients/reset_source_cancels_transfer.py`, also with `--back`. Both are expected failures.
+
+## Review
+
+An independent model-run review upheld both cases for a guest and a replacement with one address and one certificate.

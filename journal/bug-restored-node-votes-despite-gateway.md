@@ -101,3 +101,8 @@ A second independent model-run review, by reading, could not refute it either if
   of a write that reached only B. It could report the conflict, or keep its copy. Only the old read is unavoidable.
 
 Both were then fixed as above, except that writes still skip the controllers after a failed batch, until its retry succeeds.
+
+An independent model-run review of the later additions upheld the loss after a patch of the old content, which follows from the unavoidable old read, and that a writer
+cannot tell stalled controllers from absent ones. It did not uphold the loss after B's replacement. If B returns, it still has the durable mark, and could compare that
+record with the members' before it treats its copy as surplus. The read that precedes its witnesses is open for the cost of a round trip. No expected failure shows any of
+these three losses.

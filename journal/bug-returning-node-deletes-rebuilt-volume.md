@@ -40,3 +40,10 @@ A revocation that the rebuild did not find is now lost on every process, instead
 `tests/bugs/recovery/returning_node_deletes_rebuilt_volume.py`, which failed before the fix, and
 `prefers_rebuilt_state_in_any_merge_order`. `keeps_copies_of_deleted_volume_until_second_member_has_stored_deletion` covers the drop.
 `tests/bugs/recovery/rebuild_undoes_deletion.py` is an expected failure for a deletion that no node has stored.
+
+## Review
+
+An independent model-run review upheld that a rebuild must list a volume whose deletion no reachable node has stored. That does not exclude a fix, because it considers
+only an intent that precedes the decision. The controllers could decide first, keep the volume listed and refuse its opens, and show the deletion only once two members
+have stored it. A rebuild could then undo only a deletion that nobody has seen. The cost is that no deletion takes effect without some group's majority. The argument
+holds for a revocation, which must apply at once. For a snapshot's layers it gives a cost, not an impossibility.

@@ -45,3 +45,8 @@ A guest that had not written leaves no record either, because every interrupted 
 The third waited for the volume to close, which was the bug; it now waits for the connection's end. Its `--remote` changed the route of 127.0.0.1, on which the gateway
 does not listen, so its client had a loopback address. It now asserts the source address.
 `proxy_close_admits_stale_guest.py`, also with `--unix --restart`, and `killed_tcp_guest_is_replaced.py`. The former's `--delete` is an expected failure.
+
+## Review
+
+An independent model-run review upheld that the two scripts send the same bytes. The patch prevents the overwrite and costs only availability, so the overwrite after a
+revert or a name's reuse is open by choice.

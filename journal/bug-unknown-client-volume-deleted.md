@@ -55,3 +55,7 @@ That script with `--restart-nodes` is an expected failure.
 An independent model-run review refuted the argument for a rename: it could wait for stopped gateways as a deletion does, with `gateway remove` as the override,
 which costs only that command's availability. For a client that the controllers have never seen, the durable record on the nodes was rejected for its cost, not shown
 to be impossible. The first was built, and of the second a record in memory. A durable one would still miss a client that reaches none of the three nodes.
+
+An independent model-run review of the later additions found that the last sentence above does not cover the expected failure, `--restart-nodes`, which a durable record
+would fix. Nor does it exclude a complete fix: a client could announce itself to each group before it first reads there, and an unforced command could ask a majority of
+each of the volume's groups. That costs a sync for such a read, and the command's availability.

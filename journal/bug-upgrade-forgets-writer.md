@@ -48,3 +48,9 @@ No rule can admit only the current one. Refusing both would stop every guest of 
 `displaces_every_gateway_of_format_version_2_except_known_writer` and `excludes_other_writers_after_upgrade_until_gateway_attaches_again` in `qblock-controller`;
 `refuses_write_that_arrived_before_displacement_of_earlier_session` in `qblock-sim`. `tests/bugs/clients/upgrade_exposes_idle_writer.py` upgrades from 0.1.0; with `--stop` it shows what remains, and is expected to fail.
 CI has no binary of 0.2.0.
+
+## Review
+
+An independent model-run review upheld the argument for two idle guests of which the stale one writes first. It does not cover the expected failure, `--stop`, in which
+the current guest has attached since the upgrade, so the states differ. On the Unix socket, a gateway could refuse a process that started before the upgrade once another
+gateway has attached. `predecessors.rs` already compares such start times.
