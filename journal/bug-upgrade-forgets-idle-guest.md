@@ -27,9 +27,11 @@ A volume that was not written since the upgrade needs `volume unlock` before a r
 Rebuilt controllers at first knew only the gateways that had reached them since, and a forced command locked no other. They now take the names from the
 [gateway table](bug-rebuild-forgets-unwritten-guest.md).
 
-## Limit
+## Controllers that are lost during the upgrade
 
-A rebuild loses the mark, like any change, if the controllers are lost before two nodes have stored it. One run under load failed, probably for that reason; the test now awaits a stored command.
+A rebuild still lost the mark if no node had stored it, which failed 6 of 28 concurrent runs of the test. A wait in the test hid that, and was removed.
+A node now sets the mark itself when it reads an entry of version 1. The test had mostly passed because QEMU reconnected before the revert, so it now pauses the guest.
+With that pause, `--without-controllers` failed 2 of 3 runs before the fix, and none of 6 after it.
 
 ## Test
 

@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::{iter, mem};
 
 use bytes::Bytes;
@@ -505,10 +506,22 @@ fn decompress_snapshot(snapshot: Bytes) -> Result<Bytes, NodeError> {
 /// Returns the first item of `bytes` in its current form, and the remaining bytes.
 fn decode_item(stored_version: u32, bytes: &[u8]) -> postcard::Result<(OwnedItem, &[u8])> {
     match stored_version {
-        1 => postcard::take_from_bytes::<ItemV1>(bytes).map(migrate_item),
+        1 => {
+            postcard::take_from_bytes::<ItemV1>(bytes).map(migrate_item).map(mark_unrecorded_guests)
+        }
         2 => postcard::take_from_bytes::<ItemV2>(bytes).map(migrate_item),
         _ => postcard::take_from_bytes(bytes),
     }
+}
+
+/// The controllers mark the volumes of version 1 too, but can be lost before a node stores that.
+fn mark_unrecorded_guests((mut item, remainder): (OwnedItem, &[u8])) -> (OwnedItem, &[u8]) {
+    if let Item::State(update) = &mut item {
+        for volume in update.volumes.iter_mut().filter(|volume| !volume.is_incomplete) {
+            Arc::make_mut(volume).has_unrecorded_guests = true;
+        }
+    }
+    (item, remainder)
 }
 
 fn migrate_item<S: Into<StateUpdate>, C: Into<Contents>>(

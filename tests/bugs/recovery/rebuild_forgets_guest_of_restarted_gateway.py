@@ -3,7 +3,7 @@
 
 Expected (V6, V7): without --force, the volume cannot be reverted, so the guest cannot write over the result.
 With --control, the controllers restart with their data. With --upgrade, QBLOCK_PREVIOUS (0.1.0) is upgraded instead.
-With --upgrade --rebuild, the rebuild follows the upgrade.
+With --upgrade --rebuild, the rebuild follows the upgrade. With --without-controllers too, the upgraded controllers never run.
 """
 
 import os
@@ -42,11 +42,13 @@ def run_test():
         if not wait_until(lambda: read_first_byte(cluster) == 2, 20):
             raise HarnessError("the guest has not written")
         time.sleep(1)
+        # Otherwise the guest's reconnection could protect the volume.
+        guest.send_signal(signal.SIGSTOP)
         cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         if IS_UPGRADE:
             cluster.kill_processes("monitor-0", *NODES, *CONTROLLERS, signal_number=signal.SIGTERM)
             cluster.binary = os.environ["QBLOCK"]
-            cluster.start_processes(*CONTROLLERS, *NODES)
+            cluster.start_processes(*([] if "--without-controllers" in sys.argv else CONTROLLERS), *NODES)
         cluster.start_processes("gateway-0")
         # The nodes learn of the detach with their next heartbeat.
         time.sleep(3)
@@ -54,17 +56,13 @@ def run_test():
             cluster.kill_processes(*CONTROLLERS)
             cluster.start_processes(*CONTROLLERS)
         elif not IS_UPGRADE or "--rebuild" in sys.argv:
-            if IS_UPGRADE:
-                # The upgrade precedes this command, which succeeds once two nodes have stored the volume's entry.
-                command = ["volume", "set", "quickstart", "--max-iops", 0]
-                if not wait_until(lambda: cluster.run_command(*command, check=False).returncode == 0, 60):
-                    raise HarnessError("the upgraded controllers accept no command")
             cluster.restart_controllers_empty()
             cluster.run_command("controller", "rebuild", "--yes")
         cluster.wait_until_healthy()
         time.sleep(3)
         revert = cluster.run_command("snapshot", "revert", "quickstart@first", "--yes", check=False)
         print_progress("snapshot revert:", revert.summary)
+        guest.send_signal(signal.SIGCONT)
         print_progress(guest.communicate("write -P 3 0 4k\n", timeout=60)[0])
         if revert.returncode == 0:
             return f"a guest's volume was reverted without --force; after its next write, byte 0 is {read_first_byte(cluster)}"
