@@ -102,7 +102,7 @@ impl ClientFiles {
             fs::write(&file_path, client.format_record())
                 .inspect_err(|_| _ = fs::remove_file(directory.join(COMPLETE_FILE)))?;
             // Any other client ends with this machine.
-            if client.is_remote() {
+            if client.may_be_proxy() {
                 for path in
                     [file_path, directory.join(SESSIONS_FILE), directory.join(".."), directory]
                 {

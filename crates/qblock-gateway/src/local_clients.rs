@@ -307,7 +307,7 @@ impl LocalClients {
         let (mut processes, mut clients) = (Vec::new(), Vec::new());
         for (process_index, (process, client_files)) in ended.into_iter().enumerate() {
             for ClientFile { path, client, is_closed } in client_files {
-                if !process.is_same_boot && !client.is_remote() {
+                if !process.is_same_boot && !client.may_be_proxy() {
                     continue;
                 }
                 if !is_closed && !client.is_identified() {
