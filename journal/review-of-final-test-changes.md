@@ -1,6 +1,6 @@
 # Review of the final test changes
 
-An independent model-run review read each change to an existing test, checker, mutant, harness and `.ci/run` between 9041da57 and d1afb697. It ran nothing.
+An independent model-run review read each change to an existing test, checker, mutant, harness and `.ci/run` between 9041da57 and 408f3343. It ran nothing.
 Scripts are in `tests/bugs`.
 
 ## Weaker tests
@@ -37,3 +37,4 @@ For each of the 25, the journal names a change to the product. This review did n
 - The full-cluster check repeats only its first write, and allows `NotFound` only for another volume's identifier.
 - The fault harness, `stop_processes`, the maintenance and disconnect scripts, `tcp_reset_admits_stale_guest.py --remote` and the test of merged floors are stricter.
 - The simulator reports every close as its peer's exit, so only the scripts test [that distinction](bug-one-way-partition-closes-rust-client.md).
+- `rebuild_forgets_guest_of_restarted_gateway.py` now pauses its guest, which is stricter. Sorting `cases.toml` changed no case.
