@@ -377,10 +377,12 @@ impl StateMachine {
             let mut permitted_name = self.transfers.get(&volume_id).cloned();
             let mut destination_name = self.find_destination(volume_id, &writer.name);
             // A failover ends the migration, and with it the destination's exemption. The attachment of
-            // another possible source only shows that a running one was a reader.
+            // another possible source only shows that the others were readers. If its handle is later
+            // than the transfer, a `Reattach` follows.
             let is_failover = self.open_volumes.iter_records(volume_id).any(|(session, record)| {
                 let is_source = record.is_transfer_source
-                    && (silent_sessions.contains(session) || destination_name.is_none());
+                    && ((is_reattach && silent_sessions.contains(session))
+                        || destination_name.is_none());
                 let is_destination =
                     permitted_name.as_ref() == Some(&session.name) && record.may_have_guest();
                 (is_source || is_destination)
