@@ -7,8 +7,11 @@ use std::time::Duration;
 use futures::future::join;
 use qblock_client::{Client, Volume};
 use qblock_protocol::message::block::{Accept, Commit, CommitDurably};
+use qblock_protocol::message::change::VoteOnChanges;
+use qblock_protocol::message::control::NodeCommand;
 use qblock_protocol::message::session::StoreWitnesses;
-use qblock_protocol::{Ballot, BlockKey};
+use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
+use qblock_protocol::{Ballot, BlockKey, GroupId, QUORUM_SIZE};
 use qblock_sim::{Cluster, ClusterOptions, Message, RuleAction, RuleId, wait_until};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,6 +26,25 @@ const HOLD_DURATION: Duration = Duration::from_millis(500);
 fn run_with_witnesses(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Client, Volume)) {
     let options = ClusterOptions { persists_witnesses: true, ..create_options(&[400; 3]) };
     run_scenario(options, create_config("first"), scenario);
+}
+
+/// Runs `scenario` on one group with two spare nodes, after a write of the first block.
+fn run_with_spare_nodes(scenario: impl AsyncFnOnce(&Rc<Cluster>, &Volume)) {
+    let options =
+        ClusterOptions { persists_witnesses: true, group_count: 1, ..create_options(&[400; 5]) };
+    run_scenario(options, create_config("first"), async |cluster, _, volume| {
+        write_data(&volume, 0, BLOCK, 1).await;
+        sleep(HOLD_DURATION).await;
+        scenario(cluster, &volume).await;
+    });
+}
+
+/// Counts the nodes that vote in the only group and have a committed record above `ballot`.
+fn count_marked_voters(cluster: &Cluster, key: BlockKey, ballot: Ballot) -> usize {
+    let nodes = cluster.list_running_nodes();
+    let records = (nodes.iter().filter(|node| node.is_voting(GroupId::ZERO)))
+        .filter_map(|node| node.store().get_committed_record(key));
+    records.filter(|&(stored_ballot, _)| stored_ballot > ballot).count()
 }
 
 /// Writes the first block, stops `node-2`, and writes it again. Returns its key.
@@ -110,6 +132,67 @@ fn stores_mark_on_returning_member_while_voter_is_paused() {
         let duration = quorum_time.elapsed();
         assert!(duration < Duration::from_secs(1), "duration={duration:?}");
         assert!(get_committed_ballot(cluster, "node-2", key) > earlier_ballot);
+    });
+}
+
+#[test]
+fn stores_mark_on_later_voter_if_voter_pauses_during_change() {
+    for has_controllers in [true, false] {
+        run_with_spare_nodes(async |cluster, volume| {
+            let (key, network) = (get_head_key(cluster, volume, 0), cluster.network());
+            let [first, second, leaving] = cluster.list_member_names(GroupId::ZERO);
+            let earlier_ballot = get_committed_ballot(cluster, &first, key);
+            let rule_id = network.add_rule(RuleAction::Drop, Message::is_request::<VoteOnChanges>);
+            let vote = network.wait_for_message(Message::is_request::<VoteOnChanges>);
+            cluster.administer_node(&leaving, NodeCommand::Drain).await.unwrap();
+            vote.await;
+            let marks = network.wait_for_message(Message::is_request::<CommitDurably>);
+            let end_change = async {
+                marks.await;
+                cluster.pause_process(&second);
+                if !has_controllers {
+                    cluster.list_controller_names().iter().for_each(|it| cluster.kill_process(it));
+                }
+                sleep(2 * SILENT_MEMBER_TIMEOUT).await;
+                network.remove_rule(rule_id);
+            };
+
+            join(end_change, write_data(volume, 0, BLOCK, 2)).await;
+
+            let marked_count = count_marked_voters(cluster, key, earlier_ballot);
+            assert!(marked_count >= QUORUM_SIZE, "marked_count={marked_count}");
+        });
+    }
+}
+
+#[test]
+fn stores_marks_on_current_members_if_both_voters_leave() {
+    run_with_spare_nodes(async |cluster, volume| {
+        let (key, network) = (get_head_key(cluster, volume, 0), cluster.network());
+        let [first, second, third] = cluster.list_member_names(GroupId::ZERO);
+        let earlier_ballot = get_committed_ballot(cluster, &first, key);
+        let voter_names = [first, second];
+        let names = voter_names.clone();
+        network.add_rule(RuleAction::Drop, move |message| {
+            let is_third_vote = message.is_to(&third)
+                && (message.decode_request::<Accept>())
+                    .is_some_and(|accept| accept.proposals[0].ballot.round == 0);
+            let is_mark = message.is_request::<CommitDurably>()
+                && names.iter().any(|name| message.is_to(name));
+            message.is_from("first") && (is_third_vote || is_mark)
+        });
+        let marks = network.wait_for_message(Message::is_request::<CommitDurably>);
+        let drain_voters = async {
+            marks.await;
+            for name in &voter_names {
+                cluster.administer_node(name, NodeCommand::Drain).await.unwrap();
+            }
+        };
+
+        join(drain_voters, write_data(volume, 0, BLOCK, 2)).await;
+
+        let marked_count = count_marked_voters(cluster, key, earlier_ballot);
+        assert!(marked_count >= QUORUM_SIZE, "marked_count={marked_count}");
     });
 }
 

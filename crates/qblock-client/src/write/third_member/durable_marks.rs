@@ -4,13 +4,14 @@
 //! damage to its own copy and the loss of the other voter (R17), and reads would return older data.
 
 use std::cmp::Reverse;
-use std::future::pending;
 use std::rc::Rc;
 
-use futures::future::{Either, join_all, select};
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use qblock_protocol::message::block::{Commit, CommitDurably, CommitMark, VoteHeader};
 use qblock_protocol::timeouts::SILENT_MEMBER_TIMEOUT;
-use qblock_protocol::{NodeId, QUORUM_SIZE};
+use qblock_protocol::{GroupEntry, NodeId, QUORUM_SIZE};
 use qblock_quorum::{CallError, Cluster, QuorumError};
 use tokio::time::sleep;
 
@@ -43,28 +44,40 @@ impl DurableMarks {
         }
     }
 
-    /// Returns once two members have synced the marks. Fails if that takes `quorum_timeout`.
+    /// Returns once two current members have synced the marks. Fails if that takes `quorum_timeout`.
+    /// After each `SILENT_MEMBER_TIMEOUT` it also calls the group's other voters, which can change.
     pub async fn store_marks(&self, cluster: &Rc<Cluster>) -> Result<(), QuorumError> {
-        let [first, second] =
-            self.voter_ids.map(|node_id| Box::pin(self.store_on_node(cluster, node_id)));
-        let (result, late_voter) = select(first, second).await.factor_first();
-        result?;
-        match select(late_voter, Box::pin(self.store_on_third_member(cluster))).await {
-            Either::Left((result, _)) => result,
-            Either::Right(_) => Ok(()),
+        let group_id = self.header.group_id;
+        let get_group = || cluster.state().get_group(group_id).copied();
+        let count_members = |node_ids: &[NodeId]| {
+            get_group().map_or(node_ids.len(), |group| {
+                group.members.iter().filter(|member| node_ids.contains(&member.node_id)).count()
+            })
+        };
+        let call_node = |node_id| self.store_on_node(cluster, node_id).map_ok(move |()| node_id);
+        let mut calls = FuturesUnordered::from_iter(self.voter_ids.map(call_node));
+        let (mut called_ids, mut confirmed_ids) = (self.voter_ids.to_vec(), Vec::new());
+        while count_members(&confirmed_ids) < QUORUM_SIZE {
+            tokio::select! {
+                biased;
+                Some(result) = calls.next() => confirmed_ids.push(result?),
+                () = sleep(SILENT_MEMBER_TIMEOUT) => {
+                    // Without the controllers, only the members know the outcome of a change.
+                    cluster.start_group_refresh(group_id);
+                    // The third member cannot replace two late members.
+                    if confirmed_ids.is_empty() && count_members(&self.voter_ids) == QUORUM_SIZE {
+                        continue;
+                    }
+                    for voter in get_group().iter().flat_map(GroupEntry::iter_voters) {
+                        if !called_ids.contains(&voter.node_id) {
+                            called_ids.push(voter.node_id);
+                            calls.push(call_node(voter.node_id));
+                        }
+                    }
+                }
+            }
         }
-    }
-
-    /// Replaces a late voter. Returns only on success, because that voter may still reply.
-    async fn store_on_third_member(&self, cluster: &Rc<Cluster>) {
-        sleep(SILENT_MEMBER_TIMEOUT).await;
-        let third_id = (cluster.state().get_group(self.header.group_id).into_iter())
-            .flat_map(|group| group.iter_voters().map(|voter| voter.node_id))
-            .find(|node_id| !self.voter_ids.contains(node_id));
-        match third_id {
-            Some(node_id) if self.store_on_node(cluster, node_id).await.is_ok() => {}
-            _ => pending().await,
-        }
+        Ok(())
     }
 
     /// Resolves each key that the node has missed, or holds under a reader's higher ballot.
