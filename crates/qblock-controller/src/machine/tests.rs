@@ -264,6 +264,42 @@ fn excludes_other_writers_after_upgrade_for_only_gateway_if_log_lacks_writer() {
 }
 
 #[test]
+fn infers_no_writer_after_upgrade_if_last_attachment_belongs_to_import() {
+    for (is_import, is_attached_again, expected_names) in
+        [(true, false, vec![]), (true, true, vec!["i"]), (false, false, vec![])]
+    {
+        let (mut machine, volume_id) = (create_stopped_machine_v2(false), VolumeId::new(1));
+        machine.open_volumes.remove_sessions(|session| session.name == "g");
+        let set_incomplete = |machine: &mut StateMachine, is_incomplete| {
+            let volume = machine.get_volume(volume_id).unwrap().clone();
+            machine.state.publish_volumes([VolumeEntry { is_incomplete, ..volume }]);
+        };
+        let detach_holder = |machine: &mut StateMachine, is_clean| {
+            let volume = machine.get_volume(volume_id).unwrap();
+            let (holder, attach_epoch) = (volume.holder.clone().unwrap(), volume.attach_epoch);
+            let detach = Detach { volume_id, holder, attach_epoch, is_clean };
+            machine.apply_command(Command::Detach(detach)).unwrap();
+        };
+        set_incomplete(&mut machine, is_import);
+        detach_holder(&mut machine, true);
+        set_incomplete(&mut machine, false);
+        if is_attached_again {
+            let holder = Holder { name: "i".into(), session_id: 3 };
+            let expected_epoch = machine.get_volume(volume_id).unwrap().attach_epoch;
+            let request = Attach { volume_id, holder, expected_epoch };
+            machine.apply_command(Command::Attach(request)).unwrap();
+            detach_holder(&mut machine, false);
+        }
+
+        let upgrade = machine.plan_upgrade().unwrap();
+        machine.apply_command(Command::Version3(Box::new(upgrade))).unwrap();
+
+        let names = machine.list_names(volume_id, |record| record.excludes_other_writers());
+        assert_eq!(Vec::from_iter(names), expected_names, "is_import={is_import}");
+    }
+}
+
+#[test]
 fn counts_volume_of_format_version_1_as_open_until_unlock() {
     for (text, is_open_expected) in [
         (include_str!("../../tests/golden/machine-v1.hex"), true),

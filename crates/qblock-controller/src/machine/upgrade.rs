@@ -1,7 +1,7 @@
 //! The guests that outlast an upgrade. Format version 2 did not record which of them writes, and
 //! version 1 did not record them at all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qblock_protocol::{AttachEpoch, Holder, VolumeEntry, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub(crate) struct UpgradeEvidence {
     has_open_records: bool,
     /// Each volume's latest attachment, if its holder has ended it and it is not an import's.
     clean_attachments: BTreeMap<VolumeId, (Holder, AttachEpoch)>,
+    /// The volumes whose latest attachment is an import's, so that no gateway has written them.
+    imported_ids: BTreeSet<VolumeId>,
 }
 
 impl UpgradeState {
@@ -48,12 +50,15 @@ impl StateMachine {
         match command {
             Command::Attach(request) => {
                 self.upgrade.evidence.clean_attachments.remove(&request.volume_id);
+                self.upgrade.evidence.imported_ids.remove(&request.volume_id);
             }
             Command::Detach(request)
-                if request.is_clean
-                    && self
-                        .get_attached_volume(request)
-                        .is_some_and(|volume| !volume.is_incomplete) =>
+                if self.get_attached_volume(request).is_some_and(|volume| volume.is_incomplete) =>
+            {
+                self.upgrade.evidence.imported_ids.insert(request.volume_id);
+            }
+            Command::Detach(request)
+                if request.is_clean && self.get_attached_volume(request).is_some() =>
             {
                 let attachment = (request.holder.clone(), request.attach_epoch);
                 self.upgrade.evidence.clean_attachments.insert(request.volume_id, attachment);
@@ -65,7 +70,7 @@ impl StateMachine {
         }
     }
 
-    pub(super) fn finish_upgrade(&mut self, mut evidence: UpgradeEvidence) {
+    pub(super) fn finish_upgrade(&mut self, evidence: UpgradeEvidence) {
         if !self.is_upgrade_pending() {
             return;
         }
@@ -99,7 +104,7 @@ impl StateMachine {
             }
         }
         let volumes = sessions_by_volume.into_iter().filter_map(|(volume_id, sessions)| {
-            self.restore_writer(volume_id, sessions, evidence.clean_attachments.remove(&volume_id))
+            self.restore_writer(volume_id, sessions, &evidence)
         });
         let volumes = Vec::from_iter(volumes);
         self.state.publish_volumes(volumes);
@@ -111,18 +116,19 @@ impl StateMachine {
         &mut self,
         volume_id: VolumeId,
         mut sessions: Vec<Holder>,
-        clean_attachment: Option<(Holder, AttachEpoch)>,
+        evidence: &UpgradeEvidence,
     ) -> Option<VolumeEntry> {
         let mut volume =
             self.get_volume(volume_id).ok().filter(|volume| !volume.is_multi_attach)?.clone();
         sessions.retain(|session| !volume.locked_gateways.contains(&session.name));
         if volume.get_last_attachment().is_none() {
-            volume.ended_attachment = clean_attachment;
+            volume.ended_attachment = evidence.clean_attachments.get(&volume_id).cloned();
         }
         let is_contended = sessions.iter().any(|session| session.name != sessions[0].name);
         if volume.get_last_attachment().is_none()
             && !is_contended
             && volume.attach_epoch > AttachEpoch::ZERO
+            && !evidence.imported_ids.contains(&volume_id)
         {
             // The log no longer has the last attachment, and only one gateway can run the guest.
             volume.ended_attachment =
