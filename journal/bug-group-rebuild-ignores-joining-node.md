@@ -20,8 +20,8 @@ like a member's.
 Rejected: taking every surplus copy would undo acknowledged discards beside a current member, because former members keep their copies
 until they need the space. A record of the highest purged version would have to move with each group.
 
-Limits: a node that misses an epoch ends its record, so such keys give zeros as before. One that is down during a purge, or has copies
-from an earlier membership that its first pass did not reach, can supply a discarded block. Both are in the ranges that the command lists.
+Limits: a node that misses an epoch ends its record, so such keys give zeros as before. One that is down during a purge can supply a discarded block.
+Both are in the ranges that the command lists. Copies from an earlier membership are [checked first](bug-group-rebuild-trusts-unfinished-join.md).
 
 The script passed 3 of 3 runs. Cost: two journal items of about 6 bytes for each moved group.
 

@@ -200,6 +200,7 @@ impl<'a> Join<'a> {
             self.verified_group_ids.borrow_mut().insert(group_id);
         }
         if !replica.journal.has_unfinished_join(group_id) {
+            catch_up.drop_discarded_copies().await?;
             replica.journal.append(Change::UnfinishedJoin(group_id, Some(group.epoch)));
         }
         Ok(catch_up)

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use qblock_protocol::message::inspect::FindDiscardedBlocks;
-use qblock_protocol::{GroupId, QUORUM_SIZE, RecordKind};
+use qblock_protocol::{BlockState, GroupId, QUORUM_SIZE, RecordKind};
 use qblock_store::{DropCandidate, DropError, DropEvidence, Scope};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
@@ -34,11 +34,12 @@ pub(crate) async fn handle_find_discarded_blocks(
     FindDiscardedBlocks { group_id, keys }: FindDiscardedBlocks,
 ) -> Option<Vec<bool>> {
     replica.voter.get_voting_group(group_id)?;
-    let is_discarded = |key| {
-        (replica.store.get_state(key))
-            .is_none_or(|state| state.is_committed && state.record.kind != RecordKind::Payload)
-    };
-    Some(keys.into_iter().map(is_discarded).collect())
+    Some(keys.into_iter().map(|key| is_discarded(replica.store.get_state(key))).collect())
+}
+
+/// Returns whether a voter whose entry has `state` counts the block as discarded.
+pub(crate) fn is_discarded(state: Option<BlockState>) -> bool {
+    state.is_none_or(|state| state.is_committed && state.record.kind != RecordKind::Payload)
 }
 
 pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
@@ -63,7 +64,7 @@ pub(crate) async fn run_discard_checks(replica: Rc<Replica>) {
     }
 }
 
-fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
+pub(crate) fn needs_check(replica: &Replica, group_id: GroupId) -> bool {
     let checked_revision = replica.checked_revisions.borrow().get_revision(group_id);
     replica
         .cluster
