@@ -23,7 +23,7 @@ A client's file has the revision of its first open, which a reconnected handle k
 
 ## Cost
 
-Two round trips for a source's first write during a migration. A guest that opened without a leader cancels its own transfer if its gateway first restarts during that migration.
+Two round trips for a source's first write during a migration.
 
 ## What remains
 

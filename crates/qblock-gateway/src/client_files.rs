@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use qblock_protocol::Revision;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -136,6 +137,17 @@ impl ClientFiles {
     pub fn clear_flag(&self, path: PathBuf, flag: ClientFlag) {
         self.start_task(move || {
             File::options().write(true).open(path)?.write_all_at(b"0", flag as u64)
+        });
+    }
+
+    /// Overwrites the maximum `open_revision` in place, so that the file is valid at every moment.
+    pub fn set_open_revision(&self, path: PathBuf, open_revision: Revision) {
+        self.start_task(move || {
+            let placeholder = format!(" {} ", Revision::MAX);
+            // The preceding fields are a size, inodes and epochs, which never have that value.
+            let Some(offset) = fs::read_to_string(&path)?.find(&placeholder) else { return Ok(()) };
+            let field = format!(" {:01$} ", open_revision.get(), placeholder.len() - 2);
+            File::options().write(true).open(path)?.write_all_at(field.as_bytes(), offset as u64)
         });
     }
 

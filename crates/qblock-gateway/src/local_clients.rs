@@ -18,7 +18,7 @@ use qblock_protocol::{
     AttachEpoch, ClusterState, Holder, LayerId, Revision, VolumeEntry, VolumeId,
 };
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::client_files::{ClientFile, ClientFiles, ClientFlag, ProcessDirectory};
 use crate::lost_clients::LostClients;
@@ -29,6 +29,7 @@ use crate::predecessors::{
 
 const PROXY_RECORD: &str = "proxy";
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const REVISION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A rebuild of the controllers loses the reported states.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -284,6 +285,8 @@ pub struct Registration {
     socket_owner: Peer,
     /// Indexes of the earlier clients whose reconnection this is.
     earlier_indexes: Vec<usize>,
+    /// The files of this client whose `open_revision` is the maximum.
+    undated_paths: Vec<PathBuf>,
     /// Whether the client can have been disconnected from another volume or snapshot of this name.
     pub is_target_replaced: bool,
     /// Whether the process that had that other target open still runs, so that no unlock applies.
@@ -342,6 +345,30 @@ impl LocalClients {
 
     fn lock_clients(&self) -> MutexGuard<'_, Vec<EarlierClient>> {
         self.earlier_clients.lock().expect("no holder of the lock panics")
+    }
+
+    /// Returns whether `client` can have had another volume open under its export's name, in a session
+    /// that has left no files, such as one of release 0.2.0. This gateway cannot attach the export either.
+    pub fn may_be_unrecorded_former_user(
+        &self,
+        client: &LocalClient,
+        state: &ClusterState,
+        gateway_name: &str,
+        predecessors: &Predecessors,
+    ) -> bool {
+        state.gateways().value.former_names.iter().any(|((volume_id, session), name)| {
+            *name == client.export_name
+                && *volume_id != client.target.volume_id
+                && session.name == gateway_name
+                && !predecessors.is_own_session(session)
+                && !self
+                    .processes
+                    .iter()
+                    .any(|process| process.session_ids.contains(&session.session_id))
+                && client
+                    .get_start_ticks()
+                    .is_none_or(|ticks| ticks < predecessors.record_end(session.session_id))
+        })
     }
 
     pub fn list_idle_clients(&self) -> Vec<LocalClient> {
@@ -426,6 +453,17 @@ impl LocalClients {
         }
     }
 
+    /// Stores the `open_revision` of `volume` once it is known. With the maximum, the client's write after a
+    /// restart would cancel a transfer that was permitted after its open.
+    pub async fn store_open_revision(&self, registration: &Registration, volume: &Volume) {
+        for path in &registration.undated_paths {
+            while volume.open_revision() == Revision::MAX {
+                sleep(REVISION_CHECK_INTERVAL).await;
+            }
+            self.files.set_open_revision(path.clone(), volume.open_revision());
+        }
+    }
+
     pub fn confirm_size(&self, registration: &Registration) {
         let mut clients = self.lock_clients();
         for &index in &registration.earlier_indexes {
@@ -455,6 +493,8 @@ impl LocalClients {
             .max();
         let open_revision = client.open_revision.min(earlier_revision.unwrap_or(Revision::MAX));
         let path = self.files.add_file(LocalClient { open_revision, ..client.clone() }).await;
+        let mut undated_paths =
+            Vec::from_iter((open_revision == Revision::MAX).then(|| path.clone()));
         if is_unlocked {
             self.lost_clients.remove_records(|other, _| other.is_former_user(client));
         }
@@ -485,6 +525,12 @@ impl LocalClients {
                 (earlier.state, matched_process_index) =
                     (ClientState::Reconnected, Some(earlier.process_index));
                 earlier_indexes.push(index);
+                // This open followed the earlier one, so its own revision is an upper bound for both.
+                if earlier.client.open_revision == Revision::MAX
+                    && open_revision == client.open_revision
+                {
+                    undated_paths.push(earlier.path.clone());
+                }
                 volume.mark_reconnected(open_revision);
                 if let Some(size_bytes) = earlier.client.unconfirmed_size_bytes {
                     volume.restore_unconfirmed_size(size_bytes);
@@ -496,6 +542,7 @@ impl LocalClients {
             path,
             socket_owner: client.socket_owner,
             earlier_indexes,
+            undated_paths,
             is_target_replaced,
             is_former_user_running,
         }

@@ -109,7 +109,7 @@ impl Predecessors {
 
     /// Returns a time in this boot by which the session had ended. The file keeps the first one, so
     /// that a guest which has moved back here still counts as new after the next restart.
-    fn record_end(&self, session_id: u64) -> BootTicks {
+    pub fn record_end(&self, session_id: u64) -> BootTicks {
         let Some(start_time) = &self.start_time else { return BootTicks::MAX };
         let mut end_times = self.end_times.lock().expect("no holder of the lock panics");
         if let Some((boot_id, ticks)) = end_times.get(&session_id) {

@@ -402,7 +402,13 @@ impl Worker {
             .add_client(&client, volume, device.may_be_stale(), device.is_name_unlocked())
             .await;
         device.is_target_replaced = registration.is_target_replaced
-            || export.has_remote_connection(|other, _| other.is_former_user(&client));
+            || export.has_remote_connection(|other, _| other.is_former_user(&client))
+            || self.local_clients.may_be_unrecorded_former_user(
+                &client,
+                &self.client.cluster().state(),
+                &self.client.holder().name,
+                &self.predecessors,
+            );
         if client.is_remote() {
             let mut connections = export.remote_connections.borrow_mut();
             connections.retain(|(_, volume)| volume.strong_count() > 0);
@@ -442,7 +448,10 @@ impl Worker {
         // A session polls its token on every pass, which takes a lock: a child token is uncontended.
         let shutdown = self.shutdown.child_token().cancelled_owned();
         let clear_flag = async {
-            self.local_clients.clear_unreported_flag(&client, &registration, volume).await;
+            tokio::join!(
+                self.local_clients.clear_unreported_flag(&client, &registration, volume),
+                self.local_clients.store_open_revision(&registration, volume)
+            );
             pending::<Infallible>().await
         };
         let result = tokio::select! {

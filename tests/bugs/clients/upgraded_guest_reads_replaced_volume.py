@@ -1,0 +1,90 @@
+#!/usr/bin/env python3
+"""The cluster is upgraded from QBLOCK_PREVIOUS under an idle guest. Its volume is then deleted with --force, and
+the name is reused.
+
+Expected (nbd.md): the old guest cannot read the new volume, also after a gateway restart, and a new guest can.
+--control: the old guest reads directly after the upgrade. --early: the deletion precedes the upgrade.
+--snapshot: the client reads a snapshot, whose name is reused. --tcp: the old guest uses TCP.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+from unittest.mock import patch
+
+from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
+from tcp_guest import start_guest
+
+PROCESS_NAMES = [f"{role}-{index}" for role in ("controller", "node") for index in range(3)]
+IS_SNAPSHOT = "--snapshot" in sys.argv
+BINARY = os.environ["QBLOCK"]
+os.environ["QBLOCK"] = os.environ["QBLOCK_PREVIOUS"]
+
+
+def upgrade_cluster(cluster):
+    process_ids = [cluster.get_process_id(name) for name in PROCESS_NAMES]
+    for index in cluster.gateways:
+        cluster.stop_gateway(index)
+    for name in PROCESS_NAMES:
+        cluster.send_signal(name, signal.SIGTERM)
+    wait_until(lambda: not any(map(cluster.is_cluster_process, process_ids)))
+    os.environ["QBLOCK"] = BINARY
+    for name in PROCESS_NAMES:
+        wait_until(lambda: cluster.run_qblock("cluster", "start-process", name, check=False).returncode == 0)
+    for index in cluster.gateways:
+        cluster.start_gateway(index)
+    wait_until(lambda: cluster.run_qblock("volume", "create", "probe", "--size", "1M", check=False).returncode == 0, 90)
+    for index in cluster.gateways:
+        cluster.open_export(index, "probe").shutdown()
+
+
+def start_client(cluster):
+    if not IS_SNAPSHOT:
+        return cluster.start_qemu(0, "quickstart")
+    # qemu-io opens a read-only export only with -r.
+    create_process = subprocess.Popen
+    with patch("subprocess.Popen", lambda command, **options: create_process([*command, "-r"], **options)):
+        return cluster.start_qemu(0, "quickstart@nightly")
+
+
+def replace_target(cluster):
+    if IS_SNAPSHOT:
+        cluster.run_qblock("snapshot", "delete", "quickstart@nightly", "--yes")
+        cluster.run_qblock("snapshot", "create", "quickstart@nightly")
+    else:
+        cluster.run_qblock("volume", "delete", "quickstart", "--force", "--yes")
+        cluster.run_qblock("volume", "create", "quickstart", "--size", "1G")
+
+
+def test_upgrade():
+    with LocalCluster(quota="64MiB") as cluster:
+        writer = start_guest(cluster, 0, "quickstart")
+        writer.check_command("write -P 1 0 4k")
+        client = writer
+        if IS_SNAPSHOT:
+            cluster.run_qblock("snapshot", "create", "quickstart@nightly")
+            client = start_client(cluster)
+            writer.check_command("write -P 0 0 4k")
+        client.check_command("read -P 1 0 4k")
+        if "--early" in sys.argv:
+            replace_target(cluster)
+        upgrade_cluster(cluster)
+        if IS_CONTROL:
+            client.check_command("read -P 1 0 4k")
+        if "--early" not in sys.argv:
+            replace_target(cluster)
+        for restart_count in range(2):
+            if client.run_command("read -P 0 0 4k") is None:
+                return True, f"the old client has read the other target, with {restart_count=}"
+            start_client(cluster).check_command("read -P 0 0 4k")
+            cluster.restart_gateway(0)
+        if "--tcp" in sys.argv:
+            client.process.kill()
+            client.process.wait()
+            cluster.run_qblock("volume", "unlock", "quickstart")
+            start_guest(cluster, 0, "quickstart").check_command("read -P 0 0 4k")
+        return False, "only new clients have read the other target"
+
+
+run_test(test_upgrade)
