@@ -25,17 +25,13 @@ A client's file has the revision of its first open, which a reconnected handle k
 
 Two round trips for a source's first write during a migration.
 
-## What remains
+## TCP guests
 
-A restarted gateway takes a TCP replacement from the idle guest's address for that guest's reconnection, so it keeps the transfer. The gateway and the controllers see the same events
-if the idle guest itself reconnects and writes during its migration, which must succeed. Cancelling the transfer would give that migrated guest `EPERM`, and was not attempted.
+A restarted gateway took a TCP replacement from the idle guest's address for that guest's reconnection, so it kept the transfer. The gateway and the controllers see the same events
+if the idle guest itself reconnects and writes during its migration. That was first left open; a review pointed out that refusing costs only availability.
+Only a client whose process is known now keeps its earlier revision. The cost is `EPERM` for such a migrated TCP guest, [as after a reset](bug-reset-source-cancels-transfer.md).
 
 ## Test
 
 `failover_beside_reader_admits_destination.py`, `unreaped_source_keeps_transfer.py` and `reconnected_replacement_keeps_transfer.py` in `tests/bugs/clients`.
-`unreaped_source_keeps_transfer.py --tcp` is an expected failure.
-
-## Review
-
-An independent model-run review upheld that the events are the same. But cancelling the transfer costs only availability, and [the same ambiguity after a
-reset](bug-reset-source-cancels-transfer.md) is decided that way. This overwrite is therefore open by choice, without an attempt.
+`unreaped_source_keeps_transfer.py --tcp` was an expected failure until that change.

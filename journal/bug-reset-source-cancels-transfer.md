@@ -22,7 +22,7 @@ In the second, so does another client's read followed by a stale guest's write w
 
 ## Test
 
-`tests/bugs/clients/reset_source_cancels_transfer.py`, also with `--back`. Both are expected failures.
+`tests/bugs/clients/reset_source_cancels_transfer.py`, also with `--back`, and with `--restart` for a gateway restart in place of the first reset. All are expected failures.
 
 ## Review
 

@@ -491,6 +491,8 @@ impl LocalClients {
             })
             .map(|earlier| earlier.client.open_revision)
             .max();
+        // An unidentified client can be the replacement of a guest that has migrated since its open.
+        let earlier_revision = earlier_revision.filter(|_| client.is_identified());
         let open_revision = client.open_revision.min(earlier_revision.unwrap_or(Revision::MAX));
         let path = self.files.add_file(LocalClient { open_revision, ..client.clone() }).await;
         let mut undated_paths =

@@ -3,7 +3,7 @@
 The destination's first write must succeed.
 
 --back: the reset precedes the migration, and the guest only reads after it. It migrates away, writes, and migrates back.
---control: no reset.
+--restart: the source's gateway restarts instead. --control: no reset.
 """
 
 import subprocess
@@ -34,7 +34,7 @@ def test_migration():
             cluster.run_qblock("volume", "transfer", "quickstart", "--to", f"gateway-{index}")
             destination = TcpQemuIo(cluster, index, "quickstart")
             if command:
-                reset_connection(source)
+                cluster.restart_gateway(0) if "--restart" in sys.argv else reset_connection(source)
                 source.check_command(command)
             source.process.communicate(b"quit\n")
             time.sleep(1)
