@@ -27,8 +27,7 @@ Open: a damaged image that has lost its journal, or predates the survivor's join
 told from a current disk that has lost the end of its journal, whose entries are acknowledged writes that the survivor has missed. The rebuild keeps them.
 
 In one of 48 random losses of a model-run test of 50ce584f, 3 purged blocks returned from an intact image, while a drained node still had older surplus copies of
-them. The probable cause is [an unfinished join](bug-group-rebuild-trusts-unfinished-join.md), which is fixed. That is inferred: the run was not repeated, and also preceded the fix of
-[a restored member's checks](bug-group-rebuild-with-survivor-ignores-cached-copies.md).
+them. The cause is [a surplus tombstone](bug-surplus-tombstone-restores-purged-blocks.md).
 
 ## Cost
 

@@ -11,7 +11,7 @@ the group again, and two members lost their disks. Beside the intact member, `gr
 
 The node journaled its unfinished join before the first pass had dropped any earlier copy, and the rebuild takes every copy of such a group.
 
-One such copy also lets a later purged version from a restored image win. That probably explains the [3 blocks of an earlier test](bug-group-rebuild-overrides-survivor-discard.md#limit).
+The 3 blocks of an earlier test, which still returned after this fix, have [another cause](bug-surplus-tombstone-restores-purged-blocks.md).
 
 ## Fix
 
