@@ -433,12 +433,9 @@ impl Worker {
             lost_clients.remove_record(&client);
             self.close_silent_sessions(export, volume);
         };
-        // A transfer declares that a new guest is expected. That guest can migrate on before it writes.
-        let is_expected = Cell::new(self.is_transfer_destination(&client));
-        let may_be_lost_guest = || {
-            is_expected.set(is_expected.get() || self.is_transfer_destination(&client));
-            !is_expected.get() && self.may_be_lost_guest(export, &client)
-        };
+        // Only a pending transfer declares that a new guest is expected: an ended one can have been withdrawn.
+        let may_be_lost_guest =
+            || !self.is_transfer_destination(&client) && self.may_be_lost_guest(export, &client);
         if !client.is_identified() {
             device.record_first_write.set(Some(&record_first_write));
             device.may_be_lost_guest = Some(&may_be_lost_guest);

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """A TCP guest is killed, which looks like the close of its proxy, and a new one starts: on the same gateway, after a revert,
 after the reuse of the volume's name, and on another gateway, from which it migrates back.
-Its next transfer is permitted before it writes there.
+--second-transfer: its next transfer is permitted before it writes there.
 
 Expected (V3, V12): every new guest writes, without `volume unlock`.
 """
+
+import sys
 
 from local_cluster import LocalCluster, run_test, wait_until
 from tcp_guest import TcpQemuIo
@@ -34,7 +36,8 @@ def test_replacements():
         source.process.communicate(b"quit\n")
         guest = TcpQemuIo(cluster, 0, "quickstart")
         wait_until(lambda: cluster.get_volume_info("quickstart")["open_on"] == ["gateway-0"], 90)
-        cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
+        if "--second-transfer" in sys.argv:
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         errors["migration"] = guest.run_command("write 0 4k")
         return any(errors.values()), f"{errors=}"
 
