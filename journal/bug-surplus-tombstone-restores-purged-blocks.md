@@ -1,6 +1,6 @@
 # A surplus tombstone lets a group rebuild restore purged blocks
 
-Found by an independent model-run test of the recovery tools, on 50ce584f, and diagnosed on 68c7ea6a. 965defd has it too. Open.
+Found by an independent model-run test of the recovery tools, on 50ce584f, and diagnosed on 68c7ea6a. 965defd has it too.
 
 ## Symptom
 
@@ -12,10 +12,10 @@ and another lost its disk. Beside the intact member, `group rebuild` restored 32
 `check_surplus_copies` drops only payloads, so the tombstone stays and counts as checked. `collect_copies` drops a key only if every source counts as purged. It otherwise
 takes the highest record of all sources, which is the image's.
 
-## Proposed fix
+## Fix
 
-A surplus record without a payload must not keep a key that has a later, purged source.
+A surplus record without a payload no longer keeps a key that has a later, purged source.
 
 ## Test
 
-`tests/bugs/recovery/surplus_tombstone_restores_purged_blocks.py` is an expected failure.
+`tests/bugs/recovery/surplus_tombstone_restores_purged_blocks.py` failed before the fix.

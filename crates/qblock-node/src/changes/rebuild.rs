@@ -109,7 +109,16 @@ async fn collect_copies(replica: &Replica, header: GroupHeader) -> Result<(), Jo
                 let version = source.copy.state.record.version;
                 evidence.is_purged(key.volume_id, version, may_be_flattened, source.age)
             };
-            if sources.iter().all(is_purged) {
+            // The discard checks leave surplus tombstones, which are no evidence against a purge
+            // of a later record.
+            let purged_ballot =
+                sources.iter().filter(|it| is_purged(it)).map(|it| it.copy.state.ballot).max();
+            let is_superseded_tombstone = |Source { is_member, copy, .. }: &Source| {
+                !is_member
+                    && copy.state.record.kind != RecordKind::Payload
+                    && Some(copy.state.ballot) < purged_ballot
+            };
+            if sources.iter().all(|it| is_purged(it) || is_superseded_tombstone(it)) {
                 drop_entry(replica, header, key).await
             } else {
                 merge_copies(replica, header, key, &sources).await
