@@ -41,4 +41,4 @@ A stale guest that outlives a transfer back can write before the migrating guest
 
 ## Review
 
-An independent model-run review upheld this for two guests with one address and one certificate. No expected failure shows it.
+An independent model-run review upheld this for two guests with one address and one certificate. `--tcp --tcp-reader --transfer-back` is its expected failure.

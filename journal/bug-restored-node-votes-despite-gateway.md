@@ -104,5 +104,5 @@ Both were then fixed as above, except that writes still skip the controllers aft
 
 An independent model-run review of the later additions upheld the loss after a patch of the old content, which follows from the unavoidable old read, and that a writer
 cannot tell stalled controllers from absent ones. It did not uphold the loss after B's replacement. If B returns, it still has the durable mark, and could compare that
-record with the members' before it treats its copy as surplus. The read that precedes its witnesses is open for the cost of a round trip. No expected failure shows any of
-these three losses.
+record with the members' before it treats its copy as surplus. The read that precedes its witnesses is open for the cost of a round trip. `tests/bugs/disks/restored_node_loses_patched_block.py`
+is an expected failure for the loss after a patch. None shows the other two.

@@ -18,7 +18,8 @@ Otherwise it replaces the permission, which also ends the earlier one.
 
 ## Limit
 
-A reader whose gateway has failed still cancels the transfer, because it can have been the migrating guest.
+A reader whose gateway has failed also cancelled the transfer, until [a later fix](bug-absent-reader-displaces-destination.md).
+After that fix, one fuzzed schedule still gave the migrated guest `EPERM` while the reader's gateway was paused. It was not repeated or diagnosed.
 
 ## Test
 

@@ -19,6 +19,8 @@ If the log lacks a volume's last attachment, the only gateway with a record coun
 If the last attachment precedes the leader's snapshot, a reader and an idle writer have equal records. The gateway still counts as the writer, because the alternative
 admits a stale guest. A guest on another gateway then needs `volume transfer`, or `volume unlock` once the reader has stopped.
 
+A later model-run test found the same for a volume that has a snapshot but was never written, because a snapshot raises `attach_epoch` without an `Attach`. No case in CI shows that.
+
 ## Test
 
 `infers_no_writer_after_upgrade_if_last_attachment_belongs_to_import` in `qblock-controller`.

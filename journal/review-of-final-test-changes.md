@@ -18,6 +18,15 @@ Scripts are in `tests/bugs`.
 | Random schedules, with `persists_witnesses` | Writes with two votes and no marks, as earlier releases left them. Fixed seeds can now run other executions, and nothing asserts that 2110006672 and 1320060668 reach their states | Derive the option from the seed, and keep it off for those two |
 | `disconnect_drops_live_tcp_writes.py`, `paused_voter_stalls_committed_write.py` | Their limits beside other cases: both gained `needs_low_load`. The first also lost its extra wait, which is stricter | None needed |
 
+### Corrections
+
+- The wait without a leader is [an expected failure](bug-leaderless-writer-waits.md).
+- The three former sequences are intermittent expected failures: `--no-wait` for two scripts, and `--early-kill`. Each passed 8 of 8 runs.
+- The three proxy scripts also run with `--socat`, and the superblock script with `--scrub`.
+- `omitted_volume_accepts_writes.py` allows a failed write's content only after `EIO`.
+
+The `fsck` script was not restored: it passed, but took 29 s even with a shorter loop. The random schedules are unchanged.
+
 ## Cases that lost their symptom
 
 For each of the 25, the journal names a change to the product. This review did not read all of those changes.

@@ -5,6 +5,7 @@ starts again while QEMU's reconnection backs off. The guest is replaced on the d
 The stale guest's write must not overwrite that data. --control: no transfer. --late-transfer: the transfer
 follows the restart. --reader: another client reads through the restarted gateway before the failover.
 --tcp: the guest uses TCP. --tcp-reader: like --reader, over TCP from the guest's address.
+--transfer-back: the replacement keeps running, and its transfer to gateway-0 is permitted before the stale guest reconnects.
 """
 
 import signal
@@ -39,7 +40,10 @@ def test_failover():
         if replacement.pread(1, 0) != b"\1":
             raise RuntimeError("the guest reconnected before the failover")
         replacement.pwrite(b"\2" * 4096, 0)
-        replacement.shutdown()
+        if "--transfer-back" in sys.argv:
+            cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-0")
+        else:
+            replacement.shutdown()
         guest.process.send_signal(signal.SIGCONT)
         output = guest.read_output(60).splitlines()[0]
         value = cluster.open_export(1, "quickstart").pread(1, 0)[0]

@@ -21,7 +21,7 @@ def test_failover():
         socket_path = cluster.get_socket_path(0)
         if not IS_CONTROL:
             socket_path = f"{cluster.directory}/proxy.sock"
-            program = "socat" if "--socat" in sys.argv else get_unknown_proxy(cluster)
+            program = get_unknown_proxy(cluster)
             destination = f"UNIX-CONNECT:{cluster.get_socket_path(0)}"
             if "--exec" in sys.argv:
                 destination = f"EXEC:{program} STDIO {cluster.get_socket_path(0)}"

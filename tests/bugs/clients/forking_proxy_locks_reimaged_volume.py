@@ -3,6 +3,7 @@
 is then killed. The volume is reimaged: deleted and created again. A new guest starts.
 
 Expected (N7, journal/bug-forking-proxy-admits-stale-guest.md): it works, at the latest after `volume unlock`. --control: no proxy.
+--socat: the gateway knows the proxy's command name.
 """
 
 import os

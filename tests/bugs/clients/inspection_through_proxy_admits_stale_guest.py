@@ -2,7 +2,7 @@
 """A guest behind a forking proxy hangs, and its gateway restarts. `qemu-img info` inspects the export through the same proxy.
 A replacement then writes on gateway-1 and stops, and the old guest continues.
 
-Expected (B1): the stale guest gets EPERM. --control: no inspection.
+Expected (B1): the stale guest gets EPERM. --control: no inspection. --socat: the gateway knows the proxy's command name.
 """
 
 import subprocess

@@ -3,8 +3,10 @@
 writes for the first time on the source during that migration.
 
 Expected (V12): the migrated guest writes. --control: it boots with a leader.
+--no-wait: the transfer follows the partition's end by 8 s, whether or not the gateway has polled.
 """
 
+import sys
 import time
 
 from local_cluster import IS_CONTROL, LocalCluster, enter_network_namespace, run_test, wait_until
@@ -19,9 +21,10 @@ def test_migration():
         if not IS_CONTROL:
             cluster.remove_partitions()
         time.sleep(8)
-        # A deletion succeeds only after each gateway has polled the leader.
-        cluster.run_qblock("volume", "create", "other", "--size", "1M")
-        wait_until(lambda: not cluster.run_qblock("volume", "delete", "other", "--yes", check=False).returncode, 60)
+        if "--no-wait" not in sys.argv:
+            # A deletion succeeds only after each gateway has polled the leader.
+            cluster.run_qblock("volume", "create", "other", "--size", "1M")
+            wait_until(lambda: not cluster.run_qblock("volume", "delete", "other", "--yes", check=False).returncode, 60)
         source.check_command("read 0 4k")
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         destination = cluster.start_qemu(1, "quickstart")

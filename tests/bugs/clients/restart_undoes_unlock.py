@@ -3,9 +3,11 @@
 A replacement writes on gateway-1, and the operator runs `volume unlock`. gateway-0 returns, and the guest migrates back.
 
 Expected (V12, docs/nbd.md#failover): after the unlock, the migrated guest writes. --control: the first guest connects with a leader.
+--early-kill: the gateway is killed at most 1 s after the write.
 """
 
 import signal
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -25,8 +27,9 @@ def test_unlock():
         old_guest.check_command("write -P 1 0 4k")
         # The first character of a client's file is its Unreported flag.
         paths = list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*"))
+        timeout_seconds = 1 if "--early-kill" in sys.argv else 20
         with suppress(TimeoutError):
-            wait_until(lambda: all(path.read_text().startswith("0") for path in paths if path.exists()), 20)
+            wait_until(lambda: all(path.read_text().startswith("0") for path in paths if path.exists()), timeout_seconds)
         cluster.stop_gateway(0, signal.SIGKILL)
         old_guest.kill_process()
         replacement = TcpQemuIo(cluster, 1, "quickstart")

@@ -3,7 +3,7 @@
 its transfer to gateway-2 is permitted.
 
 The running guest's write must succeed. --control: no second transfer. --back: that transfer is to gateway-0.
---restart: gateway-0 restarts before it.
+--restart: gateway-0 restarts before it. --no-wait: it directly follows the source's exit.
 """
 
 import sys
@@ -21,8 +21,9 @@ def test_transfer():
         cluster.run_qblock("volume", "transfer", "quickstart", "--to", "gateway-1")
         guest = cluster.start_qemu(1, "quickstart")
         source.process.communicate(b"quit\n")
-        # The gateway has one file for each connection.
-        wait_until(lambda: len(list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*"))) == 1)
+        if "--no-wait" not in sys.argv:
+            # The gateway has one file for each connection.
+            wait_until(lambda: len(list(Path(cluster.directory).glob("gateway-0/nbd-clients/*/[0-9]*"))) == 1)
         if "--restart" in sys.argv:
             cluster.restart_gateway(0)
             reader.check_command("read 0 4k")

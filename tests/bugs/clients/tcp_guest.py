@@ -43,7 +43,9 @@ def use_remote_address(cluster, index):
 
 
 def get_unknown_proxy(cluster):
-    """Returns the path of socat under a command name that the gateway does not know as a proxy's."""
+    """Returns the path of socat under a command name that the gateway does not know as a proxy's, unless --socat is given."""
+    if "--socat" in sys.argv:
+        return "socat"
     path = f"{cluster.directory}/unknown-proxy"
     os.symlink(shutil.which("socat"), path)
     return path

@@ -7,32 +7,10 @@ Expected (V12): the migrated guest's write succeeds. --control: the guest reads 
 Expected (V3): the migrated guest's write is then refused.
 """
 
-import os
-import signal
 import sys
 
-from local_cluster import IS_CONTROL, LocalCluster, run_test, wait_until
-
-PROCESS_NAMES = [f"{role}-{index}" for role in ("controller", "node") for index in range(3)]
-BINARY = os.environ["QBLOCK"]
-os.environ["QBLOCK"] = os.environ["QBLOCK_PREVIOUS"]
-
-
-def upgrade_cluster(cluster):
-    process_ids = [cluster.get_process_id(name) for name in PROCESS_NAMES]
-    for index in (0, 1):
-        cluster.stop_gateway(index)
-    for name in PROCESS_NAMES:
-        cluster.send_signal(name, signal.SIGTERM)
-    wait_until(lambda: not any(map(cluster.is_cluster_process, process_ids)))
-    os.environ["QBLOCK"] = BINARY
-    for name in PROCESS_NAMES:
-        wait_until(lambda: cluster.run_qblock("cluster", "start-process", name, check=False).returncode == 0)
-    for index in (0, 1):
-        cluster.start_gateway(index)
-    wait_until(lambda: cluster.run_qblock("volume", "create", "probe", "--size", "1M", check=False).returncode == 0, 90)
-    for index in (0, 1):
-        cluster.open_export(index, "probe").shutdown()
+from local_cluster import IS_CONTROL, LocalCluster, run_test
+from previous_release import upgrade_cluster
 
 
 def test_migration():

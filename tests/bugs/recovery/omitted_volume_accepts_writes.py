@@ -52,7 +52,7 @@ def run_test():
             handle.pwrite(b"y" * 4096, 0)
         except nbd.Error as error:
             print(f"the write failed: {error}")
-            allowed_values.append(b"xx")
+            allowed_values = [b"xx", b"yx"] if error.errno == "EIO" else [b"xx"]
         cluster.kill_processes("gateway-0", signal_number=signal.SIGTERM)
         cluster.start_processes("gateway-0")
         if not wait_until(lambda: is_exported(cluster), 60):
