@@ -85,3 +85,10 @@ fn allows_failed_open_while_only_unregistered_node_is_reachable() {
 fn allows_error_of_handle_whose_volume_was_replaced_during_faults() {
     run_schedule(1_320_060_668);
 }
+
+/// An open bug: see `journal/bug-restored-files-lose-record.md`.
+#[test]
+#[should_panic(expected = "node-2 lost Acceptance")]
+fn abstains_after_second_restore_of_files_from_different_times() {
+    run_schedule(2_140_014_300);
+}
