@@ -223,3 +223,14 @@ On da91c36 with only this change, both seeds pass and seed 2000107949 still fail
 
 The fence of seed 2000107949 is later than the faults, and remains open: `keeps_attachment_of_holder_that_misses_one_poll_reply` is an expected failure.
 Renewing the session while a reply is overdue was rejected by reasoning. A holder that can only send would then not be fenced within 4 s.
+
+## Four failures on 0b38e38
+
+They come from 201,000 schedules. Each seed is an expected failure in the simulator's tests, and nothing was changed for it.
+
+| Seed | Symptom | What is known |
+| --- | --- | --- |
+| 2140014300 | A node voted without a record | [A bug of the recovery](bug-restored-files-lose-record.md) |
+| 340058282 | A node lacked a record without evidence | It had been removed by force, and was then restored and started while the controllers were down. It sent no vote. Not diagnosed; possibly an error of the check |
+| 340050581 | A node kept one row too few for a key that it had missed (R16) | During a drain and a flatten. Its table was nearly empty, and no request failed. Not diagnosed |
+| 340056601 | The open of a snapshot failed with `NameUnconfirmed` after 2 s | It followed a leader change, a revert and outages of two nodes. Not diagnosed |

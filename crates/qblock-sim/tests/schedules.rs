@@ -92,3 +92,24 @@ fn allows_error_of_handle_whose_volume_was_replaced_during_faults() {
 fn abstains_after_second_restore_of_files_from_different_times() {
     run_schedule(2_140_014_300);
 }
+
+/// An undiagnosed failure: see `journal/simulator-findings.md`.
+#[test]
+#[should_panic(expected = "node-2 lost Acceptance")]
+fn keeps_obligations_of_removed_node_whose_disk_is_replaced() {
+    run_schedule(340_058_282);
+}
+
+/// An undiagnosed failure: see `journal/simulator-findings.md`.
+#[test]
+#[should_panic(expected = "R16: node-0 has too few rows")]
+fn keeps_row_for_missed_key_during_drain_and_flatten() {
+    run_schedule(340_050_581);
+}
+
+/// An undiagnosed failure: see `journal/simulator-findings.md`.
+#[test]
+#[should_panic(expected = "no promise allows error=Volume(NameUnconfirmed")]
+fn opens_snapshot_across_node_outages() {
+    run_schedule(340_056_601);
+}
