@@ -1,8 +1,14 @@
 #!/usr/bin/python3
-"""Runs the scripts in cases.toml, each in its own network, mount and PID namespace. Needs root.
+"""Runs the scripts in each directory's cases.toml, each in its own network, mount and PID namespace. Needs root.
 
 A script exits with 0 if the product is right, 1 if its bug shows and 2 if its setup fails.
 QBLOCK names the executable, and CLIENT_SHELL the example `client_shell`.
+
+Each table of a cases.toml names a script and its arguments, and can have these keys:
+
+symptom:         marks an open bug. The script must exit with 1, and its last line must match this.
+is_intermittent: the bug depends on timing or placement, so the script may also exit with 0.
+needs_low_load:  the script uses several cores or has a short time limit, so it runs last, beside few others.
 """
 
 import argparse
@@ -32,6 +38,16 @@ class Case:
     symptom: str | None = None
     is_intermittent: bool = False
     needs_low_load: bool = False
+
+
+def load_cases() -> list[Case]:
+    """Returns the cases of all directories, interleaved so that the first of each directory start first."""
+    ranked_cases = []
+    for path in sorted(DIRECTORY.glob("*/cases.toml")):
+        tables = tomllib.loads(path.read_text())
+        for index, (command, table) in enumerate(tables.items()):
+            ranked_cases.append((index / len(tables), Case(f"{path.parent.name}/{command}", **table)))
+    return [case for _, case in sorted(ranked_cases, key=lambda ranked_case: ranked_case[0])]
 
 
 def classify_result(case: Case, exit_code: int, verdict: str) -> str:
@@ -69,8 +85,7 @@ def main() -> int:
     parser.add_argument("pattern", nargs="?", default="", help="regular expression that selects commands")
     parser.add_argument("--jobs", type=int, default=(len(os.sched_getaffinity(0)) + 3) // 2)
     options = parser.parse_args()
-    tables = tomllib.loads((DIRECTORY / "cases.toml").read_text())
-    cases = [Case(command, **table) for command, table in tables.items() if re.search(options.pattern, command)]
+    cases = [case for case in load_cases() if re.search(options.pattern, case.command)]
     if not cases:
         parser.error(f"no command matches pattern={options.pattern!r}")
     with ThreadPoolExecutor(options.jobs) as executor:
