@@ -4,6 +4,10 @@
 Each table [RULE.NAME] removes one clause of a rule in docs/protocol.md:
 
 test:  'CRATE/TEST_TARGET TEST_NAME', which must pass without the mutant and fail with it.
+
+The source marks the clause with guard!("RULE.NAME"): see crates/qblock-guard. A mutant that has no
+such guard patches the source text:
+
 edits: ['CRATE/PATH_BELOW_SRC', ANCHOR, REPLACEMENT]. The anchor must match exactly once, white
        space aside. In the replacement, $ANCHOR is the matched text, and $MUTANT is an expression
        that is true while this mutant is selected.
@@ -20,7 +24,7 @@ import subprocess
 import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -29,12 +33,14 @@ COPY_DIRECTORY = TARGET_DIRECTORY / "mutants"
 MUTANT_VARIABLE = "QBLOCK_MUTANT"
 TEST_TIMEOUT_SECONDS = 600
 
-GUARD_SOURCE = f"""
-extern crate self as qblock_protocol;
-pub fn is_mutant(name: &str) -> bool {{
+GUARD_PATH = Path("crates/qblock-guard/src/lib.rs")
+GUARD_PATTERN = re.compile(rb'\bguard!\(\s*"([^"]+)"')
+IS_ENABLED_PATTERN = re.compile(rb"pub fn is_enabled\(.*?\n}", re.DOTALL)
+IS_ENABLED_SOURCE = f"""
+pub fn is_enabled(name: &str) -> bool {{
     static NAME: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("{MUTANT_VARIABLE}").unwrap_or_default());
-    *NAME == name
+    *NAME != name
 }}
 """
 
@@ -43,7 +49,7 @@ pub fn is_mutant(name: &str) -> bool {{
 class Mutant:
     name: str
     test: str
-    edits: list[list[str]]
+    edits: list[list[str]] = field(default_factory=list)
 
 
 def load_mutants() -> list[Mutant]:
@@ -61,9 +67,29 @@ def read_workspace() -> dict[Path, bytes]:
     return {path.relative_to(ROOT_DIRECTORY): path.read_bytes() for path in paths if path.is_file()}
 
 
+def check_guards(files: dict[Path, bytes], mutants: list[Mutant]) -> list[str]:
+    """Returns an error for each guard without a table, and for each table without a guard or edit."""
+    guard_paths = {
+        name.decode(): path
+        for path, content in files.items()
+        if path.suffix == ".rs" and path != GUARD_PATH
+        for name in GUARD_PATTERN.findall(content)
+    }
+    names = {mutant.name for mutant in mutants}
+    return [
+        f"{name}: the guard in {path} has no table [{name}] that names its test"
+        for name, path in guard_paths.items()
+        if name not in names
+    ] + [
+        f'{mutant.name}: no source file contains guard!("{mutant.name}")'
+        for mutant in mutants
+        if not mutant.edits and mutant.name not in guard_paths
+    ]
+
+
 def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
-    """Exits with a list of the anchors that do not match exactly once."""
-    errors = []
+    """Exits with a list of the guards and anchors that do not match their tables."""
+    errors = check_guards(files, mutants)
     for mutant in mutants:
         for short_path, anchor, replacement in mutant.edits:
             crate, _, module_path = short_path.partition("/")
@@ -74,14 +100,15 @@ def apply_mutants(files: dict[Path, bytes], mutants: list[Mutant]) -> None:
             if len(matches) != 1:
                 errors.append(f"{mutant.name}: {len(matches)} matches in {path} for: {anchor}")
                 continue
-            guard = f'qblock_protocol::is_mutant("{mutant.name}")'
+            guard = f'std::ops::Not::not(qblock_protocol::guard!("{mutant.name}"))'
             text = replacement.replace("$MUTANT", guard).replace("$ANCHOR", matches[0][0])
             files[path] = (
                 source[: matches[0].start()] + text + source[matches[0].end() :]
             ).encode()
     if errors:
-        sys.exit("\n".join([*errors, "Update these anchors in scripts/mutants/rules/."]))
-    files[Path("crates/qblock-protocol/src/lib.rs")] += GUARD_SOURCE.encode()
+        sys.exit("\n".join([*errors, "Update these tables in scripts/mutants/rules/."]))
+    files[GUARD_PATH] = IS_ENABLED_PATTERN.sub(IS_ENABLED_SOURCE.encode(), files[GUARD_PATH])
+    files[Path("crates/qblock-protocol/src/lib.rs")] += b"extern crate self as qblock_protocol;\n"
     # Another version gives the mutated crates their own artifacts beside the shared dependencies.
     manifest = Path("Cargo.toml")
     files[manifest] = re.sub(rb'(?m)^(version = "[^"]*)', rb"\1-mutants", files[manifest], count=1)
@@ -102,16 +129,14 @@ def write_copy(files: dict[Path, bytes]) -> None:
             path.write_bytes(content)
 
 
-def build_tests(mutants: list[Mutant]) -> dict[str, str]:
-    """Returns the executable of each `CRATE/TARGET` that a mutant names."""
+def build_tests(mutants: list[Mutant], selected: list[Mutant]) -> dict[str, str]:
+    """Returns the executable of each `CRATE/TARGET` that a mutant in `selected` names."""
     command = ["cargo", "test", "--no-run", "--message-format=json-render-diagnostics"]
-    for suite in sorted({mutant.test.split()[0] for mutant in mutants}):
-        crate, target = suite.split("/")
+    # The same packages give the same features, so that every selection shares one build cache.
+    for crate in sorted({mutant.test.split("/")[0] for mutant in mutants}):
         command += ["--package", f"qblock-{crate}"]
-        if target != "lib":
-            command += ["--test", target]
-        elif "--lib" not in command:
-            command.append("--lib")
+    for target in sorted({mutant.test.split()[0].split("/")[1] for mutant in selected}):
+        command += ["--lib"] if target == "lib" else ["--test", target]
     command += ["--target-dir", str(TARGET_DIRECTORY)]
     build = subprocess.run(
         command, cwd=COPY_DIRECTORY, stdout=subprocess.PIPE, text=True, check=False
@@ -160,7 +185,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prefixes", nargs="*", help="names to check, such as R8. [default: all]")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent tests")
-    parser.add_argument("--anchors-only", action="store_true", help="check the anchors and exit")
+    parser.add_argument("--anchors-only", action="store_true", help="match the source and exit")
     parser.add_argument("--verbose", action="store_true", help="print how each test failed")
     arguments = parser.parse_args()
 
@@ -173,7 +198,7 @@ def main() -> None:
     if arguments.anchors_only:
         return
     write_copy(files)
-    executables = build_tests(mutants)
+    executables = build_tests(mutants, selected)
 
     failed_names = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
