@@ -172,7 +172,10 @@ impl Database {
         metadata: &[u8],
         mutations: Vec<Mutation>,
     ) -> Result<(), redb::Error> {
-        let transaction = self.tables.begin_write()?;
+        let mut transaction = self.tables.begin_write()?;
+        // After a one-phase commit and a crash, redb takes a damaged last transaction for a torn one
+        // and silently returns to its predecessor, which would undo a vote or an acknowledged entry.
+        transaction.set_two_phase_commit(true);
         {
             let mut singletons = transaction.open_table(SINGLETONS)?;
             let mut entries = transaction.open_table(ENTRIES)?;
