@@ -273,7 +273,7 @@ mod tests {
     impl Fixture {
         fn new(capacity_bytes: u64) -> Self {
             let [address, host, rack] = Default::default();
-            let description = NodeDescription { address, host, rack, quota_bytes: 0 };
+            let description = NodeDescription::new(address, host, rack, 0);
             let store = StoreConfig::new(ClusterId::ZERO, 1, 0, 0);
             let (config, time) =
                 (NodeConfig::new(description, store, Default::default()), Instant::now());

@@ -5,6 +5,7 @@
 mod acceptor;
 mod geometry;
 mod identifier;
+pub mod labels;
 mod latency;
 pub mod message;
 mod method;

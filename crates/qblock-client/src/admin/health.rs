@@ -229,6 +229,7 @@ fn explain_degradation(status: &Status, state: &ClusterState) -> Vec<String> {
         add_reason(description, format_node_names(members(node_state)));
     }
     add_reason("racks in which most nodes are down", format_names(&status.failed_racks));
+    reasons.extend(status.label_faults.iter().cloned());
 
     let degraded_count = status.availability.degraded_group_count;
     if degraded_count > 0 {

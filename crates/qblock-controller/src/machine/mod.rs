@@ -12,6 +12,7 @@ mod group;
 mod history;
 mod indexed_state;
 mod invariants;
+mod labels;
 mod node;
 mod open_volumes;
 mod pool;

@@ -5,6 +5,7 @@ use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, QUORUM_SIZE, Revision, Role};
 use serde::{Deserialize, Serialize};
 
+use super::labels::{Labels, resolve_labels};
 use super::{CommandResult, NodeRegistration, Output, StateMachine};
 use crate::validation::{validate_description, validate_label, validate_quota};
 
@@ -57,12 +58,14 @@ impl StateMachine {
     /// Returns whether a heartbeat's description is new. One from an earlier boot is not.
     pub fn is_description_new(&self, witness: Witness, description: &NodeDescription) -> bool {
         let Some(node) = self.get_current_node(witness.member) else { return false };
-        let NodeDescription { address, host, rack, quota_bytes } = description;
+        let NodeDescription { address, quota_bytes, .. } = description;
         self.registrations.get(&node.node_id).is_none_or(|registration| {
             witness.position.boot_count >= registration.boot_count
                 && (*address != node.address
-                    || !host.eq_ignore_ascii_case(&node.host)
-                    || !rack.eq_ignore_ascii_case(&node.rack)
+                    || !(description.is_host_default
+                        || description.host.eq_ignore_ascii_case(&node.host))
+                    || !(description.is_rack_default
+                        || description.rack.eq_ignore_ascii_case(&node.rack))
                     || registration.configured_quota_bytes != Some(*quota_bytes))
         })
     }
@@ -282,7 +285,8 @@ impl StateMachine {
         boot_count: u32,
         description: NodeDescription,
     ) {
-        let NodeDescription { address, host, rack, quota_bytes } = description;
+        let Labels { host, rack } = resolve_labels(self.cluster(), node.node_id, &description);
+        let NodeDescription { address, quota_bytes, .. } = description;
         let registration = self.registrations.entry(node.node_id).or_default();
         registration.boot_count = boot_count;
         // An unchanged configuration must not undo the operator's `SetQuota`.
@@ -294,15 +298,6 @@ impl StateMachine {
         if previous_bytes.is_some_and(|previous_bytes| previous_bytes != quota_bytes) {
             node.quota_bytes = quota_bytes;
         }
-        let host = self.canonicalize_label(host, |other| &other.host);
-        let rack = self.canonicalize_label(rack, |other| &other.rack);
         self.state.publish_nodes(vec![NodeEntry { address, host, rack, ..node }]);
-    }
-
-    /// Returns `label` in the letter case that a registered node uses, so that two spellings never
-    /// count as two failure domains.
-    fn canonicalize_label(&self, label: String, get_label: fn(&NodeEntry) -> &String) -> String {
-        let mut known_labels = self.cluster().iter_nodes().map(get_label);
-        known_labels.find(|known| known.eq_ignore_ascii_case(&label)).cloned().unwrap_or(label)
     }
 }

@@ -20,7 +20,7 @@ use crate::encoding::{decode_and_migrate, decode_value, encode_as_hex, encode_va
 fn create_commands() -> Vec<Command> {
     let registrations = ["a", "b", "c"].map(|name| {
         let [name, address, host, rack] = [name; 4].map(String::from);
-        let description = NodeDescription { address, host, rack, quota_bytes: 1 << 30 };
+        let description = NodeDescription::new(address, host, rack, 1 << 30);
         Command::RegisterNode {
             name,
             request: NodeRegistration { request_id: 1, replaces: None, description },

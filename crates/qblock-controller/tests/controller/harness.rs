@@ -102,7 +102,7 @@ pub struct TestNode {
 /// Describes `node-INDEX`, which is alone on its host and in its rack.
 pub fn describe_node(index: usize) -> NodeDescription {
     let [address, host, rack] = ["node", "host", "rack"].map(|kind| format!("{kind}-{index}"));
-    NodeDescription { address, host, rack, quota_bytes: GIB }
+    NodeDescription::new(address, host, rack, GIB)
 }
 
 impl TestNode {

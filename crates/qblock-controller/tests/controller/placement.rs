@@ -107,6 +107,23 @@ fn treats_labels_that_differ_in_letter_case_as_one_failure_domain() {
     assert_eq!(count_groups_and_partners(&state).0, [100, 100, 50, 50]);
 }
 
+#[test]
+fn gives_new_node_with_default_labels_those_of_its_machine() {
+    let mut descriptions = Vec::from_iter((0..4).map(describe_node));
+    descriptions[3] = NodeDescription {
+        host: "Host-2.example.org".into(),
+        rack: "default".into(),
+        is_host_default: true,
+        is_rack_default: true,
+        ..describe_node(3)
+    };
+
+    let state = place_groups(descriptions, 100);
+
+    let node = state.find_node("node-3").unwrap();
+    assert_eq!((&*node.host, &*node.rack), ("host-2", "rack-2"));
+}
+
 proptest! {
     #[test]
     fn separates_members_in_any_topology_with_three_hosts(

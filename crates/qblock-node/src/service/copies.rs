@@ -107,10 +107,10 @@ async fn fetch_copy(replica: &Replica, key: BlockKey, version: Version) -> Optio
     let cluster = &replica.cluster;
     let (_, is_remote, _, node_id) = {
         let state = cluster.state();
+        let own_rack = &state.get_node(replica.identity.get_member()?.node_id)?.rack;
         let voters = state.get_group(replica.voter.compute_group_id(key))?.iter_voters();
         let ranks = voters.filter_map(|voter| {
-            let is_remote =
-                !state.get_node(voter.node_id)?.is_in_rack(&replica.config.description.rack);
+            let is_remote = !state.get_node(voter.node_id)?.is_in_rack(own_rack);
             let is_suspected = cluster.is_node_suspected(voter.node_id);
             let rank = (is_suspected, is_remote, cluster.generate_random(), voter.node_id);
             (replica.identity.get_member() != Some(voter)).then_some(rank)

@@ -74,7 +74,7 @@ pub fn create_pages(key: BlockKey) -> Pages {
 pub fn create_config(name: &str, slot_count: u32) -> NodeConfig {
     let store = StoreConfig::with_slot_count(ClusterId::new(1), 1, slot_count, 1);
     let [address, host, rack] = [name; 3].map(String::from);
-    let description = NodeDescription { address, host, rack, quota_bytes: store.quota_bytes };
+    let description = NodeDescription::new(address, host, rack, store.quota_bytes);
     let cluster =
         ClusterConfig { controller_addresses: vec!["controller".into()], ..Default::default() };
     NodeConfig::new(description, store, cluster)

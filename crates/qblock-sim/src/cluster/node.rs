@@ -95,12 +95,12 @@ impl Cluster {
     fn create_node_config(&self, host: &Host) -> NodeConfig {
         let max_borrowed_slots = [0, 12, 48][self.options.seed as usize % 3];
         let store = StoreConfig { max_borrowed_slots, ..self.create_store_config(host.slot_count) };
-        let description = NodeDescription {
-            address: host.address.borrow().clone(),
-            host: host.name.to_string(),
-            rack: host.rack.clone(),
-            quota_bytes: store.quota_bytes,
-        };
+        let description = NodeDescription::new(
+            host.address.borrow().clone(),
+            host.name.to_string(),
+            host.rack.clone(),
+            store.quota_bytes,
+        );
         let mut config = NodeConfig::new(description, store, self.create_cluster_config(host));
         config.maintenance_interval = MAINTENANCE_INTERVAL;
         // The binary derives an upper bound of this from the machine's uptime.

@@ -154,7 +154,7 @@ impl Traffic {
 async fn run_node(network: Rc<dyn Network>, name: &str, seed: u64) {
     let store = StoreConfig::with_slot_count(ClusterId::new(1), GROUP_COUNT, 64, seed);
     let [address, host, rack] = [name; 3].map(String::from);
-    let description = NodeDescription { address, host, rack, quota_bytes: store.quota_bytes };
+    let description = NodeDescription::new(address, host, rack, store.quota_bytes);
     let mut config = NodeConfig::new(description, store, create_cluster_config());
     config.membership.purge_interval = Duration::from_secs(1);
     let listener = network.listen(name).unwrap();

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use humantime::format_duration;
 use qblock_client::admin::{Admin, NodeSummary, Status};
+use qblock_protocol::labels::is_same_host;
 use qblock_protocol::message::control::{AdminCommand, HoldScope, ProcessReport};
 use qblock_protocol::{ClusterState, Role};
 use tokio::time::{Instant, sleep, timeout};
@@ -84,6 +85,7 @@ impl Command {
 }
 
 async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
+    check_labels(admin, scope).await?;
     let (status, voters) = check_processes(admin, scope).await?;
     check_repair_space(admin, scope, status.clone()).await?;
     let failed_targets = probe_all_links(admin, &voters).await?;
@@ -92,6 +94,29 @@ async fn check_outage(admin: &Admin, scope: &HoldScope) -> Result<String> {
     let (status, voters) = check_processes(admin, scope).await?;
     check_links(admin, &failed_targets, &status, scope, &voters)?;
     Ok(format!("It is safe to stop {scope}: every group and the controllers keep a majority."))
+}
+
+/// Fails if the labels may not select everything that stops with `scope`.
+async fn check_labels(admin: &Admin, scope: &HoldScope) -> Result<()> {
+    if let Some(fault) = admin.fetch_leader_status().await?.label_faults.first() {
+        bail!("cannot tell which nodes stop with {scope}: {fault}");
+    }
+    let HoldScope::Host(host) = scope else { return Ok(()) };
+    let processes = admin.fetch_processes().await?;
+    let state = admin.cluster().state();
+    for process in processes.iter().filter(|process| process.role == Role::Node) {
+        let Some(node) = state.find_node(&process.name) else { continue };
+        ensure!(
+            scope.contains(node) == is_same_host(&process.report.host, host),
+            "cannot tell which processes stop with {scope}: node {:?} has the host label {:?}, but \
+             runs on machine {:?}; set `host` in the configurations of that machine's nodes and \
+             restart them",
+            node.name,
+            node.host,
+            process.report.host
+        );
+    }
+    Ok(())
 }
 
 async fn check_processes(admin: &Admin, scope: &HoldScope) -> Result<(Status, Voters)> {
@@ -196,10 +221,10 @@ async fn check_controllers(admin: &Admin, scope: &HoldScope) -> Result<Voters> {
 /// Returns `None` if `scope` is a rack and the controller's rack is unknown.
 fn is_in_scope(state: &ClusterState, report: &ProcessReport, scope: &HoldScope) -> Option<bool> {
     match (scope, &report.rack) {
-        (HoldScope::Host(host), _) => Some(report.host.eq_ignore_ascii_case(host)),
+        (HoldScope::Host(host), _) => Some(is_same_host(&report.host, host)),
         (HoldScope::Rack(rack), Some(own_rack)) => Some(own_rack.eq_ignore_ascii_case(rack)),
         (HoldScope::Rack(rack), None) => (state.iter_nodes())
-            .find(|node| node.host.eq_ignore_ascii_case(&report.host))
+            .find(|node| is_same_host(&node.host, &report.host))
             .map(|node| node.is_in_rack(rack)),
     }
 }

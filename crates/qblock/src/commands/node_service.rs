@@ -11,6 +11,7 @@ use qblock_client::ClusterDirectory;
 use qblock_disk::{Backend, open_disk, start_heap_prefaulting};
 use qblock_node::{Node, NodeConfig};
 use qblock_protocol::Role;
+use qblock_protocol::labels::DEFAULT_RACK;
 use qblock_protocol::message::control::NodeDescription;
 use qblock_protocol::timeouts::DEAD_PEER_TIMEOUT;
 use qblock_quorum::ClusterConfig;
@@ -45,12 +46,14 @@ pub struct RunArguments {
     /// Address at which other machines reach the node [default: that of --listen]
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     advertise: Option<String>,
-    /// Nodes with the same host label never share a block [default: the machine's host name]
+    /// Nodes with the same host label never share a block [default: the node's registered label,
+    /// or the machine's host name]
     #[arg(long, value_name = "NAME", value_parser = parse_label)]
     host: Option<String>,
-    /// With three or more racks, each block is stored in three of them
-    #[arg(long, value_name = "NAME", default_value = "default", value_parser = parse_label)]
-    rack: String,
+    /// With three or more racks, each block is stored in three of them [default: the node's
+    /// registered label, that of its machine's other nodes, or "default"]
+    #[arg(long, value_name = "NAME", value_parser = parse_label)]
+    rack: Option<String>,
     /// auto, io_uring or thread_pool
     #[arg(long, value_name = "BACKEND", default_value = "auto", env = "QBLOCK_DISK_BACKEND")]
     disk_backend: Backend,
@@ -129,8 +132,10 @@ fn create_config(
     let description = NodeDescription {
         address: address.into(),
         host: arguments.host.clone().unwrap_or_else(read_host_name),
-        rack: arguments.rack.clone(),
+        rack: arguments.rack.clone().unwrap_or(DEFAULT_RACK.into()),
         quota_bytes: arguments.quota,
+        is_host_default: arguments.host.is_none(),
+        is_rack_default: arguments.rack.is_none(),
     };
     let store = StoreConfig::new(
         directory.certificate().cluster_id,
@@ -138,7 +143,7 @@ fn create_config(
         arguments.quota,
         rand::random(),
     );
-    let rack = Some(arguments.rack.clone());
+    let rack = arguments.rack.clone();
     Ok(NodeConfig::new(
         description,
         store,

@@ -1,6 +1,7 @@
 //! Collects the facts behind `qblock status`, from the controllers or else from the nodes.
 
 mod filesystems;
+mod labels;
 mod reachability;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use self::filesystems::divide_shared_filesystems;
+use self::labels::list_label_faults;
 use self::reachability::{find_nodes_with_failed_probes, find_unreachable_nodes};
 use super::health::assess_health;
 use super::{Admin, AdminError, Availability, Capacity, Forecast, Health};
@@ -59,6 +61,9 @@ pub struct Status {
     pub pools: Vec<PoolStatus>,
     /// Racks in which most nodes are down.
     pub failed_racks: Vec<String>,
+    /// Labels that can put two members of a group into one failure domain. Part of `reasons`.
+    #[serde(skip)]
+    pub label_faults: Vec<String>,
     /// The links from controllers and gateways that have been failing for 10 s.
     #[serde(skip)]
     pub links: LinkStatus,
@@ -216,8 +221,11 @@ impl Admin {
             || self.cluster.state().is_other_history(reply.update.history_id);
         self.cluster.merge_state(reply.update);
         reply.confirmation_error.map_or(Ok(()), Err)?;
+        let processes = self.fetch_processes().await?;
+        let label_faults = list_label_faults(&self.cluster.state(), &processes);
         let status = Status {
             is_cache_abandoned,
+            label_faults,
             controllers: reply.controllers.controllers,
             gateways: reply.gateway_names,
             down_gateways: reply.down_gateway_names,

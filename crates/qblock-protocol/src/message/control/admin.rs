@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::labels::is_same_host;
 use crate::{AttachEpoch, Holder, NodeEntry, Role, StateUpdate, VolumeId};
 
 /// Runs `command` at most once. A repetition gets the first result.
@@ -218,7 +219,7 @@ pub enum HoldScope {
 impl HoldScope {
     pub fn contains(&self, node: &NodeEntry) -> bool {
         match self {
-            Self::Host(host) => node.host.eq_ignore_ascii_case(host),
+            Self::Host(host) => is_same_host(&node.host, host),
             Self::Rack(rack) => node.is_in_rack(rack),
         }
     }

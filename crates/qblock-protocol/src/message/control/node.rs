@@ -17,6 +17,17 @@ pub struct NodeDescription {
     /// The configured quota. The node enforces `NodeEntry::quota_bytes`, which takes this value at
     /// registration and whenever it changes, and otherwise follows `NodeCommand::SetQuota`.
     pub quota_bytes: u64,
+    /// Whether `host` is the machine's name instead of a configured label. A default never changes
+    /// a registered label.
+    pub is_host_default: bool,
+    pub is_rack_default: bool,
+}
+
+impl NodeDescription {
+    /// Describes a node whose labels are both configured.
+    pub fn new(address: String, host: String, rack: String, quota_bytes: u64) -> Self {
+        Self { address, host, rack, quota_bytes, is_host_default: false, is_rack_default: false }
+    }
 }
 
 /// Takes a new incarnation after a start with an empty, damaged or rolled-back disk (R9). A node
