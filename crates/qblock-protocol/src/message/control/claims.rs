@@ -1,0 +1,96 @@
+//! Claims, and the call that decides who may write (W1 to W6).
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttachEpoch, AttachmentId, ClaimId, ExportTarget, Holder, Revision, VolumeId, WriterId,
+};
+
+/// Applies `changes` in order, as one revision. The reply has the entries of the named volumes, and the
+/// gateway table if a name has no volume. The sender has two members of a group store it before it
+/// answers an open (W2).
+///
+/// A session has one report in flight, and puts all changes that have accumulated into the next. After
+/// a failed call, it sends the present status of those claims under a higher `sequence`.
+///
+/// If the catalog has another claim of the same gateway and export name, that one stays with its ID and
+/// state, and takes the change. The sender finds it in the reply, and adopts it as lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportClaims {
+    pub holder: Holder,
+    /// Higher in each report of a session. A report with a lower or equal one has no effect.
+    pub sequence: u64,
+    pub changes: Vec<ClaimChange>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClaimChange {
+    /// Random. Its owner chooses it, and never uses it again after the end.
+    pub claim_id: ClaimId,
+    /// The name under which the claim was opened, also after a rename or deletion.
+    pub volume_name: String,
+    pub snapshot_name: Option<String>,
+    pub target: ExportTarget,
+    pub status: ClaimStatus,
+}
+
+/// Each status but `Ended` makes the sender the claim's owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClaimStatus {
+    /// The open waits for this report. The claim starts as a `Reader`, or as the `Writer` if the sender
+    /// holds the attach epoch. Nothing is recorded if the name has another target by now.
+    Opening,
+    /// A connection was opened without the leader, under the entry with `entry_revision` (W5). Records
+    /// the claim if necessary. Displaces it if the name has another target, or if `writer_revision` is
+    /// later and it is not the recorded `Writer`.
+    Opened { entry_revision: Revision },
+    /// Like `Opened`, and the owner has displaced the claim itself (W5).
+    Displaced,
+    /// A later session of the gateway takes a recorded claim over. Records no new claim.
+    Adopted,
+    /// The claim has no connection and has lost no client. A `Locked` claim remains.
+    Ended,
+}
+
+/// Decides whether a connection may write, and gives its session an attach epoch. The reply grants it
+/// only to the call that took effect. After any other outcome, the client merges the entry and calls again.
+///
+/// It fails with `AccessRefused` as `VolumeEntry::check_writer` does, and with `VolumeInUse` while
+/// another owner's `Writer` claim has a connection and has permitted no transfer. Otherwise it waits
+/// until another holder has drained its writes or is silent, which is an unclean detach. A gateway
+/// replaces a disconnected session of its own name at once.
+///
+/// It completes a transfer to this gateway, and displaces the other claims (W3, W6).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachWriter {
+    pub volume_id: VolumeId,
+    pub holder: Holder,
+    /// Both expected values are those of the latest entry that the client knows. The call takes effect
+    /// only if they are current.
+    pub expected_epoch: AttachEpoch,
+    pub expected_writer_revision: Revision,
+    /// Whether the session holds `expected_epoch` and continues to write under it, so that it drains
+    /// nothing. Otherwise the call takes the next epoch.
+    pub keeps_epoch: bool,
+    /// A claim must have been reported.
+    pub writer_id: WriterId,
+    /// The entry's revision in the first reply of the leader that followed the connection's open. On a
+    /// transfer's source, a claim's connection that is not older than the transfer cancels it.
+    pub open_revision: Revision,
+}
+
+/// Answers `HolderAction::ReportConnections` for one volume, after a successful `ReportClaims` with the
+/// session's pending changes. A lost client is no connection.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportConnections {
+    pub holder: Holder,
+    pub request_id: u64,
+    pub connections: Connections,
+}
+
+/// The identities that have an open connection, or an open handle of a Rust client.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connections {
+    pub claim_ids: Vec<ClaimId>,
+    pub attachment_ids: Vec<AttachmentId>,
+}
