@@ -34,8 +34,8 @@ pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains,
-    GatewayTable, GroupEntry, HistorySummary, Holder, Liveness, Member, NodeEntry, NodeMode,
-    Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revised, Revocations,
-    Settings, SignedUpdate, Snapshot, StateUpdate, StateUpdateV1, StateUpdateV2, VolumeEntry,
-    VolumeLimits, compute_device_bytes,
+    GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, Liveness, Loss, LossScope, Member,
+    NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
+    Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate, StateUpdateV1,
+    StateUpdateV2, VolumeEntry, VolumeLimits, compute_device_bytes,
 };

@@ -13,6 +13,7 @@ mod gateways;
 mod group;
 mod history;
 mod layers;
+mod losses;
 mod node;
 mod pool;
 mod revocations;
@@ -38,6 +39,7 @@ pub use self::group::{
     ChangeOutcome, GroupEntry, Member, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
 };
 pub use self::history::HistorySummary;
+pub use self::losses::{GroupSet, Loss, LossScope};
 pub use self::node::{Liveness, NodeEntry, NodeMode};
 pub use self::pool::{Pool, Pools};
 pub use self::revocations::Revocations;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::takeovers::Takeovers;
-use crate::{AttachEpoch, Ballot, LayerId, Revision, VolumeId};
+use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -93,9 +93,11 @@ pub struct VolumeEntry {
     pub unlocked_layer_id: Option<LayerId>,
     /// The gateways to which `unlocked_layer_id` does not apply, because such a client was still connected.
     pub former_user_names: BTreeSet<String>,
-    /// The head layer at the latest group rebuild, which can have changed the blocks of lower layers.
+    /// Reads in these scopes fail until the block is overwritten or the losses are accepted (D5).
+    pub losses: Vec<Loss>,
+    /// The head layer at the latest change of `losses`, which can change the blocks of lower layers.
     pub rebuilt_layer_id: LayerId,
-    /// Grows with each group rebuild, also if the head layer is the same.
+    /// Grows with each change of `losses`, also if the head layer is the same.
     pub group_rebuild_count: u32,
     /// Whether a guest of release 0.1.0, which had no open records, can have the volume open.
     pub has_unrecorded_guests: bool,
