@@ -342,6 +342,7 @@ impl Session {
             HolderAction::ReleaseIfClosed | HolderAction::ReleaseIfUnused => DetachMode::Release,
             HolderAction::Release | HolderAction::ReleaseIfUnwritten => DetachMode::HandOver,
             HolderAction::Seal => DetachMode::RenewIfOpen,
+            HolderAction::ReportConnections => return Ok(()),
         };
         let result = volume.end_attachment(attach_epoch, mode).await;
         if action == HolderAction::Seal && matches!(result, Err(VolumeError::DrainTimedOut { .. }))

@@ -64,6 +64,8 @@ define_identifiers! {
     StripeIndex(u32);
     /// Incremented by each attach, unclean detach, seal and revert of a volume.
     AttachEpoch(u32);
+    /// Random identifier of a claim (W2).
+    ClaimId(u64);
     /// Version of the cluster state. The controllers increment it with each change.
     Revision(u64);
 }

@@ -23,8 +23,8 @@ pub use geometry::{
     PAGES_PER_BLOCK, PageMask, STRIPE_BYTES, compute_group_id,
 };
 pub use identifier::{
-    AttachEpoch, BlockIndex, ClusterId, GroupEpoch, GroupId, HistoryId, Incarnation, LayerId,
-    NodeId, Revision, StripeIndex, VolumeId,
+    AttachEpoch, BlockIndex, ClaimId, ClusterId, GroupEpoch, GroupId, HistoryId, Incarnation,
+    LayerId, NodeId, Revision, StripeIndex, VolumeId,
 };
 pub use latency::LatencyHistogram;
 pub use method::{Method, Role, WIRE_FORMAT_VERSION};
@@ -33,9 +33,10 @@ pub use pages::{Page, PageChecksums, Pages, PagesError, ZERO_PAGE, compute_page_
 pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
-    ChangeOutcome, ClusterState, DeletedVolumes, EntryId, EntryVersion, FailureDomains,
-    GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, Liveness, Loss, LossScope, Member,
+    AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClusterState,
+    DeletedVolumes, EntryId, EntryVersion, ExportTarget, FailureDomains, GatewayTable, GroupEntry,
+    GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness, Loss, LossScope, Member,
     NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
     Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate, StateUpdateV1,
-    StateUpdateV2, VolumeEntry, VolumeLimits, compute_device_bytes,
+    StateUpdateV2, Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes,
 };

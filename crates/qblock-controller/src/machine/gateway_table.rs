@@ -42,7 +42,11 @@ impl StateMachine {
         while former_names.len() > MAX_FORMER_NAME_COUNT {
             former_names.pop_first();
         }
-        let table = GatewayTable { names: self.list_known_gateway_names(), former_names };
+        let table = GatewayTable {
+            names: self.list_known_gateway_names(),
+            former_names,
+            ..self.cluster().gateways().value.clone()
+        };
         if table != self.cluster().gateways().value {
             self.state.publish_gateways(table);
         }
@@ -50,7 +54,7 @@ impl StateMachine {
 
     /// Each gateway counts as shut down until it reports. A session that is alive corrects its records.
     pub(super) fn restore_gateway_table(&mut self) {
-        let GatewayTable { mut names, former_names } = self.cluster().gateways().value.clone();
+        let GatewayTable { mut names, former_names, .. } = self.cluster().gateways().value.clone();
         let is_removed =
             |name: &str| self.state.cluster().revocations().contains(Role::Gateway, name);
         names.retain(|name| !is_removed(name));

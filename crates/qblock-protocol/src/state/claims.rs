@@ -109,7 +109,8 @@ impl fmt::Display for ClaimState {
 /// Records that the clients of one gateway, or one session of another client, use a bare name (W2).
 ///
 /// A gateway's claim stays with the name, also if that gets another target (W4). Any other client
-/// never reconnects, so its claim stays with the volume and ends with it.
+/// never reconnects, so its claim stays with the volume and ends with it. Its claim on a snapshot also
+/// ends once its session is silent and disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub claim_id: ClaimId,
@@ -221,7 +222,9 @@ impl VolumeEntry {
         gateway_name: &str,
     ) -> Result<(), AccessRefusal> {
         match self.find_attachment(attachment_id) {
-            None => Err(AccessRefusal::AttachmentRevoked { name: self.name.clone(), attachment_id }),
+            None => {
+                Err(AccessRefusal::AttachmentRevoked { name: self.name.clone(), attachment_id })
+            }
             Some(attachment) if attachment.gateway_name == gateway_name => Ok(()),
             Some(attachment)
                 if self.find_transfer_to(gateway_name).is_some_and(|transfer| {
@@ -239,7 +242,11 @@ impl VolumeEntry {
 
     /// Checks that this entry lets the gateway or client `client_name` write as `writer_id`. It also
     /// needs the attach epoch, which another owner's connected writer can refuse it.
-    pub fn check_writer(&self, writer_id: WriterId, client_name: &str) -> Result<(), AccessRefusal> {
+    pub fn check_writer(
+        &self,
+        writer_id: WriterId,
+        client_name: &str,
+    ) -> Result<(), AccessRefusal> {
         let claim_id = match writer_id {
             WriterId::Attachment(id) => return self.check_attachment(id, client_name),
             WriterId::Claim(claim_id) => claim_id,

@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::Holder;
+use super::{Claim, Holder};
 use crate::VolumeId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayTable {
     /// The gateways that have ever reported to the controllers, and were not removed.
     pub names: BTreeSet<String>,
+    /// Those of `names` that have recorded their stop, and so have no clients.
+    pub stopped_names: BTreeSet<String>,
+    /// The gateways' claims on each name that no volume has now. All are `Displaced` (W4).
+    pub former_claims: BTreeMap<String, Vec<Claim>>,
     /// Maps each deleted or renamed volume and a session that had it open to the name under which
     /// that session's guest reconnects.
     pub former_names: BTreeMap<(VolumeId, Holder), String>,

@@ -6,6 +6,7 @@
 //! The sets of deleted volumes and of revocations only grow between two rebuilds of the controllers.
 //! A rebuild replaces them, because it can have restored what an unreachable process had removed.
 
+mod claims;
 mod deleted;
 mod entry;
 mod failure_domain;
@@ -31,6 +32,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::claims::{
+    AccessRefusal, Attachment, AttachmentId, Claim, ClaimState, ExportTarget, InvalidAttachmentId,
+    Transfer, WriterId,
+};
 pub use self::deleted::DeletedVolumes;
 pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;

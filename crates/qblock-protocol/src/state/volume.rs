@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::claims::{Attachment, Claim, Transfer};
 use super::takeovers::Takeovers;
 use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
 
@@ -78,6 +79,20 @@ pub struct VolumeEntry {
     /// Name of the pool whose quota the volume's blocks count against.
     pub pool: Option<String>,
     pub limits: VolumeLimits,
+    /// At most one, or one per gateway on a multi-attach volume (W1).
+    pub attachments: Vec<Attachment>,
+    /// One per owner and bare export name (W2).
+    pub claims: Vec<Claim>,
+    pub transfer: Option<Transfer>,
+    /// Revision of the latest `AttachWriter`, new or revoked ID, revert or unlock (W5). The writers of a
+    /// multi-attach volume do not change it.
+    pub writer_revision: Revision,
+    /// If set, only these gateways may write by bare name, until an unlock. The others can have a stale
+    /// guest without a claim, because the volume is older than claims.
+    pub permitted_gateways: Option<BTreeSet<String>>,
+    /// Whether an ID was issued after the latest bare-name writer of a gateway. A command that needs
+    /// the volume closed then waits for no gateway without a claim (W9).
+    pub is_used_by_id: bool,
     /// The session and epoch of the latest attachment, while `holder` is `None`.
     pub ended_attachment: Option<(Holder, AttachEpoch)>,
     /// Attach epoch that the latest `Attach` started. A renewal continues that attachment.

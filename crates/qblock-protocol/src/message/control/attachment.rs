@@ -138,6 +138,9 @@ pub enum HolderAction {
     ReleaseIfUnused,
     /// Like `ReleaseIfClosed`, but declined only while a handle that has written is open.
     ReleaseIfUnwritten,
+    /// Report the pending changes of claims, and send `ReportConnections`. The session need not be the
+    /// holder, nor know the volume.
+    ReportConnections,
 }
 
 /// Takes the next attach epoch, by compare-and-swap on `expected_epoch`.

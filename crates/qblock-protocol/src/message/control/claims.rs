@@ -48,7 +48,8 @@ pub enum ClaimStatus {
     Displaced,
     /// A later session of the gateway takes a recorded claim over. Records no new claim.
     Adopted,
-    /// The claim has no connection and has lost no client. A `Locked` claim remains.
+    /// The claim has no connection and has lost no client. It remains if it is `Locked`, or if the
+    /// sender is not its owner.
     Ended,
 }
 
@@ -65,10 +66,12 @@ pub enum ClaimStatus {
 pub struct AttachWriter {
     pub volume_id: VolumeId,
     pub holder: Holder,
-    /// Both expected values are those of the latest entry that the client knows. The call takes effect
-    /// only if they are current.
+    /// Compare-and-swap: the latest attach epoch that the client knows, and at least each one that it
+    /// has held.
     pub expected_epoch: AttachEpoch,
-    pub expected_writer_revision: Revision,
+    /// Revision of the entry against which the client has checked the connection (W7). The call has no
+    /// effect if `writer_revision` or `VolumeEntry::find_grant_revision` is later.
+    pub known_revision: Revision,
     /// Whether the session holds `expected_epoch` and continues to write under it, so that it drains
     /// nothing. Otherwise the call takes the next epoch.
     pub keeps_epoch: bool,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupEpoch, GroupId, Member, NodeId, VolumeId};
+use crate::{AccessRefusal, GroupEpoch, GroupId, Member, NodeId, VolumeId};
 
 /// A refused request changed nothing. The controllers store this type, so a new variant must be
 /// the last.
@@ -88,6 +88,8 @@ pub enum ControlError {
     /// Unlike `InvalidArgument`, the value is invalid in every state of the cluster.
     #[error("{0}")]
     InvalidValue(String),
+    #[error(transparent)]
+    AccessRefused(#[from] AccessRefusal),
 }
 
 /// Why one replica set change did not start.

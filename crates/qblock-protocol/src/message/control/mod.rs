@@ -5,6 +5,7 @@
 
 mod admin;
 mod attachment;
+mod claims;
 mod error;
 mod group;
 mod node;
@@ -26,6 +27,9 @@ pub use self::attachment::{
     FenceSilentHolder, HandleOrigin, HolderAction, HolderRequest, ListOpenVolumes, OpenTarget,
     OpenTargets, OpenVolumes, PollReply, PollSession, Reattach, RenewAttachment, RenewSession,
     ReportEndedSessions, ReportOpenVolumes, UserCheck,
+};
+pub use self::claims::{
+    AttachWriter, ClaimChange, ClaimStatus, Connections, ReportClaims, ReportConnections,
 };
 pub use self::error::{ChangeRefusal, ControlError};
 pub use self::group::{
@@ -71,6 +75,9 @@ define_methods! {
     123: RaiseEpochs => ControlReply<RaiseEpochsReply>, [Admin, Node];
     124: ReportResolved => ControlReply<()>, [Node];
 
+    125: ReportClaims => ControlReply<SignedUpdate>, [Admin, Gateway];
+    126: AttachWriter => ControlReply<AttachReply>, [Admin, Gateway];
+    138: ReportConnections => ControlReply<()>, [Admin, Gateway];
     127: ReportEndedSessions => ControlReply<()>, [Admin, Gateway];
     128: CheckSilentUsers => ControlReply<UserCheck>, [Admin, Gateway];
     129: Reattach => ControlReply<AttachReply>, [Admin, Gateway];
