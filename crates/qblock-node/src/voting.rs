@@ -7,6 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use qblock_protocol::message::block::{Vote, VoteError, VoteHeader};
+use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::repair::GroupHeader;
 use qblock_protocol::{
     AttachEpoch, BlockKey, GroupEntry, GroupId, NodeId, REPLICA_COUNT, VolumeEntry, VolumeId,
@@ -137,6 +138,12 @@ impl Voter {
         self.log.wait_until_durable(sequence).await;
         let position = self.identity.get_position();
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
-        Vote { position, value }
+        Vote { position, witness_ids: self.get_witness_ids(), value }
+    }
+
+    pub fn get_witness_ids(&self) -> WitnessIds {
+        let state = self.cluster.state();
+        let entry = self.identity.get_member().and_then(|member| state.get_node(member.node_id));
+        entry.map(|entry| entry.witness_ids).unwrap_or_default()
     }
 }

@@ -276,6 +276,8 @@ impl StateMachine {
             mode: NodeMode::Active,
             liveness: Liveness::Up,
             configured_quota_bytes: None,
+            witness_ids: Default::default(),
+            witness_revision: Revision::ZERO,
         }
     }
 

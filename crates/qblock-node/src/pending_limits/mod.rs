@@ -303,7 +303,7 @@ async fn send_limit(
     let Some(position) = get_position_for(&replica, grantee).await else { return (issued, None) };
     let request = SetPendingLimit { grantor, grantee, position, expected_sequence, limit };
     let vote = replica.cluster.call_node(grantee.node_id, &request).await.ok().flatten();
-    let report = vote.map(|Vote { position, value }| {
+    let report = vote.map(|Vote { position, value, .. }| {
         replica.cluster.record_witness(Witness { member: grantee, position });
         value
     });

@@ -64,6 +64,8 @@ impl Fixture {
         let revision = Revision::new(1);
         let nodes = (0..5).map(|index| NodeEntry {
             configured_quota_bytes: None,
+            witness_ids: Default::default(),
+            witness_revision: Revision::ZERO,
             revision,
             node_id: create_member(index).node_id,
             incarnation: create_member(index).incarnation,

@@ -169,7 +169,7 @@ impl Rows {
                 .await
                 .ok()?
         };
-        let held = call.await.map(|Vote { position, value }| {
+        let held = call.await.map(|Vote { position, value, .. }| {
             cluster.record_witness(Witness { member: grantee, position });
             value
         });

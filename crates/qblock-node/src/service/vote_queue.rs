@@ -9,6 +9,7 @@ use std::rc::Rc;
 
 use qblock_protocol::Method;
 use qblock_protocol::message::block::{Vote, VoteError, VoteResult};
+use qblock_protocol::message::position::WitnessIds;
 use qblock_protocol::message::session::LogPosition;
 use qblock_rpc::Responder;
 use qblock_store::LogSequence;
@@ -54,7 +55,7 @@ impl<T> SequenceQueue<T> {
     }
 }
 
-type SendVote = Box<dyn FnOnce(LogPosition)>;
+type SendVote = Box<dyn FnOnce(LogPosition, WitnessIds)>;
 
 pub(super) struct VoteQueue {
     replica: Rc<Replica>,
@@ -90,7 +91,9 @@ impl VoteQueue {
     {
         let PendingVote { sequence, value, arrival_time } = vote;
         let sequence = self.replica.log.include_metadata(sequence).await;
-        let send_vote = move |position| responder.send_reply(&Ok(Vote { position, value }));
+        let send_vote = move |position, witness_ids| {
+            responder.send_reply(&Ok(Vote { position, witness_ids, value }))
+        };
         let vote = PendingVote::<SendVote>::new(sequence, Box::new(send_vote), arrival_time);
         let position = self.get_durable_position();
         if sequence.get() <= position.sequence {
@@ -132,7 +135,7 @@ impl VoteQueue {
         assert!(position.sequence >= sequence.get(), "position={position:?} sequence={sequence:?}");
         // Nothing is reported after a failure of the store, which stops the node.
         if self.replica.store.get_failure().is_none() {
-            send_vote(position);
+            send_vote(position, self.replica.voter.get_witness_ids());
         }
         if let Some(time) = arrival_time {
             self.replica.pacer.record_foreground_latency(time.elapsed());

@@ -11,6 +11,7 @@ use super::demand::{
     describe_read_through,
 };
 use super::pending_limit::LimitSuspension;
+use super::position::WitnessIds;
 use super::session::{LogPosition, Witness};
 use crate::{
     AttachEpoch, Ballot, BallotRejected, BlockIndex, BlockKey, BlockState, Content, GroupEpoch,
@@ -83,6 +84,8 @@ implement_vote_requests! {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Vote<T> {
     pub position: LogPosition,
+    /// A certificate with two votes needs `position` on a majority of them, unless there are none.
+    pub witness_ids: WitnessIds,
     pub value: T,
 }
 
@@ -103,6 +106,13 @@ pub enum VoteError {
     Invalid(String),
     #[error("the node has no space for an absence floor until it has merged others")]
     FloorOutOfSpace,
+    /// Like `Abstained`. The names are those of the node and of the partners that have not replied.
+    #[error(
+        "{name} has rebooted and does not vote until it has compared its log with {}; if that \
+         cannot happen and its machine was not restored, run `qblock node confirm {name} --yes`",
+        awaited_names.join(" and ")
+    )]
+    Unconfirmed { name: String, awaited_names: Vec<String> },
 }
 
 /// Refusal of one block. It changed nothing on the node.

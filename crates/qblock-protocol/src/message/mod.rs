@@ -9,6 +9,7 @@ pub mod inspect;
 pub mod lag;
 pub mod link;
 pub mod pending_limit;
+pub mod position;
 pub mod relay;
 pub mod repair;
 pub mod rows;

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::message::position::WitnessIds;
 use crate::{Incarnation, Member, NodeId, Revision};
 
 /// What the operator has requested for a node.
@@ -45,6 +46,10 @@ pub struct NodeEntry {
     /// The quota in the node's configuration, which `quota_bytes` follows only when it changes.
     /// `None` in an entry of an earlier format.
     pub configured_quota_bytes: Option<u64>,
+    /// The nodes that store this node's log position, besides its partners (R9).
+    pub witness_ids: WitnessIds,
+    /// Revision at which the controllers last set `witness_ids`.
+    pub witness_revision: Revision,
 }
 
 impl NodeEntry {

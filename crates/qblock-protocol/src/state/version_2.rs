@@ -99,6 +99,8 @@ impl From<NodeEntryV2> for NodeEntry {
             mode: node.mode,
             liveness: node.liveness,
             configured_quota_bytes: None,
+            witness_ids: Default::default(),
+            witness_revision: Revision::ZERO,
         }
     }
 }

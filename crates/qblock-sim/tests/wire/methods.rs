@@ -1,8 +1,8 @@
 //! The methods of `qblock-protocol`, without their types.
 
 use qblock_protocol::message::{
-    authority, block, change, control, inspect, lag, link, pending_limit, relay, repair, rows,
-    session,
+    authority, block, change, control, inspect, lag, link, pending_limit, position, relay, repair,
+    rows, session,
 };
 use qblock_protocol::{Method, Role};
 use serde::Serialize;
@@ -76,6 +76,7 @@ pub const METHODS: &[MethodInfo] = describe_methods! {
         ListCachedCopies, FindDiscardedBlocks, GetPoolUsage;
     change: CompareWitnesses, OfferGroups, FetchCurrentBlock, ExtendChanges, VoteOnChanges,
         ConfirmPurge, PurgeRecords, CollectCopies, ReadUnverifiedCopy, ListRecentEntries;
+    position: StorePositions, ReportPosition, ConfirmStart;
     relay: PollRelay, DeliverPacket;
     link: ProbeLink, ReportLinks, CheckLinks, GetLinkStatus;
     authority: RequestCertificate;

@@ -1,0 +1,117 @@
+//! Messages that store a node's log position on other nodes, and confirm its start (R9).
+
+use std::fmt;
+use std::ops::Deref;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use super::session::{LogPosition, Witness};
+use crate::{HistoryId, NodeId, Revision, define_methods};
+
+define_methods! {
+    270: StorePositions => Vec<bool>, [Admin, Node, Gateway];
+    271: ReportPosition => Option<PositionReceipt>, [Node];
+    272: ConfirmStart => bool, [Admin];
+}
+
+pub const MAX_WITNESS_COUNT: usize = 3;
+
+/// The nodes that store one node's position, besides its partners.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct WitnessIds {
+    count: u8,
+    /// The elements from `count` on are zero.
+    node_ids: [NodeId; MAX_WITNESS_COUNT],
+}
+
+impl WitnessIds {
+    /// Panics if `node_ids` has more than [`MAX_WITNESS_COUNT`] elements.
+    pub fn from_slice(node_ids: &[NodeId]) -> Self {
+        let mut list = Self { count: node_ids.len() as u8, ..Self::default() };
+        list.node_ids[..node_ids.len()].copy_from_slice(node_ids);
+        list
+    }
+
+    /// Returns whether `predicate` holds for more than half of the list, so `false` if it is empty.
+    pub fn is_majority(&self, mut predicate: impl FnMut(NodeId) -> bool) -> bool {
+        2 * self.iter().filter(|&&node_id| predicate(node_id)).count() > self.len()
+    }
+}
+
+impl Deref for WitnessIds {
+    type Target = [NodeId];
+
+    fn deref(&self) -> &[NodeId] {
+        &self.node_ids[..self.count.into()]
+    }
+}
+
+impl fmt::Debug for WitnessIds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.deref().fmt(formatter)
+    }
+}
+
+impl Serialize for WitnessIds {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.deref().serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for WitnessIds {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let node_ids = SmallVec::<[NodeId; MAX_WITNESS_COUNT]>::deserialize(deserializer)?;
+        if node_ids.len() > MAX_WITNESS_COUNT {
+            return Err(D::Error::invalid_length(node_ids.len(), &"at most three witnesses"));
+        }
+        Ok(Self::from_slice(&node_ids))
+    }
+}
+
+/// Asks a node to sync the positions of votes. Each element of the reply says whether that position,
+/// or a later one of the same boot, is durable there.
+///
+/// A node stores its own position in its witness file. It stores another node's only if it has
+/// compared that boot, because a late request could otherwise certify a vote that is already lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StorePositions {
+    pub history_id: Option<HistoryId>,
+    pub positions: Vec<Witness>,
+}
+
+/// Sent by a node to its partners and witnesses. The receiver replaces its stored position of the
+/// sender only if `boots` contains that. A node without an incarnation replies `None`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportPosition {
+    /// The sender's member and the durable end of its log.
+    pub witness: Witness,
+    /// The sender's latest starts, oldest first, each with the end of the log that it recovered.
+    pub boots: Vec<LogPosition>,
+    /// The sender's `NodeEntry::witness_revision` if it is confirmed and the receiver is in that list.
+    pub witness_revision: Option<Revision>,
+}
+
+/// What one node stores about another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredPosition {
+    pub witness: Witness,
+    /// The highest [`ReportPosition::witness_revision`] of this incarnation.
+    pub witness_revision: Option<Revision>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PositionReceipt {
+    /// Durable on the receiver. It is of another boot than the report if the receiver has refused that.
+    pub stored: StoredPosition,
+    /// The receiver's own history, so that one call compares both logs.
+    pub holder: ReportPosition,
+}
+
+/// The operator's statement that the node's machine was not restored before the start with
+/// `boot_id`. The reply is `false` if that start is over, or the node has no incarnation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConfirmStart {
+    pub boot_id: u32,
+}
