@@ -12,10 +12,11 @@ pub enum RpcError {
     /// The request was not sent.
     #[error("cannot connect to {address}: {reason}")]
     ConnectFailed { address: String, reason: String },
-    /// The request may or may not have been handled.
+    /// The request may or may not have been handled. The peer's process may still run, because a proxy
+    /// or firewall can close or reset a connection.
     #[error("connection closed: {reason}")]
-    Closed { reason: String, cause: CloseCause },
-    /// Like `Closed`, after the peer became unreachable. Its process may still run.
+    Closed { reason: String },
+    /// Like `Closed`, after the peer became unreachable.
     #[error("connection lost: {reason}")]
     Lost { reason: String },
     /// The request was not sent.
@@ -38,22 +39,12 @@ pub enum RpcError {
 
 impl RpcError {
     pub fn from_close_reason(reason: impl ToString) -> Self {
-        Self::Closed { reason: reason.to_string(), cause: CloseCause::Other }
+        Self::Closed { reason: reason.to_string() }
     }
 
-    pub fn from_peer_exit() -> Self {
-        Self::Closed { reason: "closed by the peer".into(), cause: CloseCause::Exit }
+    pub fn from_peer_close() -> Self {
+        Self::from_close_reason("closed by the peer")
     }
-}
-
-/// What the end of a connection shows about the peer's process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CloseCause {
-    /// The stream ended without the `close_notify` alert that a running process sends.
-    Exit,
-    /// The process exited with unread data, or a firewall sent the reset.
-    Reset,
-    Other,
 }
 
 /// Why a server sent no reply of the method's type.

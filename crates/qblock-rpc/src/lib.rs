@@ -22,7 +22,7 @@ pub use authority::{CertificateAuthority, PrivateKey};
 pub use call::{Call, CallId};
 pub use connection::{Connection, MAX_QUEUED_BYTES};
 pub use credentials::{CertificateInfo, Credentials, CredentialsError, write_private_file};
-pub use error::{CloseCause, Refusal, RpcError};
+pub use error::{Refusal, RpcError};
 pub use flow::{FlowStatus, FlowTotals, WindowGrantor};
 pub use frame::{Frame, FrameDecoder, FrameError, FrameKind, MAX_BODY_BYTES};
 pub use memory::MemoryNetwork;

@@ -130,7 +130,7 @@ impl Link for MemoryLink {
 
     fn poll_receive(&self, context: &mut Context<'_>) -> Poll<Result<Frame, RpcError>> {
         let frame = self.receiver.borrow_mut().poll_recv(context);
-        frame.map(|frame| frame.ok_or_else(RpcError::from_peer_exit))
+        frame.map(|frame| frame.ok_or_else(RpcError::from_peer_close))
     }
 
     fn close(&self) {

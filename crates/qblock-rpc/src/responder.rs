@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::flow::{Arrival, WindowGrantor};
 use crate::segments::{Segments, count_body_bytes, encode_body};
-use crate::{CloseCause, Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
+use crate::{Frame, FrameKind, Link, MAX_BODY_BYTES, PeerIdentity, Refusal};
 
 /// A connection is not read while its unfinished requests cost this much.
 const MAX_UNFINISHED_BYTES: usize = 96 << 20;
@@ -34,7 +34,6 @@ struct ServerState {
     link: Rc<dyn Link>,
     grantor: Rc<RefCell<WindowGrantor>>,
     is_closed: Cell<bool>,
-    close_cause: Cell<Option<CloseCause>>,
     closed: Notify,
     unfinished_bytes: Cell<usize>,
     receive_waker: RefCell<Waker>,
@@ -56,7 +55,6 @@ impl ServerConnection {
             link,
             grantor,
             is_closed: Cell::new(false),
-            close_cause: Cell::new(None),
             closed: Notify::new(),
             unfinished_bytes: Cell::new(0),
             receive_waker: RefCell::new(Waker::noop().clone()),
@@ -82,11 +80,6 @@ impl ServerConnection {
         self.0.is_closed.get()
     }
 
-    /// Returns `None` while the connection is open, and if a timeout or this process has ended it.
-    pub fn close_cause(&self) -> Option<CloseCause> {
-        self.0.close_cause.get()
-    }
-
     pub async fn wait_until_closed(&self) {
         if !self.is_closed() {
             self.0.closed.notified().await;
@@ -104,11 +97,7 @@ impl ServerConnection {
             return Poll::Pending;
         }
         ready!(self.0.link.poll_queue_drained(context, MAX_UNSENT_BYTES));
-        let frame = ready!(self.0.link.poll_receive_segments(context));
-        if let Err(crate::RpcError::Closed { cause, .. }) = frame {
-            self.0.close_cause.set(Some(cause));
-        }
-        let frame = frame.ok();
+        let frame = ready!(self.0.link.poll_receive_segments(context)).ok();
         Poll::Ready(
             frame
                 .filter(|frame| matches!(frame.kind, FrameKind::Request | FrameKind::Notification)),

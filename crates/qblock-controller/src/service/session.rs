@@ -7,11 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use qblock_protocol::message::control::{
-    ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, OpenTarget,
-    PollReply, PollSession, RenewSession,
+    ControlError, DeclineRelease, HolderAction, HolderRequest, MAX_CONTROL_WAIT, PollReply,
+    PollSession, RenewSession,
 };
 use qblock_protocol::{AttachEpoch, Holder, Revision, Role, VolumeId};
-use qblock_rpc::{CloseCause, ServerConnection};
+use qblock_rpc::ServerConnection;
 use tokio::select;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -464,18 +464,9 @@ impl Leader {
         names
     }
 
-    fn has_exited(&self, holder: &Holder, session: &Session) -> bool {
-        let Some((_, connection)) = &session.contact else { return false };
-        let is_exit = match connection.close_cause() {
-            Some(CloseCause::Exit) => true,
-            // A killed export must not keep its volume open. The reader of a snapshot writes nothing.
-            Some(CloseCause::Reset) => (self.borrow_machine().open_volumes().list_targets(holder))
-                .is_some_and(|targets| {
-                    targets.values().all(|&target| target == OpenTarget::Snapshot)
-                }),
-            Some(CloseCause::Other) | None => false,
-        };
-        is_exit && connection.peer().role != Role::Gateway && self.is_silent(session)
+    /// The end of a connection is no evidence of an exit, because a proxy can cause it.
+    fn has_exited(&self, _: &Holder, _: &Session) -> bool {
+        false
     }
 
     fn is_silent(&self, session: &Session) -> bool {

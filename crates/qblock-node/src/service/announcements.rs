@@ -9,7 +9,7 @@ use qblock_protocol::message::session::{
     AnnounceOpenVolumes, CloseLostAnnouncements, ListAnnouncedClients,
 };
 use qblock_protocol::{Holder, Role};
-use qblock_rpc::{CloseCause, ServerConnection};
+use qblock_rpc::ServerConnection;
 
 use crate::replica::Replica;
 
@@ -51,7 +51,7 @@ impl Announcements {
         }
     }
 
-    /// A timeout or reset is no evidence that a client has exited, and a gateway's guests outlive its process.
+    /// The end of a connection is no evidence that a client has exited, and a gateway's guests outlive its process.
     /// The controllers themselves await a gateway that they know.
     fn is_valid(&self, connection: &ServerConnection, announcement: &AnnounceOpenVolumes) -> bool {
         if !connection.is_closed() {
@@ -61,9 +61,6 @@ impl Announcements {
         announcement.is_unreported
             && announcement.targets.keys().any(|&volume_id| !state.is_volume_deleted(volume_id))
             && !state.revocations().contains(peer.role, &peer.name)
-            && match peer.role {
-                Role::Gateway => !state.gateways().value.names.contains(&peer.name),
-                _ => connection.close_cause() != Some(CloseCause::Exit),
-            }
+            && !(peer.role == Role::Gateway && state.gateways().value.names.contains(&peer.name))
     }
 }

@@ -24,7 +24,7 @@ use super::receive_queue::ReceiveQueue;
 use super::record::{RecordDecrypter, RecordEncrypter};
 use super::send_queue::SendQueue;
 use super::stream::{TlsReader, TlsWriter};
-use crate::{CloseCause, Frame, FrameKind, PartialFrame, RpcError, Segments};
+use crate::{Frame, FrameKind, PartialFrame, RpcError, Segments};
 
 /// Another thread encrypts and sends a queue of this size. It takes several times as long as the
 /// two wake-ups, and the three copies of a large write then leave in parallel.
@@ -221,7 +221,7 @@ impl LocalLink {
         }
         let (read_half, write_half) = TcpStream::from_std(socket)?.into_split();
         let state = LinkState {
-            reader: TlsReader { socket: read_half, decrypter, partial_record },
+            reader: TlsReader::new(read_half, decrypter, partial_record),
             receive_queue,
             must_yield: false,
             writer: Some(TlsWriter::new(write_half, encrypter)),
@@ -246,7 +246,7 @@ impl LocalLink {
     pub fn detach(self) -> io::Result<DetachedLink> {
         let state = Rc::into_inner(self.state).expect("only a scheduled link is shared");
         let LinkState { reader, writer, receive_queue, .. } = state.into_inner();
-        let TlsReader { socket, decrypter, partial_record } = reader;
+        let TlsReader { socket, decrypter, partial_record, .. } = reader;
         let TlsWriter { socket: write_half, encrypter, .. } = writer.expect("the link is idle");
         let socket = socket.reunite(write_half).map_err(io::Error::other)?.into_std()?;
         Ok(DetachedLink { socket, encrypter, decrypter, partial_record, receive_queue })
@@ -332,7 +332,8 @@ impl LinkState {
     fn close_socket(&mut self, error: Option<io::Error>) {
         (self.is_closed, self.send_queue) = (true, SendQueue::default());
         self.set_backlog_bytes(0);
-        self.writer.take().expect("only its holder closes the writer").close();
+        let writer = self.writer.take().expect("only its holder closes the writer");
+        writer.close(self.reader.closing_alert);
         if let Some(error) = error {
             self.record_error(&error);
         }
@@ -350,10 +351,7 @@ pub(super) fn convert_error(error: &io::Error) -> RpcError {
         | io::ErrorKind::HostUnreachable
         | io::ErrorKind::NetworkUnreachable
         | io::ErrorKind::NetworkDown => RpcError::Lost { reason },
-        io::ErrorKind::UnexpectedEof => RpcError::from_peer_exit(),
-        io::ErrorKind::ConnectionReset | io::ErrorKind::BrokenPipe => {
-            RpcError::Closed { reason, cause: CloseCause::Reset }
-        }
+        io::ErrorKind::UnexpectedEof => RpcError::from_peer_close(),
         _ => RpcError::from_close_reason(reason),
     }
 }

@@ -9,7 +9,7 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use bytes::Buf;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::kernel::KernelConnection;
-use rustls::{ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
+use rustls::{AlertDescription, ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
 
 pub(super) const RECORD_HEADER_BYTES: usize = 5;
 const MAX_CONTENT_BYTES: usize = 1 << 14;
@@ -21,7 +21,8 @@ pub(super) const MAX_RECORD_BYTES: usize = RECORD_HEADER_BYTES + MAX_CONTENT_BYT
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
-const CLOSE_NOTIFY: &[u8] = &[1, 0];
+const WARNING_LEVEL: u8 = 1;
+const FATAL_LEVEL: u8 = 2;
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
 /// Also asks the receiver to update its own key.
 const KEY_UPDATE_REQUEST: &[u8] = &[24, 0, 0, 1, 1];
@@ -91,6 +92,17 @@ pub(super) fn parse_record_bytes(header: &[u8; RECORD_HEADER_BYTES]) -> Result<u
     }
 }
 
+/// Returns the alert that sections 5 and 6 require after a received record has caused `error`.
+pub(super) fn select_alert(error: &Error) -> AlertDescription {
+    match error {
+        Error::AlertReceived(_) => AlertDescription::CloseNotify,
+        Error::DecryptError => AlertDescription::BadRecordMac,
+        Error::PeerSentOversizedRecord => AlertDescription::RecordOverflow,
+        Error::InvalidMessage(_) => AlertDescription::UnexpectedMessage,
+        _ => AlertDescription::InternalError,
+    }
+}
+
 fn lock_schedule(
     schedule: &Arc<Mutex<dyn KeySchedule>>,
 ) -> MutexGuard<'_, dyn KeySchedule + 'static> {
@@ -134,9 +146,12 @@ impl RecordEncrypter {
     }
 
     /// Returns the last record of a connection.
-    pub fn encrypt_close_notify(&mut self) -> Result<Vec<u8>, Error> {
-        let mut record = vec![0; RECORD_HEADER_BYTES + CLOSE_NOTIFY.len() + TRAILER_BYTES];
-        self.encrypt_record(ALERT, &mut { CLOSE_NOTIFY }, &mut record)?;
+    pub fn encrypt_alert(&mut self, alert: AlertDescription) -> Result<Vec<u8>, Error> {
+        let level =
+            if alert == AlertDescription::CloseNotify { WARNING_LEVEL } else { FATAL_LEVEL };
+        let content = [level, alert.into()];
+        let mut record = vec![0; RECORD_HEADER_BYTES + content.len() + TRAILER_BYTES];
+        self.encrypt_record(ALERT, &mut &content[..], &mut record)?;
         Ok(record)
     }
 

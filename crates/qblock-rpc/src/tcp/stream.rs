@@ -9,11 +9,14 @@ use std::task::{Context, Poll, ready};
 use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use rustix::net::{SendFlags, send};
+use rustls::AlertDescription;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use super::record::{MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes};
+use super::record::{
+    MAX_RECORD_BYTES, RecordDecrypter, RecordEncrypter, parse_record_bytes, select_alert,
+};
 
 /// Most bytes per system call. The data stays in the L2 cache between the cipher and the kernel.
 const BUFFER_BYTES: usize = (256 << 10) + 2 * MAX_RECORD_BYTES;
@@ -28,6 +31,8 @@ pub(super) struct TlsReader {
     pub decrypter: RecordDecrypter,
     /// The start of a record whose end has not arrived.
     pub partial_record: Box<[u8]>,
+    /// The alert that tells the peer why the connection ends.
+    pub closing_alert: AlertDescription,
 }
 
 /// It can move to another thread.
@@ -39,6 +44,14 @@ pub(super) struct TlsWriter {
 }
 
 impl TlsReader {
+    pub fn new(
+        socket: OwnedReadHalf,
+        decrypter: RecordDecrypter,
+        partial_record: Box<[u8]>,
+    ) -> Self {
+        Self { socket, decrypter, partial_record, closing_alert: AlertDescription::CloseNotify }
+    }
+
     /// Reads once, and passes the data of each complete record to `handle_plaintext`. Returns
     /// whether the read was limited by the buffer.
     pub fn poll_plaintext(
@@ -56,13 +69,19 @@ impl TlsReader {
             prefix.copy_from_slice(&self.partial_record);
             let input_bytes = prefix.len() + free_space.filled().len();
             let mut input = &mut buffer[..input_bytes];
+            let mut record_error = |error| {
+                self.closing_alert = select_alert(&error);
+                io::Error::other(error)
+            };
             while let Some(header) = input.first_chunk()
-                && let record_bytes = parse_record_bytes(header).map_err(io::Error::other)?
+                && let record_bytes = parse_record_bytes(header).map_err(&mut record_error)?
                 && record_bytes <= input.len()
             {
                 let record;
                 (record, input) = input.split_at_mut(record_bytes);
-                handle_plaintext(self.decrypter.decrypt_record(record).map_err(io::Error::other)?)?;
+                handle_plaintext(
+                    self.decrypter.decrypt_record(record).map_err(&mut record_error)?,
+                )?;
             }
             self.partial_record = (*input).into();
             Poll::Ready(Ok(input_bytes == BUFFER_BYTES))
@@ -96,11 +115,10 @@ impl TlsWriter {
         self.socket.as_ref().poll_write_ready(context)
     }
 
-    /// Closes both directions, which wakes the reading task. The alert tells the peer that this process
-    /// has not exited. It is omitted only if the socket is full.
-    pub fn close(mut self) {
+    /// Closes both directions, which wakes the reading task. `alert` is omitted if the socket is full.
+    pub fn close(mut self, alert: AlertDescription) {
         if self.unsent_records.is_empty()
-            && let Ok(record) = self.encrypter.encrypt_close_notify()
+            && let Ok(record) = self.encrypter.encrypt_alert(alert)
         {
             let _ = self.try_write(&record);
         }
