@@ -2,7 +2,8 @@
 //!
 //! `machine` is the replicated state and its commands, without I/O or time. `service` adds the
 //! request handlers, the timers and the leader's soft state, on top of a replicated log.
-//! `run_controller` runs that service on Raft; [`MemoryLog`] runs it for tests and the simulator.
+//! `run_controller` runs that service on Raft. For tests and the simulator, `MemoryRaft` does so
+//! without files, and [`MemoryLog`] runs it on one shared state.
 
 mod config;
 mod encoding;
@@ -24,5 +25,5 @@ pub use encoding::DecodeError;
 pub use memory_log::MemoryLog;
 pub use placement::{MAX_GROUP_COUNT, PLANNED_NODE_COUNT, choose_group_count};
 #[cfg(feature = "raft")]
-pub use raft::{ControllerConfig, ControllerError, run_controller};
+pub use raft::{ControllerConfig, ControllerError, MemoryRaft, run_controller};
 pub use recovery::{Backup, RebuildOptions, RebuildReport, RecoveryError, rebuild_controllers};

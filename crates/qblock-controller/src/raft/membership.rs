@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::duplicate::{GetProcessId, ProcessId, find_duplicate};
 use super::log::RaftLog;
 use super::peers::{DiskReport, Peers};
+use super::runtime::generate_random;
 use super::{ControllerAddress, ControllerConfig, RaftId};
 use crate::log::ReplicatedLog;
 
@@ -90,7 +91,7 @@ impl Membership {
             log,
             peers,
             change_lock: Mutex::default(),
-            process_id: rand::random(),
+            process_id: generate_random(),
             duplicate_checked: SetOnce::new(),
             join_times: RefCell::default(),
         })

@@ -5,13 +5,16 @@
 
 mod database;
 mod duplicate;
+mod environment;
 mod history;
 mod log;
 mod log_store;
 mod membership;
+mod memory;
 mod network;
 mod outage;
 mod peers;
+mod runtime;
 mod state_store;
 mod storage;
 #[cfg(test)]
@@ -22,32 +25,32 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::UNIX_EPOCH;
 use std::{fmt, io};
 
 use openraft::errors::Fatal;
 use openraft::{Config, SnapshotPolicy};
 use qblock_protocol::HistoryId;
-use qblock_quorum::WitnessTable;
 use qblock_rpc::{Link, Listener, Network, Router};
 use serde::{Deserialize, Serialize};
 use tokio::select;
 
-use self::database::{DatabaseError, discard_database, has_read_error};
+use self::database::DatabaseError;
+use self::environment::Environment;
 use self::log::RaftLog;
 use self::log_store::LogStore;
 use self::membership::{JoinRefusal, Membership};
+pub use self::memory::MemoryRaft;
 use self::network::{NetworkFactory, add_raft_routes};
 use self::outage::{is_state_kept_by_others, wait_before_reopening};
 use self::peers::Peers;
+use self::runtime::{Runtime, generate_random};
 use self::state_store::StateStore;
-use self::storage::Storage;
 use crate::machine::{Command, CommandResult};
 use crate::service::Service;
 use crate::{MAX_GROUP_COUNT, ServiceConfig};
 
 openraft::declare_raft_types!(
-    TypeConfig: D = Command, R = CommandResult, Node = ControllerAddress
+    TypeConfig: D = Command, R = CommandResult, Node = ControllerAddress, AsyncRuntime = Runtime
 );
 
 type Raft = openraft::Raft<TypeConfig, StateStore>;
@@ -105,6 +108,15 @@ pub async fn run_controller(
     listener: Box<dyn Listener>,
     config: ControllerConfig,
 ) -> Result<(), ControllerError> {
+    run_in_environment(network, listener, &config, &config).await
+}
+
+async fn run_in_environment(
+    network: Rc<dyn Network>,
+    listener: Box<dyn Listener>,
+    config: &ControllerConfig,
+    environment: &dyn Environment,
+) -> Result<(), ControllerError> {
     if !(1..=MAX_GROUP_COUNT).contains(&config.group_count) {
         return Err(ControllerError::InvalidGroupCount(config.group_count));
     }
@@ -115,22 +127,23 @@ pub async fn run_controller(
     // A second discard without a successful open would overwrite the first one's file.
     let (mut read_failure_count, mut is_discarded) = (0, false);
     loop {
-        let error = match Storage::open(&config.data_directory).and_then(StateStore::new) {
+        let error = match environment.open_state_store() {
             Ok(state_store) => {
                 is_discarded = false;
-                run_until_rollback(&network, listener.clone(), &config, state_store).await?
+                run_until_rollback(&network, listener.clone(), config, environment, state_store)
+                    .await?
             }
             Err(error) => error,
         };
         let is_unreadable = matches!(error, DatabaseError::Unreadable(_))
             && !is_discarded
-            && has_read_error(&config.data_directory);
+            && environment.has_read_error();
         read_failure_count = if is_unreadable { read_failure_count + 1 } else { 0 };
         let reason = match error {
             DatabaseError::Damaged(reason) => reason,
             DatabaseError::Unreadable(error)
                 if read_failure_count >= MAX_READ_FAILURE_COUNT
-                    && is_state_kept_by_others(&network, &mut listener, &config).await =>
+                    && is_state_kept_by_others(&network, &mut listener, config).await =>
             {
                 error.to_string()
             }
@@ -142,7 +155,7 @@ pub async fn run_controller(
             DatabaseError::Io(source) => return Err(convert_error(source)),
         };
         tracing::warn!(reason, "discarding the database and rejoining as a new learner");
-        discard_database(&config.data_directory).map_err(convert_error)?;
+        environment.discard_database().map_err(convert_error)?;
         is_discarded = true;
     }
 }
@@ -152,12 +165,9 @@ async fn run_until_rollback(
     network: &Rc<dyn Network>,
     listener: SharedListener,
     config: &ControllerConfig,
+    environment: &dyn Environment,
     state_store: StateStore,
 ) -> Result<DatabaseError, ControllerError> {
-    let witness_table =
-        WitnessTable::open(config.data_directory.join("witness-table")).map_err(|source| {
-            ControllerError::Storage { data_directory: config.data_directory.clone(), source }
-        })?;
     let storage = state_store.storage().clone();
     let peers =
         Rc::new(Peers::new(network.clone(), storage.clone(), config.advertised_address.clone()));
@@ -173,13 +183,11 @@ async fn run_until_rollback(
     let membership = Membership::new(config.clone(), log.clone(), peers.clone());
     let router =
         membership.add_routes(add_raft_routes(Router::new(|connection| connection), &raft, &peers));
-    let service_config = ServiceConfig {
-        read_unix_time: Some(|| UNIX_EPOCH.elapsed().unwrap_or_default()),
-        new_history_id: HistoryId::new(rand::random()),
-        node_addresses: config.node_addresses.clone(),
-        witness_table: Some(witness_table),
-        ..ServiceConfig::new(config.expected_node_count, config.group_count)
-    };
+    let service_config = environment.create_service_config(&log).map_err(|source| {
+        ControllerError::Storage { data_directory: config.data_directory.clone(), source }
+    })?;
+    let service_config =
+        ServiceConfig { new_history_id: HistoryId::new(generate_random()), ..service_config };
     let service = Service::new(service_config, log, network.clone());
     let wait = raft.wait(None);
     let (mut is_superseded, mut space_error) = (false, None);

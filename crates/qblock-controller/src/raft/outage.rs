@@ -11,6 +11,7 @@ use qblock_rpc::{Listener, Network};
 use tokio::time::sleep;
 
 use super::ControllerConfig;
+use super::runtime::generate_random;
 
 const REOPEN_DELAY: Duration = Duration::from_secs(2);
 
@@ -33,7 +34,7 @@ pub(super) async fn is_state_kept_by_others(
         return false;
     }
     let cluster_config = ClusterConfig { controller_addresses, ..ClusterConfig::default() };
-    let cluster = Cluster::new(network.clone(), cluster_config, rand::random());
+    let cluster = Cluster::new(network.clone(), cluster_config, generate_random());
     let call = cluster.call_controller(&GetStatus { known_revision: Revision::MAX });
     let reply = refuse_connections_during(listener, call).await;
     matches!(reply, Ok(Ok(status))

@@ -9,6 +9,7 @@ use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{LogIdOf, SnapshotMetaOf, SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, SnapshotMeta, StoredMembership};
+use qblock_protocol::ClusterState;
 use serde::{Deserialize, Serialize};
 
 use super::TypeConfig;
@@ -49,13 +50,25 @@ pub(super) fn parse_snapshot(bytes: Bytes) -> Result<Snapshot, DecodeError> {
 pub(super) struct StateStore {
     storage: Rc<Storage>,
     state: Rc<RefCell<AppliedState>>,
+    observer: Option<EntryObserver>,
 }
+
+/// Receives the state after each entry.
+pub(super) type EntryObserver = Rc<dyn Fn(LogIdOf<TypeConfig>, &ClusterState)>;
 
 impl StateStore {
     /// Starts from the stored snapshot.
     pub fn new(storage: Rc<Storage>) -> Result<Self, DatabaseError> {
         let state = storage.borrow_contents().snapshot.as_deref().map(decode_state).transpose()?;
-        Ok(Self { storage, state: Rc::new(RefCell::new(state.unwrap_or_default())) })
+        Ok(Self {
+            storage,
+            state: Rc::new(RefCell::new(state.unwrap_or_default())),
+            observer: None,
+        })
+    }
+
+    pub fn with_observer(self, observer: EntryObserver) -> Self {
+        Self { observer: Some(observer), ..self }
     }
 
     pub fn storage(&self) -> &Rc<Storage> {
@@ -112,6 +125,9 @@ impl RaftStateMachine<TypeConfig> for StateStore {
                 }
                 EntryPayload::Blank => Ok(Output::Done),
             };
+            if let Some(observer) = &self.observer {
+                observer(entry.log_id, state.machine.cluster());
+            }
             if let Some(responder) = responder {
                 responder.send(result);
             }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
+use futures::future::LocalBoxFuture;
 use openraft::type_config::alias::{EntryOf, LogIdOf, VoteOf};
 use qblock_protocol::message::session::LogPosition;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use super::database::{Contents, Database, DatabaseError, Mutation};
 use super::history::DiskHistory;
+use super::runtime::generate_random;
 use super::{RaftId, TypeConfig};
 use crate::encoding::{decode_value, encode_value};
 
@@ -41,8 +43,36 @@ pub(super) struct Metadata {
 
 type Callback = Box<dyn FnOnce(io::Result<()>)>;
 
+/// The durable medium of a [`Storage`].
+pub(super) trait Backend {
+    /// Writes one transaction, which is durable on success.
+    fn write_batch(
+        &self,
+        metadata: Vec<u8>,
+        mutations: Vec<Mutation>,
+    ) -> LocalBoxFuture<'_, io::Result<()>>;
+}
+
+impl Backend for Arc<Database> {
+    fn write_batch(
+        &self,
+        metadata: Vec<u8>,
+        mutations: Vec<Mutation>,
+    ) -> LocalBoxFuture<'_, io::Result<()>> {
+        let database = self.clone();
+        let transaction =
+            spawn_blocking(move || Database::write_batch(&database, &metadata, mutations));
+        Box::pin(async {
+            transaction.await?.map_err(|error| match error {
+                redb::Error::Io(error) => error,
+                error => io::Error::other(error),
+            })
+        })
+    }
+}
+
 pub(super) struct Storage {
-    database: Arc<Database>,
+    backend: Box<dyn Backend>,
     metadata: RefCell<Metadata>,
     durable_metadata: RefCell<Metadata>,
     contents: RefCell<Contents>,
@@ -66,25 +96,39 @@ impl Storage {
     pub fn open(directory: &Path) -> Result<Rc<Self>, DatabaseError> {
         let database = Database::open(directory)?;
         let (metadata, contents) = database.read_all()?;
+        let metadata = Self::start_boot(metadata.as_deref(), &contents)?;
+        database.write_batch(&encode_value(&metadata), Vec::new())?;
+        Ok(Self::new(Box::new(Arc::new(database)), metadata, contents))
+    }
+
+    /// Verifies what a database holds, and returns the metadata of the next boot.
+    pub fn start_boot(
+        metadata: Option<&[u8]>,
+        contents: &Contents,
+    ) -> Result<Metadata, DatabaseError> {
         let mut metadata = match metadata {
-            Some(bytes) => decode_value(&bytes)?,
+            Some(bytes) => decode_value(bytes)?,
             // The identifier fits a JSON number exactly.
-            None => Metadata { raft_id: rand::random_range(0..1 << 53), ..Metadata::default() },
+            None => Metadata { raft_id: generate_random::<u64>() >> 11, ..Metadata::default() },
         };
         for bytes in contents.entries.values() {
             decode_value::<EntryOf<TypeConfig>>(bytes)?;
         }
-        metadata.history.start_boot(rand::random());
-        database.write_batch(&encode_value(&metadata), Vec::new())?;
-        Ok(Rc::new(Self {
-            database: Arc::new(database),
+        metadata.history.start_boot(generate_random());
+        Ok(metadata)
+    }
+
+    /// `metadata` and `contents` must be durable in `backend`.
+    pub fn new(backend: Box<dyn Backend>, metadata: Metadata, contents: Contents) -> Rc<Self> {
+        Rc::new(Self {
+            backend,
             durable_metadata: RefCell::new(metadata.clone()),
             metadata: RefCell::new(metadata),
             contents: RefCell::new(contents),
             queue: RefCell::default(),
             transaction_start_time: Cell::default(),
             failure_kind: SetOnce::new(),
-        }))
+        })
     }
 
     pub fn raft_id(&self) -> RaftId {
@@ -180,15 +224,9 @@ impl Storage {
     async fn write_queued_mutations(&self) -> io::Result<()> {
         let mutations = mem::take(&mut self.queue.borrow_mut().mutations);
         let metadata = self.metadata.borrow().clone();
-        let (database, encoded_metadata) = (self.database.clone(), encode_value(&metadata));
-        let transaction =
-            spawn_blocking(move || database.write_batch(&encoded_metadata, mutations));
         self.transaction_start_time.set(Some(Instant::now()));
         // A failed transaction leaves it set, because no later one succeeds.
-        transaction.await?.map_err(|error| match error {
-            redb::Error::Io(error) => error,
-            error => io::Error::other(error),
-        })?;
+        self.backend.write_batch(encode_value(&metadata), mutations).await?;
         self.transaction_start_time.set(None);
         self.durable_metadata.replace(metadata);
         Ok(())
