@@ -13,10 +13,11 @@ use qblock_quorum::{Cluster, ControllersUnavailable};
 use tokio::time::{sleep, timeout};
 
 use crate::authority::run_renewal;
+use crate::export_uri::ServerUri;
 use crate::service::read_host_name;
 use crate::units::convert_to_unix_seconds;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A node's counters travel in its heartbeats, so its report rarely changes.
 const NODE_REPORT_INTERVAL: Duration = Duration::from_secs(8);
 /// Time within which every running process learns of a new controller.
@@ -29,11 +30,12 @@ pub struct ProcessReporter<'a> {
     cluster: Rc<Cluster>,
     host: Option<String>,
     gateway: Option<&'a Gateway>,
+    nbd_uri: Option<ServerUri>,
 }
 
 impl<'a> ProcessReporter<'a> {
     pub fn new(directory: &'a ClusterDirectory, cluster: Rc<Cluster>) -> Self {
-        Self { directory, cluster, host: None, gateway: None }
+        Self { directory, cluster, host: None, gateway: None, nbd_uri: None }
     }
 
     /// `None` stands for the machine's host name.
@@ -45,6 +47,11 @@ impl<'a> ProcessReporter<'a> {
     #[must_use]
     pub fn with_gateway(self, gateway: &'a Gateway) -> Self {
         Self { gateway: Some(gateway), ..self }
+    }
+
+    #[must_use]
+    pub fn with_nbd_uri(self, nbd_uri: Option<ServerUri>) -> Self {
+        Self { nbd_uri, ..self }
     }
 
     /// Returns only once the controllers refuse the process's certificate.
@@ -96,6 +103,7 @@ impl<'a> ProcessReporter<'a> {
             host: self.host.clone().unwrap_or_else(read_host_name),
             rack: self.cluster.config().rack.clone(),
             certificate_expires_unix_seconds: convert_to_unix_seconds(certificate.expiry_time),
+            nbd_uri: self.nbd_uri.clone().map(ServerUri::into_string),
             gateway: counters.map(|counters| Box::new(counters.to_report())),
         }
     }

@@ -19,6 +19,7 @@ use sd_notify::NotifyState;
 use super::GlobalOptions;
 use super::credentials::revoke_name;
 use crate::config_file::ConfigFileOption;
+use crate::export_uri::ServerUri;
 use crate::process_report::ProcessReporter;
 use crate::service::{
     PollingOption, listen_for_termination, open_client_directory, resolve_address,
@@ -112,7 +113,11 @@ async fn run_gateway(run_options: RunOptions, options: &GlobalOptions) -> Result
         block_cache_bytes: usize::try_from(cache_size)? / worker_count,
         ..ClientConfig::default()
     };
-    let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?);
+    let plain_address = addresses
+        .iter()
+        .find(|address| tls_directory.is_none() || matches!(address, Address::Unix(_)));
+    let reporter = ProcessReporter::new(&directory, directory.connect(rack.clone())?)
+        .with_nbd_uri(plain_address.map(ServerUri::of_address));
     let worker_directory = directory.clone().with_polling(run_options.polling.busy_poll);
     let witness_table = WitnessTable::open(directory.path().join("witness-table"))
         .context("cannot start the thread of the witness table")?;

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::GlobalOptions;
 use super::volume::describe_locks;
+use crate::export_uri::find_server;
 use crate::output::{format_table, format_timestamp};
 use crate::units::{format_size, parse_name};
 
@@ -106,12 +107,15 @@ struct SnapshotReport<'a> {
     exclusive_bytes: Option<u64>,
     created_unix_seconds: u64,
     clones: Vec<&'a str>,
+    /// At this machine's gateway, if one runs.
+    uri: Option<String>,
 }
 
 async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
     let volume = admin.fetch_volume(name).await?;
-    let usage =
-        admin.measure_snapshots(slice::from_ref(&volume)).await.and_then(|mut usages| usages.pop());
+    let (usages, server) =
+        tokio::join!(admin.measure_snapshots(slice::from_ref(&volume)), find_server(admin, None));
+    let usage = usages.and_then(|mut usages| usages.pop());
     let state = admin.cluster().state();
     let snapshots = volume.snapshots.iter().map(|snapshot| {
         let parent = Some(Parent { volume_id: volume.volume_id, layer_id: snapshot.layer_id });
@@ -123,6 +127,9 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
                 .map(|usage| usage.exclusive_bytes.get(&snapshot.layer_id).copied().unwrap_or(0)),
             created_unix_seconds: snapshot.created_unix_seconds,
             clones: clones.map(|clone| clone.name.as_str()).collect(),
+            uri: server
+                .as_ref()
+                .map(|server| server.format_export(&format!("{}@{}", volume.name, snapshot.name))),
         }
     });
     options.output.print_report(&snapshots.collect::<Vec<_>>(), |snapshots| {
@@ -133,8 +140,9 @@ async fn print_snapshot_list(options: &GlobalOptions, admin: &Admin, name: &str)
                 snapshot.exclusive_bytes.map_or("unknown".into(), format_size),
                 format_timestamp(snapshot.created_unix_seconds),
                 snapshot.clones.len().to_string(),
+                snapshot.uri.clone().unwrap_or("-".into()),
             ]
         });
-        format_table(["NAME", "SIZE", "DELETION FREES", "CREATED", "CLONES"], rows)
+        format_table(["NAME", "SIZE", "DELETION FREES", "CREATED", "CLONES", "URI"], rows)
     })
 }

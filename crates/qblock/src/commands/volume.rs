@@ -15,6 +15,7 @@ use serde::Serialize;
 use super::GlobalOptions;
 use super::snapshot::SnapshotName;
 use super::usage::{UsageArguments, print_usage};
+use crate::export_uri::{ServerUri, find_server, wait_for_local_server};
 use crate::image::{
     ExportOptions, ImportOptions, create_progress_bar, export_volume, import_volume,
 };
@@ -43,6 +44,14 @@ pub enum Command {
     Info {
         #[arg(value_parser = parse_name)]
         name: String,
+    },
+    /// Print the NBD URI of a volume or snapshot, with its name percent-encoded
+    Uri {
+        #[arg(value_name = "NAME[@SNAPSHOT]", value_parser = parse_name)]
+        name: String,
+        /// Such as nbds://HOST:10809?tls-certificates=DIRECTORY [default: this machine's gateway]
+        #[arg(long, value_name = "URI", env = "QBLOCK_NBD_SERVER", value_parser = ServerUri::parse)]
+        server: Option<ServerUri>,
     },
     /// Show the space, growth and request rates of volumes
     Usage(UsageArguments),
@@ -144,6 +153,15 @@ impl Command {
         let confirmation = match self {
             Self::List => return print_volume_list(options, &admin).await,
             Self::Info { name } => return print_volume_info(options, &admin, &name).await,
+            Self::Uri { name, server } => {
+                admin.fetch_volume(name.split(['@', '/']).next().unwrap_or(&name)).await?;
+                let server = match server {
+                    Some(server) => server,
+                    None => wait_for_local_server(&admin).await?,
+                };
+                let report = UriReport { uri: server.format_export(&name) };
+                return options.output.print_report(&report, |report| report.uri.clone());
+            }
             Self::Usage(arguments) => return print_usage(options, &admin, arguments).await,
             Self::Create { name, size, multi_attach, pool } => {
                 let command = AdminCommand::CreateVolume {
@@ -254,8 +272,15 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 }
 
 #[derive(Serialize)]
+struct UriReport {
+    uri: String,
+}
+
+#[derive(Serialize)]
 struct VolumeReport {
     name: String,
+    /// At this machine's gateway. Only `volume info` sets it.
+    uri: Option<String>,
     volume_id: VolumeId,
     /// `None` while an import from a pipe has yet to learn it.
     size_bytes: Option<u64>,
@@ -290,6 +315,7 @@ impl VolumeReport {
         });
         Self {
             name: volume.name.clone(),
+            uri: None,
             volume_id: volume.volume_id,
             size_bytes: (!volume.is_incomplete || volume.size_bytes != MAX_VOLUME_BYTES)
                 .then_some(compute_device_bytes(volume.size_bytes)),
@@ -360,8 +386,14 @@ async fn print_volume_list(options: &GlobalOptions, admin: &Admin) -> Result<()>
 }
 
 async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -> Result<()> {
-    let (volume, open_volumes) = tokio::join!(admin.fetch_volume(name), admin.fetch_open_volumes());
-    let report = VolumeReport::new(&admin.cluster().state(), &*volume?, open_volumes.ok().as_ref());
+    let (volume, open_volumes, server) = tokio::join!(
+        admin.fetch_volume(name),
+        admin.fetch_open_volumes(),
+        find_server(admin, None)
+    );
+    let mut report =
+        VolumeReport::new(&admin.cluster().state(), &*volume?, open_volumes.ok().as_ref());
+    report.uri = server.map(|server| server.format_export(&report.name));
     let format_exact_size =
         |size_bytes| format!("{} ({size_bytes} bytes)", format_size(size_bytes));
     let format_bandwidth = |bytes| format!("{}/s", format_size(bytes));
@@ -369,6 +401,7 @@ async fn print_volume_info(options: &GlobalOptions, admin: &Admin, name: &str) -
         format_fields([
             ("Name", volume.name.clone()),
             ("Identifier", volume.volume_id.to_string()),
+            ("URI", volume.uri.clone().unwrap_or("-".into())),
             ("Size", volume.size_bytes.map_or("unknown".into(), format_exact_size)),
             ("State", volume.describe_state()),
             ("Multi-attach", volume.multi_attach.to_string()),

@@ -1,19 +1,21 @@
 //! Recognition of files that are not raw images.
 
-use anyhow::{Result, bail};
-
-/// Number of leading bytes that [`check_raw_format`] needs.
+/// Number of leading bytes that [`detect_format`] needs.
 pub const HEADER_BYTES: usize = 1024;
 
-/// Number of trailing bytes that [`check_raw_format`] needs.
+/// Number of trailing bytes that [`detect_format`] needs.
 pub const FOOTER_BYTES: usize = 512;
 
 const VHD_SIGNATURE: &[u8] = b"conectix";
+const QCOW_1_SIGNATURE: &[u8] = b"QFI\xfb\0\0\0\x01";
 
 type Signature = (&'static str, usize, &'static [u8]);
 
 /// The format's name in `qemu-img`, and the offset and value of its signature.
-const CONTAINER_SIGNATURES: [Signature; 9] = [
+const CONTAINER_SIGNATURES: [Signature; 12] = [
+    ("bochs", 0, b"Bochs Virtual HD Image"),
+    ("cloop", 0, b"#!/bin/sh\n#V2.0 Format"),
+    ("vmdk", 0, b"\xbe\xba\xfe\xca\0\0\0\0"),
     ("parallels", 0, b"WithoutFreeSpace"),
     ("parallels", 0, b"WithouFreSpacExt"),
     ("qcow2", 0, b"QFI\xfb"),
@@ -24,11 +26,15 @@ const CONTAINER_SIGNATURES: [Signature; 9] = [
     ("vmdk", 0, b"COWD"),
     ("vpc", 0, VHD_SIGNATURE),
 ];
-/// A VMDK descriptor is a text file, which always has this key.
-const VMDK_DESCRIPTOR_KEY: &str = "createtype";
+const FOOTER_SIGNATURES: [Signature; 2] =
+    [("dmg", 0, b"koly\0\0\0\x04"), ("vpc", 0, VHD_SIGNATURE)];
+const VMDK_DESCRIPTOR_MARKERS: [&str; 2] = ["createtype", "# disk descriptorfile"];
 
 /// The command that writes the content to standard output, and the signature's offset and value.
-const ARCHIVE_SIGNATURES: [Signature; 12] = [
+const ARCHIVE_SIGNATURES: [Signature; 15] = [
+    ("gzip -dc", 0, b"\x1f\x9d\x90"),
+    ("lzop -dc", 0, b"\x89LZO\0"),
+    ("unrar p -inul", 0, b"Rar!\x1a\x07"),
     ("7z e -so", 0, b"7z\xbc\xaf\x27\x1c"),
     ("bzip2 -dc", 4, b"1AY&SY"),
     ("gzip -dc", 0, b"\x1f\x8b\x08"),
@@ -44,39 +50,49 @@ const ARCHIVE_SIGNATURES: [Signature; 12] = [
     ("zstd -dc", 1, b"\x2a\x4d\x18"),
 ];
 
-/// Fails, with the commands to use, if `header` starts a container, archive or compressed file,
-/// or `footer` ends a fixed VHD.
-pub fn check_raw_format(
-    header: &[u8],
-    footer: &[u8],
-    file_name: &str,
-    volume_name: &str,
-) -> Result<()> {
-    let (file, name) = (shell_words::quote(file_name), shell_words::quote(volume_name));
-    let footer_format = footer.starts_with(VHD_SIGNATURE).then_some("vpc");
-    let advice = if let Some(format) = detect_container(header).or(footer_format) {
-        format!(
-            "is in {format} format, not raw; write it to a volume with:\n  \
-             qblock volume create {name} --size SIZE  # the virtual size in `qemu-img info`\n  \
-             qemu-img convert -n --target-is-zero -p -W -f {format} -O raw {file} nbd://GATEWAY:PORT/{name}"
-        )
-    } else if let Some(command) = match_signature(header, &ARCHIVE_SIGNATURES)
-        .or(has_tar_checksum(header).then_some("tar -xOf"))
-    {
-        format!(
-            "is compressed or archived; import its content with:\n  \
-             {command} {file} | qblock volume import {name} - --size SIZE  # of the raw image"
-        )
-    } else {
-        return Ok(());
-    };
-    bail!("the image {advice}\nor pass --raw to import its bytes unchanged")
+/// Streams and images that no common program converts from a file: a description with the way to
+/// obtain a raw image, and the signature's offset and value.
+const FOREIGN_SIGNATURES: [Signature; 9] = [
+    ("a Ceph RBD diff; run `rbd export` instead of `rbd export-diff`", 0, b"rbd diff v"),
+    ("a Ceph RBD stream; run `rbd export` without --export-format 2", 0, b"rbd image v"),
+    ("a Proxmox backup; unpack it with `vma extract`", 0, b"VMA\0\0\0\0\x01"),
+    ("a ZFS stream; receive it, and import the zvol", 8, b"\xac\xcb\xba\xf5\x02\0\0\0"),
+    ("a btrfs stream; receive it, and import the image in it", 0, b"btrfs-stream\0"),
+    ("a Partclone image; restore it with `partclone.restore`", 0, b"partclone-image"),
+    ("an ntfsclone image; restore it with `ntfsclone --restore-image`", 0, b"\0ntfsclone-image"),
+    ("an Android sparse image; expand it with `simg2img`", 0, b"\x3a\xff\x26\xed"),
+    ("an Expert Witness image; convert it with `ewfexport`", 0, b"EVF\x09\x0d\x0a\xff\0"),
+];
+
+/// A file that is not a raw image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImageFormat {
+    /// The format's name in `qemu-img`.
+    Container(&'static str),
+    /// The command that writes the content to standard output.
+    Archive(&'static str),
+    /// What the file is, and how to obtain a raw image.
+    Foreign(&'static str),
 }
 
-fn detect_container(header: &[u8]) -> Option<&'static str> {
-    let is_vmdk_descriptor = !header.contains(&0)
-        && String::from_utf8_lossy(header).to_lowercase().contains(VMDK_DESCRIPTOR_KEY);
-    match_signature(header, &CONTAINER_SIGNATURES).or(is_vmdk_descriptor.then_some("vmdk"))
+/// Returns `None` for a raw image.
+pub fn detect_format(header: &[u8], footer: &[u8]) -> Option<ImageFormat> {
+    let container = (header.starts_with(QCOW_1_SIGNATURE).then_some("qcow"))
+        .or(match_signature(header, &CONTAINER_SIGNATURES))
+        .or(is_vmdk_descriptor(header).then_some("vmdk"))
+        .or(match_signature(footer, &FOOTER_SIGNATURES));
+    let archive = match_signature(header, &ARCHIVE_SIGNATURES)
+        .or(has_tar_checksum(header).then_some("tar -xOf"));
+    (container.map(ImageFormat::Container))
+        .or(archive.map(ImageFormat::Archive))
+        .or(match_signature(header, &FOREIGN_SIGNATURES).map(ImageFormat::Foreign))
+}
+
+/// A descriptor is text, which tools pad with zeros to whole sectors.
+fn is_vmdk_descriptor(header: &[u8]) -> bool {
+    let text = header.split(|&byte| byte == 0).next().unwrap_or_default();
+    let text = String::from_utf8_lossy(text).to_lowercase();
+    VMDK_DESCRIPTOR_MARKERS.iter().any(|marker| text.contains(marker))
 }
 
 /// The header of a V7 archive has no signature. Its checksum counts its own field as spaces.
@@ -96,30 +112,33 @@ fn match_signature(header: &[u8], signatures: &[Signature]) -> Option<&'static s
 
 #[cfg(test)]
 mod tests {
-    use super::check_raw_format;
+    use super::ImageFormat::{Archive, Container, Foreign};
+    use super::detect_format;
 
     #[test]
-    fn gives_quoted_command_for_each_kind_of_non_raw_file() {
+    fn detects_each_kind_of_non_raw_file() {
         let tar_header = [&[0; 257][..], b"ustar"].concat();
-        let cases: [(&[u8], &str); 6] = [
-            (b"BZh11AY&SY", "bzip2 -dc 'my disk' |"),
-            (b"PK\x03\x04", "unzip -p 'my disk' |"),
-            (&tar_header, "tar -xOf 'my disk' |"),
-            (b"QFI\xfb\0\0\0\x03", "-n --target-is-zero -p -W -f qcow2 -O raw 'my disk' nbd://"),
-            (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", "-f vmdk"),
-            (b"\xfd7zXZ\0\0", "xz -dc 'my disk' | qblock volume import golden - --size SIZE"),
+        let cases: [(&[u8], _); 7] = [
+            (b"BZh11AY&SY", Archive("bzip2 -dc")),
+            (b"PK\x03\x04", Archive("unzip -p")),
+            (&tar_header, Archive("tar -xOf")),
+            (b"\xfd7zXZ\0\0", Archive("xz -dc")),
+            (b"QFI\xfb\0\0\0\x03", Container("qcow2")),
+            (b"\xef\xbb\xbf# comment\r\nversion=1\r\ncreateType = \"vmfs\"\r\n", Container("vmdk")),
+            (b"version=1\ncreateType=\"monolithicFlat\"\n\0\0\0", Container("vmdk")),
         ];
         for (header, expected) in cases {
-            let message =
-                check_raw_format(header, &[], "my disk", "golden").unwrap_err().to_string();
-            assert!(message.contains(expected), "message={message}");
+            assert_eq!(detect_format(header, &[]), Some(expected));
+        }
+        for header in [&b"rbd diff v1\ns"[..], b"rbd diff v2\ns", b"rbd image v2\nE"] {
+            assert!(matches!(detect_format(header, &[]), Some(Foreign(_))), "header={header:?}");
         }
     }
 
     #[test]
     fn accepts_short_and_zero_headers() {
         for header in [&b"QF"[..], &[0; 1024]] {
-            check_raw_format(header, &[], "disk", "golden").unwrap();
+            assert_eq!(detect_format(header, &[]), None);
         }
     }
 }

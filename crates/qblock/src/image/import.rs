@@ -2,9 +2,9 @@
 //!
 //! The volume is marked incomplete, and is not exported, until every byte is durable.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use qblock_client::admin::{Admin, AdminError};
 use qblock_client::{Client, ClientConfig, Volume};
@@ -12,12 +12,13 @@ use qblock_protocol::message::control::{AdminCommand, ControlError};
 use qblock_protocol::{MAX_VOLUME_BYTES, VolumeId};
 use tokio::sync::mpsc;
 
-use super::format::check_raw_format;
+use super::format::{ImageFormat, detect_format};
 use super::reader::ImageReader;
 use super::{
     Chunk, MAX_CONCURRENT_CHUNKS, create_progress_bar, is_standard_stream, run_on_thread,
     run_until_terminated,
 };
+use crate::export_uri::{ServerUri, wait_for_local_server};
 use crate::service::listen_for_termination;
 use crate::units::{format_size, parse_name, parse_size};
 
@@ -53,11 +54,14 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         .with_context(|| format!("cannot read {file:?}"))?;
     ensure!(!reader.header.is_empty(), "the image {file:?} is empty");
     let header = reader.header.clone();
-    let file_name = if is_standard_stream(file) { "FILE".into() } else { file.to_string_lossy() };
-    let check_format = |footer: &[u8]| {
-        if options.raw { Ok(()) } else { check_raw_format(&header, footer, &file_name, name) }
+    let check_format = async |footer: &[u8]| match detect_format(&header, footer) {
+        Some(format) if !options.raw => bail!(
+            "the image {}\nor pass --raw to import its bytes unchanged",
+            explain_conversion(admin, format, &options).await
+        ),
+        _ => Ok(()),
     };
-    check_format(&reader.footer)?;
+    check_format(&reader.footer).await?;
     reader.size_bytes.map_or(Ok(()), |size_bytes| check_size(size_bytes, options.size))?;
     let expected_bytes = reader.size_bytes.or(options.size);
     ensure!(
@@ -86,7 +90,7 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
         ensure!(is_stored, "no group has two reachable members; start or reconnect the nodes");
         let volume = open_created_volume(&client, name, volume_id).await?;
         let (size_bytes, footer) = write_image(&volume, reader, expected_bytes).await?;
-        check_format(&footer)?;
+        check_format(&footer).await?;
         volume.close().await;
         ensure!(
             admin.fetch_volume(name).await?.group_rebuild_count == 0,
@@ -111,6 +115,42 @@ pub async fn import_volume(admin: &Admin, options: ImportOptions) -> Result<Stri
             }
             Err(error.context(format!("cannot import volume {name:?}")))
         }
+    }
+}
+
+/// Returns the commands that import a file of `format`. They never write to an existing volume.
+async fn explain_conversion(admin: &Admin, format: ImageFormat, options: &ImportOptions) -> String {
+    // With a directory, the name is neither an option nor, to `qemu-img`, a protocol.
+    let path = Path::new(".").join(&options.file);
+    let file = match is_standard_stream(&options.file) {
+        true => "FILE".into(),
+        false => shell_words::quote(&path.to_string_lossy()).into_owned(),
+    };
+    let pool_option = options.pool.as_ref().map(|pool| format!("--pool={pool}"));
+    let arguments = shell_words::join(
+        (pool_option.as_deref().into_iter())
+            .chain(options.multi_attach.then_some("--multi-attach"))
+            .chain(options.name.starts_with('-').then_some("--"))
+            .chain([options.name.as_str()]),
+    );
+    match format {
+        ImageFormat::Container(format) => {
+            let (server, location) = match wait_for_local_server(admin).await {
+                Ok(server) => (server, ""),
+                Err(_) => (ServerUri::of_packaged_gateway(), ", on a machine with a gateway,"),
+            };
+            format!(
+                "is in {format} format, not raw; write it to a new volume{location} with:\n  \
+                 qblock volume create --size SIZE {arguments} &&  # the virtual size in `qemu-img info`\n  \
+                 qemu-img convert -n --target-is-zero -p -W -f {format} -O raw {file} {}",
+                shell_words::quote(&server.format_export(&options.name))
+            )
+        }
+        ImageFormat::Archive(command) => format!(
+            "is compressed or archived; import its content with:\n  \
+             {command} {file} | qblock volume import --size SIZE {arguments} -  # SIZE of the raw image"
+        ),
+        ImageFormat::Foreign(description) => format!("is not raw, but {description},"),
     }
 }
 

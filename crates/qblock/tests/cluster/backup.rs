@@ -124,3 +124,21 @@ fn restores_full_and_three_incremental_backups_taken_under_load() {
     let overlay_bytes = cluster.resolve_path("b3.qcow2").metadata().unwrap().len();
     assert!(overlay_bytes < 100 * MIB as u64, "overlay_bytes={overlay_bytes}");
 }
+
+#[test]
+#[ignore = "requires nbdinfo, qemu-img and qemu-io"]
+fn restores_backups_of_volume_and_snapshots_whose_names_have_uri_delimiters() {
+    let cluster = TestCluster::start("--nodes 3");
+    cluster.run("volume create guest --size 2MiB");
+    let volume = cluster.create_volume("guest#2", "2MiB");
+    let expected = generate_data(1, 2 * MIB);
+
+    volume.write_all(0, &expected.slice(..MIB));
+    run_documented_step(&cluster, 0, "volume='guest#2' current=10:00");
+    volume.write_all(MIB, &expected.slice(MIB..));
+    run_documented_step(&cluster, 1, "volume='guest#2' current=11:00 previous=10:00");
+    run_documented_step(&cluster, 2, "restored='guest?' size=2MiB current=11:00");
+
+    cluster.open_volume(0, "guest?").assert_content(0, &expected);
+    cluster.open_volume(0, "guest").assert_content(0, &vec![0; 2 * MIB]);
+}

@@ -11,10 +11,12 @@ mod catalog;
 mod controllers;
 mod dashboard;
 mod enrollment;
+mod export_names;
 mod faults;
 mod gateway;
 mod image;
 mod inspection;
+mod labels;
 #[cfg(feature = "synthetic")]
 mod large_node;
 mod lifecycle;

@@ -19,6 +19,8 @@ pub struct ProcessReport {
     pub host: String,
     pub rack: Option<String>,
     pub certificate_expires_unix_seconds: u64,
+    /// A gateway's first listener without TLS, as an NBD URI without an export name.
+    pub nbd_uri: Option<String>,
     pub gateway: Option<Box<GatewayReport>>,
 }
 
