@@ -180,12 +180,12 @@ impl Client {
             tracing::warn!(%error, "listing the cached catalog");
         }
         let (mut names, state) = (Vec::new(), self.cluster().state());
-        let entries = state.iter_volumes();
+        let entries = state.iter_volumes().filter(|entry| !entry.is_deleting());
         for entry in entries.filter(|entry| !entry.is_incomplete && !state.is_volume_omitted(entry))
         {
             names.push(entry.name.clone());
             let format_name = |snapshot: &Snapshot| format!("{}@{}", entry.name, snapshot.name);
-            names.extend(entry.snapshots.iter().map(format_name));
+            names.extend(entry.iter_live_snapshots().map(format_name));
         }
         names
     }
@@ -251,6 +251,9 @@ impl Client {
         let name = name.unwrap_or(export_name);
         let entry = (self.cluster().state().find_volume(name).cloned())
             .ok_or_else(|| ControlError::VolumeNotFound { name: name.to_owned() })?;
+        if entry.is_deleting() {
+            return Err(ControlError::BeingDeleted { name: name.to_owned() });
+        }
         let find_snapshot = |snapshot_name: &str| {
             entry.find_snapshot(snapshot_name).cloned().ok_or_else(|| {
                 let (name, snapshot_name) = (name.to_owned(), snapshot_name.to_owned());

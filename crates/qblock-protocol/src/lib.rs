@@ -34,9 +34,10 @@ pub use qblock_guard::guard;
 pub use record::{Ballot, Content, Record, RecordKind, Version};
 pub use state::{
     AccessRefusal, Attachment, AttachmentId, ChangeOutcome, Claim, ClaimState, ClusterState,
-    DeletedVolumes, EntryId, EntryVersion, ExportTarget, FailureDomains, GatewayTable, GroupEntry,
-    GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness, Loss, LossScope, Member,
-    NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange,
-    Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate, StateUpdateV1,
-    StateUpdateV2, Transfer, VolumeEntry, VolumeLimits, WriterId, compute_device_bytes,
+    DeletedVolumes, DeletionIntent, EntryId, EntryVersion, ExportTarget, FailureDomains,
+    GatewayTable, GroupEntry, GroupSet, HistorySummary, Holder, InvalidAttachmentId, Liveness,
+    Loss, LossScope, Member, NodeEntry, NodeMode, Parent, Pool, Pools, QUORUM_SIZE, REPLICA_COUNT,
+    ReplicaSetChange, Revised, Revocations, Settings, SignedUpdate, Snapshot, StateUpdate,
+    StateUpdateV1, StateUpdateV2, Transfer, VolumeEntry, VolumeLimits, WriterId,
+    compute_device_bytes,
 };

@@ -4,6 +4,7 @@ mod availability;
 mod capacity;
 mod copies;
 mod coverage;
+mod deletion;
 mod flatten;
 mod forecast;
 mod fsck;
@@ -76,6 +77,11 @@ pub enum AdminError {
         /// The result of the committed command.
         volume_id: Option<VolumeId>,
     },
+    #[error(
+        "the deletion has begun and refuses new opens, but no two members of a group have stored it; \
+         start or reconnect the nodes, and it completes by itself"
+    )]
+    DeletionPending,
     #[error(
         "{}, because some groups have no reachable majority and a gateway that is cut off with them \
          could still use the volume's previous state; start or reconnect {node_names:?}, and run the \
@@ -153,7 +159,11 @@ impl Admin {
             let AdminReply { volume_id, update, needs_fence } = reply;
             self.cluster.merge_state(update.clone());
             if !needs_fence && !changes_fence(&request.command) {
-                self.push_change(&request.command, update, volume_id).await?;
+                if request.command.records_deletion_intent() {
+                    self.wait_for_deletion(&request, volume_id, &update).await?;
+                } else {
+                    self.push_change(&request.command, update, volume_id).await?;
+                }
                 return Ok(volume_id);
             }
             let volume = update.volumes.first();
@@ -161,7 +171,7 @@ impl Admin {
                 .map(|volume| Vec::from_iter(volume.locked_gateways.clone()))
                 .unwrap_or_default();
             request.stored_fence = fence;
-            let node_names = self.store_fence(update).await?;
+            let node_names = self.store_fence(update.clone()).await?;
             if !node_names.is_empty() {
                 return Err(AdminError::FenceFailed {
                     node_names,
@@ -170,6 +180,10 @@ impl Admin {
                 });
             }
             if !needs_fence {
+                if request.command.records_deletion_intent() {
+                    // The revert is complete. This only frees the former head before the next command.
+                    self.wait_for_deletion(&request, volume_id, &update).await.ok();
+                }
                 return Ok(volume_id);
             }
         }

@@ -13,7 +13,7 @@ use qblock_protocol::message::session::PushState;
 use qblock_protocol::timeouts::MAX_RETRY_DELAY;
 use qblock_protocol::{
     ChangeOutcome, ClusterState, Liveness, NodeId, NodeMode, QUORUM_SIZE, REPLICA_COUNT, Revision,
-    StateUpdate, VolumeId,
+    StateUpdate, VolumeId, guard,
 };
 use tokio::time::{sleep, timeout};
 
@@ -24,8 +24,8 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Time after which a command offers its change to all groups instead of one.
 const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 /// Time for which a command waits for a majority of every group to store its fence, and for one
-/// group before it fails with `ChangeNotStored`.
-const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// group before it fails with `ChangeNotStored` or `DeletionPending`.
+pub(super) const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Admin {
     /// Has a majority of some group store `update`, the result of `command`. A rebuild of the controllers
@@ -38,7 +38,8 @@ impl Admin {
     ) -> Result<(), AdminError> {
         let is_required = must_survive_rebuild(command);
         let push_timeout = if is_required { FENCE_TIMEOUT } else { PUSH_TIMEOUT };
-        if !self.store_change(update, push_timeout).await {
+        let is_removal = !command.get_removed_node_names().is_empty();
+        if !self.store_change(update, is_removal, push_timeout).await {
             let error = AdminError::ChangeNotStored { volume_id };
             if is_required {
                 return Err(error);
@@ -49,13 +50,27 @@ impl Admin {
     }
 
     /// Returns whether a majority of some group has confirmed `update` within `push_timeout`.
-    async fn store_change(&self, update: StateUpdate, push_timeout: Duration) -> bool {
+    ///
+    /// If a removal leaves no group with two members, any remaining node suffices, because a rebuild then
+    /// reads all of them (D6).
+    async fn store_change(
+        &self,
+        update: StateUpdate,
+        is_removal: bool,
+        push_timeout: Duration,
+    ) -> bool {
         let Some(&(_, group)) = update.groups.first() else { return true };
         let request = PushState { update };
         let first_set = BTreeSet::from([group.members.map(|member| member.node_id)]);
         let push_to_all_groups = async {
             sleep(FALLBACK_DELAY).await;
             self.cluster.refresh_state().await.ok();
+            if is_removal && has_no_majority(&self.cluster.state()) {
+                let pushes =
+                    self.list_node_ids().into_iter().map(|id| self.push_until_stored(id, &request));
+                FuturesUnordered::from_iter(pushes).next().await;
+                return;
+            }
             let replica_sets = (self.cluster.state().iter_groups())
                 .map(|(_, group)| group.members.map(|member| member.node_id))
                 .collect();
@@ -152,12 +167,15 @@ impl Admin {
 
 /// Excludes the commands that repair a cluster without any majority, and those whose loss is harmless.
 fn must_survive_rebuild(command: &AdminCommand) -> bool {
+    if guard!("D6.removal-must-be-stored") && !command.get_removed_node_names().is_empty() {
+        return true;
+    }
     !matches!(
         command,
         AdminCommand::Node { .. }
+            | AdminCommand::RemoveNodes { .. }
             | AdminCommand::CreateHold { .. }
             | AdminCommand::ReleaseHold { .. }
-            | AdminCommand::AbortImport { .. }
             | AdminCommand::Volume {
                 command: VolumeCommand::Transfer { .. } | VolumeCommand::Unlock,
                 ..
@@ -171,6 +189,10 @@ fn list_replica_sets(state: &ClusterState) -> BTreeSet<[NodeId; REPLICA_COUNT]> 
     (groups.flat_map(|group| [Some(group), group.apply_outcome(ChangeOutcome::Activate)]).flatten())
         .map(|group| group.members.map(|member| member.node_id))
         .collect()
+}
+
+fn has_no_majority(state: &ClusterState) -> bool {
+    state.iter_groups().all(|(_, group)| state.is_majority_lost(group))
 }
 
 fn has_majority(node_ids: &[NodeId], confirmed_ids: &BTreeSet<NodeId>) -> bool {

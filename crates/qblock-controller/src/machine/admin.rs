@@ -85,6 +85,7 @@ impl StateMachine {
                 self.apply_volume_command(name, command, context)
             }
             AdminCommand::Node { name, command } => self.apply_node_command(&name, command),
+            AdminCommand::RemoveNodes { names } => self.remove_nodes(&names),
             AdminCommand::Pool { name, command } => self.apply_pool_command(name, command),
             AdminCommand::ChangeSetting(setting) => {
                 let settings = apply_setting(self.cluster().settings().clone(), setting)?;

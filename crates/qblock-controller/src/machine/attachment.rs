@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use qblock_protocol::message::control::{Attach, ControlError, Detach};
 use qblock_protocol::{Revision, VolumeEntry, VolumeId};
 
+use super::deletion::check_not_deleting;
 use super::open_volumes::OpenRecord;
 use super::{CommandResult, StateMachine};
 
@@ -14,7 +15,9 @@ const UNPUBLISHED_REVISION: Revision = Revision::MAX;
 impl StateMachine {
     pub fn get_volume(&self, volume_id: VolumeId) -> Result<&VolumeEntry, ControlError> {
         if let Some(volume) = self.cluster().get_volume(volume_id) {
-            return Ok(volume);
+            // A client treats a deletion intent like the deletion.
+            let result = check_not_deleting(volume).map(|()| &**volume);
+            return result.map_err(|_| ControlError::VolumeDeleted { volume_id });
         }
         // Only an intact catalog proves a deletion.
         self.check_not_lost()?;

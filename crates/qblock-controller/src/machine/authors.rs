@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qblock_protocol::message::control::{AdminCommand, NodeCommand};
+use qblock_protocol::message::control::AdminCommand;
 use qblock_protocol::{ClusterState, Revocations, Role};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ impl Authors {
         authorized
     }
 
-    pub fn record_revocation(&mut self, role: Role, name: String, author_name: String) {
+    fn record_revocation(&mut self, role: Role, name: String, author_name: String) {
         self.names_by_revocation.entry((role, name)).or_default().insert(author_name);
     }
 
@@ -60,10 +60,11 @@ impl StateMachine {
             AdminCommand::Revoke { role, name } => {
                 authors.record_revocation(role, name, author_name)
             }
-            AdminCommand::Node { name, command: NodeCommand::Remove { .. } } => {
-                authors.record_revocation(Role::Node, name, author_name);
+            command => {
+                for name in command.get_removed_node_names() {
+                    authors.record_revocation(Role::Node, name.clone(), author_name.clone());
+                }
             }
-            _ => {}
         }
         Ok(output)
     }

@@ -5,9 +5,10 @@ use std::iter::successors;
 
 use qblock_protocol::message::control::{ControlError, OpenTarget, VolumeCommand};
 use qblock_protocol::{
-    AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits,
+    AttachEpoch, BLOCK_BYTES, Parent, Snapshot, VolumeEntry, VolumeId, VolumeLimits, guard,
 };
 
+use super::deletion::check_not_deleting;
 use super::snapshot::get_snapshot;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, ensure_value, validate_name, validate_volume_size};
@@ -35,11 +36,8 @@ impl StateMachine {
         volume: VolumeEntry,
         context: &CommandContext,
     ) -> CommandResult {
-        validate_name("volume name", &volume.name)?;
+        self.check_new_name(&volume.name)?;
         validate_volume_size(volume.size_bytes)?;
-        if self.state.find_volume(&volume.name).is_some() {
-            return Err(ControlError::VolumeExists { name: volume.name });
-        }
         volume.pool.as_deref().map(|name| self.get_pool(name)).transpose()?;
         self.check_catalog_limit()?;
         if let Some(obstacle) = self.find_name_obstacle(&volume.name, context) {
@@ -47,8 +45,11 @@ impl StateMachine {
         }
         self.last_volume_id = self.last_volume_id.next();
         let creation_id = if self.is_version_3 { context.request_id } else { 0 };
+        let is_locked =
+            guard!("D7.lock-new-volumes") && self.cluster().gateways().value.locks_new_volumes;
         self.state.publish_volumes([VolumeEntry {
             volume_id: self.last_volume_id,
+            permitted_gateways: is_locked.then(BTreeSet::new),
             creation_id,
             ..volume
         }]);
@@ -88,9 +89,7 @@ impl StateMachine {
                 if !is_forced {
                     self.check_closed(&volume, OpenTarget::Snapshot)?;
                 }
-                self.record_former_name(&volume);
-                self.release_name(volume.name.clone(), &volume);
-                return Ok(self.delete_volume(volume.volume_id));
+                return Ok(self.begin_deletion(volume, None));
             }
             VolumeCommand::Clone { snapshot_name, clone_name: name, is_multi_attach } => {
                 let pool = context.pool.clone();
@@ -158,7 +157,9 @@ impl StateMachine {
     }
 
     pub(super) fn find_volume(&self, name: String) -> Result<&VolumeEntry, ControlError> {
-        Ok(self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?)
+        let volume = self.state.find_volume(&name).ok_or(ControlError::VolumeNotFound { name })?;
+        check_not_deleting(volume)?;
+        Ok(volume)
     }
 
     pub(super) fn publish_volume(&mut self, mut volume: VolumeEntry) -> Output {
@@ -168,21 +169,24 @@ impl StateMachine {
         Output::Volume(volume_id)
     }
 
-    pub(super) fn delete_volume(&mut self, volume_id: VolumeId) -> Output {
+    /// The second revision of a volume's deletion (D6).
+    pub(super) fn delete_volume(&mut self, volume: VolumeEntry) {
+        let volume_id = volume.volume_id;
+        self.record_former_name(&volume);
+        self.release_name(volume.name.clone(), &volume);
         self.transfers.remove(&volume_id);
         self.transfer_revisions.remove(&volume_id);
         self.unclean_revisions.remove(&volume_id);
         self.client_attached_ids.remove(&volume_id);
         self.open_volumes.retain_records(volume_id, |_, record| record.former_name.is_some());
-        self.temporary_snapshots.retain(|&(other_id, _), _| other_id != volume_id);
         self.state.publish_deletion(volume_id);
-        Output::Volume(volume_id)
     }
 
     fn check_new_name(&self, name: &str) -> Result<(), ControlError> {
         validate_name("volume name", name)?;
         match self.state.find_volume(name) {
-            Some(_) => Err(ControlError::VolumeExists { name: name.into() }),
+            Some(volume) => check_not_deleting(volume)
+                .and(Err(ControlError::VolumeExists { name: name.into() })),
             None => Ok(()),
         }
     }

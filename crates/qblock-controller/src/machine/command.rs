@@ -118,7 +118,8 @@ pub(crate) enum Command {
     },
     /// Permits the reuse of the names that were released up to a revision which every member stores.
     ClearReleasedNames(Revision),
-    /// Records that two members of one group have all changes up to this revision.
+    /// Records that two members of one group have all changes up to this revision, and completes the
+    /// deletion intents among them (D6).
     SetDistributedRevision(Revision),
     /// Ends the attachment uncleanly, and keeps the entry's revision. A leader that may have been
     /// rolled back thereby hides no evidence of that.
@@ -149,15 +150,6 @@ pub(crate) enum Command {
     DisplaceDestination(Attach, BTreeSet<Holder>),
     /// Precedes a transfer. Sets `was_absent_at_transfer` for exactly these sessions.
     MarkAbsentSessions(VolumeId, BTreeSet<Holder>),
-    /// Revokes the node and records its forced removal. Like `FenceWithoutRevision`, it issues no
-    /// revision.
-    DeferRemoval {
-        request_id: u64,
-        author_name: String,
-        node_name: String,
-    },
-    /// Applies the removals that `DeferRemoval` has recorded.
-    PublishRemovals,
     /// Lists the volumes that a forced rebuild has omitted, as that rebuild would have.
     AdoptVolumes(Vec<VolumeEntry>),
     /// Makes the writer a reader if it has released this attachment, and no other has followed.

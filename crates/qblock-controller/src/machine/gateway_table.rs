@@ -21,6 +21,7 @@ impl Command {
                     | Self::SetOpenVolumes { .. }
                     | Self::SetClientStates(_)
                     | Self::AdministerAs { .. }
+                    | Self::SetDistributedRevision(_)
                     | Self::PlaceGroups(_)
                     | Self::FinishUpgrade(_)
             ),

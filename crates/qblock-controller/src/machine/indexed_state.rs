@@ -28,6 +28,8 @@ pub(crate) struct IndexedState {
     volume_ids: BTreeMap<String, VolumeId>,
     /// Pairs of a parent volume and one of its clones.
     clones: BTreeSet<(VolumeId, VolumeId)>,
+    /// The volumes that have a deletion intent.
+    intent_volume_ids: BTreeSet<VolumeId>,
     /// Number of volumes, snapshots and branches.
     catalog_entry_count: usize,
     catalog_bytes: usize,
@@ -47,6 +49,10 @@ impl IndexedState {
     pub fn iter_clones(&self, parent_id: VolumeId) -> impl Iterator<Item = &Arc<VolumeEntry>> {
         let pairs = self.clones.range((parent_id, VolumeId::ZERO)..=(parent_id, VolumeId::MAX));
         pairs.filter_map(|&(_, clone_id)| self.cluster.get_volume(clone_id))
+    }
+
+    pub fn iter_volumes_with_intents(&self) -> impl Iterator<Item = &Arc<VolumeEntry>> {
+        self.intent_volume_ids.iter().filter_map(|&volume_id| self.cluster.get_volume(volume_id))
     }
 
     pub fn catalog_entry_count(&self) -> usize {
@@ -169,14 +175,6 @@ impl IndexedState {
         self.publish_update(StateUpdate { revocations, ..StateUpdate::default() });
     }
 
-    /// Stores a revocation, and issues no revision.
-    pub(super) fn insert_revocation(&mut self, role: Role, name: &str) {
-        let mut value = Revocations::default();
-        value.insert(role, name);
-        let revocations = Some(Revised { revision: self.cluster.revocations_revision(), value });
-        self.merge_update(StateUpdate { revocations, ..StateUpdate::default() });
-    }
-
     /// Skips the revisions up to `revision`, in a state that is no longer distributed.
     pub(super) fn skip_revisions(&mut self, revision: Revision) {
         self.recent_updates.clear();
@@ -206,6 +204,9 @@ impl IndexedState {
             self.unindex_volume(volume.volume_id);
             self.volume_ids.insert(volume.name.clone(), volume.volume_id);
             self.clones.extend(volume.parent.map(|parent| (parent.volume_id, volume.volume_id)));
+            if !volume.deletion_intents.is_empty() {
+                self.intent_volume_ids.insert(volume.volume_id);
+            }
             self.catalog_entry_count += count_catalog_entries(volume);
             self.catalog_bytes += estimate_volume_bytes(volume);
         }
@@ -223,6 +224,7 @@ impl IndexedState {
     fn unindex_volume(&mut self, volume_id: VolumeId) {
         let Some(volume) = self.cluster.get_volume(volume_id) else { return };
         self.volume_ids.remove(&volume.name);
+        self.intent_volume_ids.remove(&volume_id);
         if let Some(parent) = volume.parent {
             self.clones.remove(&(parent.volume_id, volume_id));
         }

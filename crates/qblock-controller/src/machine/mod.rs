@@ -5,6 +5,7 @@ mod attachment;
 mod authors;
 mod catalog;
 mod command;
+mod deletion;
 mod ended_sessions;
 mod flatten;
 mod gateway_table;
@@ -90,8 +91,6 @@ pub(crate) struct StateMachine {
     /// Gateways that were shut down. They can start again without reaching the controllers.
     stopped_gateway_names: BTreeSet<String>,
     upgrade: UpgradeState,
-    /// The nodes whose removal awaits `Command::PublishRemovals`.
-    deferred_removal_names: BTreeSet<String>,
     /// The revision at which a group rebuild last marked the volumes.
     rebuild_mark_revision: Revision,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
@@ -146,15 +145,10 @@ impl StateMachine {
             Command::Detach(request) => self.detach_volume(&request),
             Command::FenceWithoutRevision(request) => self.fence_without_revision(&request),
             Command::PublishFences => self.publish_fences(),
-            Command::DeferRemoval { request_id, author_name, node_name } => {
-                return self
-                    .run_once(request_id, |machine| machine.defer_removal(author_name, node_name));
-            }
             Command::DemoteWriter(volume_id, epoch) => self.demote_writer(volume_id, epoch),
             Command::AdoptVolumes(volumes) => {
                 volumes.into_iter().for_each(|it| self.adopt_volume(it))
             }
-            Command::PublishRemovals => self.publish_removals(),
             Command::RenewAttachment { detach, snapshots } => {
                 self.renew_attachment(detach, snapshots, Self::apply_admin_request)?;
             }
@@ -173,6 +167,7 @@ impl StateMachine {
             }
             Command::SetDistributedRevision(revision) => {
                 self.distributed_revision = self.distributed_revision.max(revision);
+                self.complete_deletions(revision);
             }
             Command::AdministerAs { author_name, request } => {
                 return self.apply_authored_request(author_name, request);

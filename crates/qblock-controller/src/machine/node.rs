@@ -1,5 +1,7 @@
 //! Node registration, liveness and the operator's node commands.
 
+use std::collections::BTreeSet;
+
 use qblock_protocol::message::control::{ControlError, NodeCommand, NodeDescription};
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{Liveness, Member, NodeEntry, NodeMode, QUORUM_SIZE, Revision, Role};
@@ -195,23 +197,18 @@ impl StateMachine {
         Ok(Output::Node(member))
     }
 
-    pub(super) fn defer_removal(&mut self, author_name: String, name: String) -> CommandResult {
-        let member = self.find_current_node(&name)?.to_member();
-        self.state.insert_revocation(Role::Node, &name);
-        self.authors.record_revocation(Role::Node, name.clone(), author_name);
-        self.deferred_removal_names.insert(name);
-        Ok(Output::Node(member))
+    /// Lists the nodes of `names` that are not yet removed. Fails if a name is unknown.
+    pub fn list_removable_nodes(&self, names: &[String]) -> Result<Vec<&NodeEntry>, ControlError> {
+        let results = names.iter().map(|name| self.find_current_node(name));
+        results.filter(|result| !matches!(result, Err(ControlError::NodeRemoved { .. }))).collect()
     }
 
-    pub fn iter_deferred_removals(&self) -> impl Iterator<Item = &NodeEntry> {
-        self.deferred_removal_names.iter().filter_map(|name| self.cluster().find_node(name))
-    }
-
-    pub(super) fn publish_removals(&mut self) {
-        for name in std::mem::take(&mut self.deferred_removal_names) {
-            // This fails only if the node is already removed.
-            self.apply_node_command(&name, NodeCommand::Remove { is_forced: true }).ok();
+    pub(super) fn remove_nodes(&mut self, names: &[String]) -> CommandResult {
+        let nodes = self.list_removable_nodes(names)?;
+        for name in BTreeSet::from_iter(nodes.into_iter().map(|node| node.name.clone())) {
+            self.apply_node_command(&name, NodeCommand::Remove { is_forced: true })?;
         }
+        Ok(Output::Done)
     }
 
     pub fn is_member_up(&self, member: Member) -> bool {

@@ -3,7 +3,7 @@
 use qblock_protocol::message::control::ControlError;
 use qblock_protocol::{
     AttachEpoch, ClusterState, Incarnation, LayerId, NodeId, Revision, Settings, StateUpdate,
-    VolumeEntry, VolumeId,
+    VolumeEntry, VolumeId, guard,
 };
 
 use super::{CommandResult, Output, StateMachine};
@@ -129,6 +129,10 @@ impl StateMachine {
             }
         }
         self.restore_gateway_table();
+        // The nodes store the result of a rebuild before the controllers do.
+        if guard!("D6.rebuild-completes-intents") {
+            self.complete_deletions(Revision::MAX);
+        }
         if let Some(changed) = changed_settings.filter(|changed| *changed != Settings::default()) {
             self.state.publish_settings(merge_settings(self.cluster().settings(), &changed));
         }

@@ -6,6 +6,7 @@ use qblock_protocol::message::control::{ControlError, HolderAction, OpenTarget};
 use qblock_protocol::{Holder, LayerId, Snapshot, VolumeEntry};
 
 use super::catalog::{CommandContext, check_complete};
+use super::deletion::check_snapshot_not_deleting;
 use super::released_names::format_snapshot_key;
 use super::{CommandResult, Output, StateMachine};
 use crate::validation::{ensure_argument, validate_label, validate_name};
@@ -85,13 +86,11 @@ impl StateMachine {
         self.raise_attach_epoch(volume);
     }
 
-    pub(super) fn delete_snapshot(&mut self, mut volume: VolumeEntry, name: &str) -> CommandResult {
+    pub(super) fn delete_snapshot(&mut self, volume: VolumeEntry, name: &str) -> CommandResult {
         let snapshot = get_snapshot(&volume, name)?;
         self.check_no_clones(&volume, Some(snapshot))?;
-        self.temporary_snapshots.remove(&(volume.volume_id, snapshot.layer_id));
-        volume.snapshots.retain(|snapshot| snapshot.name != name);
-        self.release_name(format_snapshot_key(&volume, name), &volume);
-        Ok(self.publish_volume(volume))
+        let layer_id = snapshot.layer_id;
+        Ok(self.begin_deletion(volume, Some(layer_id)))
     }
 
     pub fn iter_snapshot_owners(&self) -> impl Iterator<Item = &Holder> {
@@ -134,6 +133,7 @@ impl StateMachine {
             self.publish_volume(volume);
             return Ok(Output::FenceRequired(volume_id));
         }
+        self.retain_reverted_head(&mut volume, context.unix_seconds);
         self.start_branch(&mut volume, base_layer_id);
         Ok(self.publish_volume(volume))
     }
@@ -180,6 +180,7 @@ pub(super) fn check_snapshot_name(
 ) -> Result<(), ControlError> {
     validate_name("snapshot name", snapshot_name)?;
     check_complete(volume)?;
+    check_snapshot_not_deleting(volume, snapshot_name)?;
     if volume.find_snapshot(snapshot_name).is_some() {
         let (name, snapshot_name) = (volume.name.clone(), snapshot_name.into());
         return Err(ControlError::SnapshotExists { name, snapshot_name });
@@ -191,6 +192,7 @@ pub(super) fn get_snapshot<'a>(
     volume: &'a VolumeEntry,
     snapshot_name: &str,
 ) -> Result<&'a Snapshot, ControlError> {
+    check_snapshot_not_deleting(volume, snapshot_name)?;
     volume.find_snapshot(snapshot_name).ok_or_else(|| ControlError::SnapshotNotFound {
         name: volume.name.clone(),
         snapshot_name: snapshot_name.into(),

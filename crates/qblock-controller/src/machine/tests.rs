@@ -330,9 +330,9 @@ fn counts_volume_of_format_version_1_as_open_until_unlock() {
             let (mut deleting, name) = (machine.clone(), String::from("idle-gateway"));
             let volume = machine.state().find_volume("v").unwrap();
             deleting.gateway_names.insert(name.clone());
-            deleting.delete_volume(machine.state().find_volume("w").unwrap().volume_id);
+            deleting.delete_volume(VolumeEntry::clone(machine.state().find_volume("w").unwrap()));
             deleting.record_former_name(volume);
-            deleting.delete_volume(volume.volume_id);
+            deleting.delete_volume(VolumeEntry::clone(volume));
             let successor = VolumeEntry { name: "v".into(), ..VolumeEntry::default() };
             let is_refused =
                 deleting.iter_former_users(&successor).any(|(user, _)| user.name == name);

@@ -110,7 +110,8 @@ impl StateMachine {
                 if is_held && !is_forced {
                     return holder_required;
                 }
-                return Ok(self.delete_volume(volume_id));
+                self.delete_volume(volume);
+                return Ok(Output::Volume(volume_id));
             }
             VolumeCommand::CreateSnapshot { snapshot_name } => {
                 check_snapshot_name(&volume, &snapshot_name)?;

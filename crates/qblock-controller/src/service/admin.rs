@@ -38,25 +38,14 @@ impl Leader {
         request: Administer,
     ) -> HandlerResult<AdminReply> {
         let deadline = Instant::now() + MAX_CONTROL_WAIT;
-        let mut abandoned_name = None;
-        if let AdminCommand::Node { name, command: NodeCommand::Remove { is_forced: true } } =
-            &request.command
+        if let AdminCommand::RemoveNodes { .. }
+        | AdminCommand::Node { command: NodeCommand::Remove { is_forced: true }, .. } =
+            request.command
             && connection.peer().role == Role::Admin
-            && let Some(node) = self.borrow_machine().cluster().find_node(name)
         {
-            self.confirmation.borrow_mut().record_abandoned_node(node.node_id);
-            abandoned_name = Some(name);
+            self.confirm_without_nodes(request.command.get_removed_node_names())?;
         }
-        match (self.wait_before_command(request.request_id).await, abandoned_name) {
-            // Other nodes are still awaited, and a revision could hide a rollback from them.
-            (Err(HandlerError::Refused(ControlError::NotReady { .. })), Some(name)) => {
-                let (author_name, node_name) = (connection.peer().name.clone(), name.clone());
-                let request_id = request.request_id;
-                self.confirm_state().await?;
-                self.commit(Command::DeferRemoval { request_id, author_name, node_name }).await?;
-            }
-            (result, _) => result?,
-        }
+        self.wait_before_command(request.request_id).await?;
         let Administer { request_id, command, pool, .. } = request.clone();
         let peer = connection.peer();
         let recorded_result = || self.borrow_machine().get_result(request_id);
@@ -90,12 +79,12 @@ impl Leader {
                 format_args!("{command:?} pool={pool:?} is_complete={}", !needs_fence),
             );
         }
-        let is_revocation = matches!(
-            command,
-            AdminCommand::Revoke { .. }
-                | AdminCommand::Node { command: NodeCommand::Remove { .. }, .. }
-        );
-        Ok(self.create_admin_reply(output, is_revocation))
+        if let Output::Volume(volume_id) = output
+            && command.records_deletion_intent()
+        {
+            self.complete_deletions(volume_id).await?;
+        }
+        Ok(self.create_admin_reply(output, &command))
     }
 
     /// Permits a gateway to transfer a volume that it holds, or has open while no holder has. A
@@ -208,6 +197,7 @@ impl Leader {
         if !matches!(
             command,
             AdminCommand::Node { .. }
+                | AdminCommand::RemoveNodes { .. }
                 | AdminCommand::ChangeSetting(_)
                 | AdminCommand::Revoke { .. }
         ) {
@@ -288,7 +278,7 @@ impl Leader {
         reached_time.elapsed() < STATE_ALLOCATION_TIMEOUT
     }
 
-    fn create_admin_reply(&self, output: Output, is_revocation: bool) -> AdminReply {
+    fn create_admin_reply(&self, output: Output, command: &AdminCommand) -> AdminReply {
         let machine = self.borrow_machine();
         let state = machine.cluster();
         let volume_id = match output {
@@ -308,7 +298,9 @@ impl Leader {
         if state.revision().get() < gateways.revision.get() + RECENT_REVISION_COUNT {
             update.gateways = Some(gateways.clone());
         }
-        if is_revocation {
+        let removed_names = command.get_removed_node_names();
+        update.nodes.extend(removed_names.iter().filter_map(|name| state.find_node(name)).cloned());
+        if !removed_names.is_empty() || matches!(command, AdminCommand::Revoke { .. }) {
             update.revocations = state.create_update(Revision::ZERO).revocations;
         }
         AdminReply { volume_id, update, needs_fence: matches!(output, Output::FenceRequired(_)) }

@@ -27,8 +27,6 @@ pub(super) struct Confirmation {
     reported_ids: BTreeSet<NodeId>,
     /// Nodes that have given up their incarnation, and with it any evidence.
     emptied_ids: BTreeSet<NodeId>,
-    /// Nodes whose forced removal an operator has requested.
-    abandoned_ids: BTreeSet<NodeId>,
     /// When each waiting command first arrived, by request identifier.
     command_times: BTreeMap<u64, Instant>,
     /// Caches `list_awaited_nodes`, which scans the map.
@@ -42,7 +40,6 @@ impl Confirmation {
             is_confirmed: false,
             reported_ids: BTreeSet::new(),
             emptied_ids: BTreeSet::new(),
-            abandoned_ids: BTreeSet::new(),
             command_times: BTreeMap::new(),
             awaited_ids: None,
         }
@@ -60,12 +57,6 @@ impl Confirmation {
         }
     }
 
-    pub fn record_abandoned_node(&mut self, node_id: NodeId) {
-        if self.abandoned_ids.insert(node_id) {
-            self.awaited_ids = None;
-        }
-    }
-
     /// Returns the silent members of each group in which two members have not reported. Two
     /// members store the entries on which a write depends before they acknowledge it.
     fn list_awaited_nodes(&mut self, state: &ClusterState) -> &BTreeSet<NodeId> {
@@ -79,7 +70,6 @@ impl Confirmation {
                 let unreported_ids: Vec<_> = (group.members.into_iter())
                     .filter(|member| {
                         !self.reported_ids.contains(&member.node_id)
-                            && !self.abandoned_ids.contains(&member.node_id)
                             && !state.is_member_lost(*member)
                     })
                     .map(|member| member.node_id)
@@ -135,6 +125,22 @@ impl Leader {
     /// Returns whether the state is confirmed: by the members of every group, or by a majority of
     /// controllers that has run since an earlier confirmation and so was not rolled back.
     pub fn update_revision_check(&self) -> bool {
+        self.update_revision_check_without(&BTreeSet::new())
+    }
+
+    /// Confirms the state if only the nodes `names` are awaited, whose forced removal the caller commits
+    /// next. Any other silent member of their groups can still hold a later revision.
+    pub fn confirm_without_nodes(&self, names: &[String]) -> Result<(), ControlError> {
+        let abandoned_ids = {
+            let machine = self.borrow_machine();
+            machine.check_not_lost()?;
+            machine.list_removable_nodes(names)?.iter().map(|node| node.node_id).collect()
+        };
+        self.update_revision_check_without(&abandoned_ids);
+        Ok(())
+    }
+
+    fn update_revision_check_without(&self, abandoned_ids: &BTreeSet<NodeId>) -> bool {
         let (machine, mut confirmation) = (self.borrow_machine(), self.confirmation.borrow_mut());
         if confirmation.is_confirmed {
             return true;
@@ -143,7 +149,9 @@ impl Leader {
             || ((confirmation.start_time.elapsed() >= REVISION_CHECK_TIMEOUT
                 || self.count_unreported_nodes() < QUORUM_SIZE)
                 && (self.replica.log.is_majority_confirmed()
-                    || confirmation.list_awaited_nodes(machine.cluster()).is_empty()));
+                    || confirmation
+                        .list_awaited_nodes(machine.cluster())
+                        .is_subset(abandoned_ids)));
         drop(confirmation);
         if is_confirmed && machine.check_not_lost().is_ok() {
             self.confirm_revision();
@@ -183,8 +191,8 @@ impl Leader {
         let names: Vec<_> = nodes.map(|node| &node.name).collect();
         let reason = format!(
             "the restarted controllers change nothing until two members of every group have \
-             confirmed that their state is current; start the {} node(s) that include {:?}, or run \
-             `qblock node remove NODE --force` for each one that will not return",
+             confirmed that their state is current; start the {} node(s) that include {:?}, and name all \
+             that will not return in one `qblock node remove NODE... --force`",
             names.len(),
             &names[..names.len().min(MAX_LISTED_NODE_COUNT)]
         );

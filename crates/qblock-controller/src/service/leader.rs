@@ -57,14 +57,10 @@ impl Leader {
         let has_history = replica.borrow_machine().are_groups_placed();
         let session_report_deadline =
             if has_history { now + replica.config.holder_timeout } else { now };
-        let mut confirmation = Confirmation::new();
-        for node in replica.borrow_machine().iter_deferred_removals() {
-            confirmation.record_abandoned_node(node.node_id);
-        }
         Self {
             replica,
             term,
-            confirmation: RefCell::new(confirmation),
+            confirmation: RefCell::new(Confirmation::new()),
             nodes: RefCell::default(),
             sessions: RefCell::new(Sessions::new(term)),
             processes: RefCell::default(),
@@ -134,15 +130,10 @@ impl Leader {
                 | Command::BeginRebuild { .. }
                 | Command::Restore(_)
                 | Command::FenceWithoutRevision(_)
-                | Command::DeferRemoval { .. }
         ) {
             self.wait_for_revision_check().await?;
             if self.borrow_machine().is_upgrade_pending() {
                 Box::pin(self.finish_upgrade()).await?;
-            }
-            // A command must follow the removals that were acknowledged before it.
-            if let Some(removals) = self.plan_removal_publication() {
-                Box::pin(self.append_command(removals)).await?;
             }
         }
         self.check_margin(&command).await?;

@@ -1,8 +1,7 @@
 //! Limits the revisions that no node is known to have, so that a rebuild's margin covers them.
 
-use qblock_protocol::message::control::{AdminCommand, ControlError, FetchStoredDeletions};
-use qblock_protocol::{DeletedVolumes, GroupEntry, QUORUM_SIZE, Revision};
-use qblock_rpc::ServerConnection;
+use qblock_protocol::message::control::{AdminCommand, ControlError};
+use qblock_protocol::{GroupEntry, QUORUM_SIZE, Revision, guard};
 
 use super::HandlerResult;
 use super::leader::Leader;
@@ -20,7 +19,10 @@ impl Leader {
     pub async fn check_margin(&self, command: &Command) -> HandlerResult<()> {
         let max_count = match command {
             Command::AdministerAs { request, .. }
-                if matches!(request.request.command, AdminCommand::Node { .. }) =>
+                if matches!(
+                    request.request.command,
+                    AdminCommand::Node { .. } | AdminCommand::RemoveNodes { .. }
+                ) =>
             {
                 return Ok(());
             }
@@ -52,28 +54,17 @@ impl Leader {
     pub fn plan_distributed_revision(&self) -> Option<Command> {
         let machine = self.borrow_machine();
         let undistributed_count = machine.count_undistributed_revisions();
-        if undistributed_count < RECORD_STEP_COUNT {
+        let intent_revision = machine.find_oldest_intent_revision();
+        if undistributed_count < RECORD_STEP_COUNT && intent_revision.is_none() {
             return None;
         }
         let group_revisions =
             machine.cluster().iter_groups().map(|(_, group)| self.find_stored_revision(group));
         let revision = group_revisions.max()??;
         let remaining_count = machine.cluster().revision().get().saturating_sub(revision.get());
-        (remaining_count + RECORD_STEP_COUNT <= undistributed_count)
+        let completes_intent = intent_revision.is_some_and(|oldest| oldest <= revision);
+        (completes_intent || remaining_count + RECORD_STEP_COUNT <= undistributed_count)
             .then_some(Command::SetDistributedRevision(revision))
-    }
-
-    pub async fn handle_fetch_stored_deletions(
-        &self,
-        _: &ServerConnection,
-        _: FetchStoredDeletions,
-    ) -> HandlerResult<Option<DeletedVolumes>> {
-        let machine = self.borrow_machine();
-        machine.check_not_lost()?;
-        let deleted = machine.cluster().deleted_volumes();
-        let is_stored = (machine.cluster().iter_groups())
-            .any(|(_, group)| self.find_stored_revision(group) >= Some(deleted.revision));
-        Ok(is_stored.then(|| deleted.value.clone()))
     }
 
     /// Returns the highest revision that two members of `group` have reported as stored.
@@ -84,6 +75,6 @@ impl Leader {
                 .and(monitor.stored_revisions.get(&member.node_id).copied())
         });
         revisions.sort();
-        revisions[QUORUM_SIZE - 1]
+        revisions[guard!("D6.two-reported-members", QUORUM_SIZE - 1, else QUORUM_SIZE)]
     }
 }

@@ -4,6 +4,7 @@ mod admin;
 mod attach_queue;
 mod attachment;
 mod confirmation;
+mod deletion;
 mod group;
 mod history;
 mod holds;
@@ -140,7 +141,6 @@ impl Service {
             .add_leader_route(Leader::handle_list_pools)
             .add_leader_route(Leader::handle_prepare_rebuild)
             .add_leader_route(Leader::handle_begin_rebuild)
-            .add_leader_route(Leader::handle_fetch_stored_deletions)
             .add_leader_route(Leader::handle_restore_state)
             .add_leader_route(Leader::handle_register_node)
             .add_leader_route(Leader::handle_heartbeat)

@@ -17,7 +17,6 @@ impl Leader {
         }
         for plan_command in [
             Self::plan_placement,
-            Self::plan_removal_publication,
             Self::plan_liveness,
             Self::plan_volume_adoption,
             Self::plan_hold_countdown,
@@ -69,10 +68,6 @@ impl Leader {
 
     fn plan_fence_publication(&self) -> Option<Command> {
         self.borrow_machine().has_unpublished_fence().then_some(Command::PublishFences)
-    }
-
-    pub fn plan_removal_publication(&self) -> Option<Command> {
-        self.borrow_machine().iter_deferred_removals().next().map(|_| Command::PublishRemovals)
     }
 
     fn plan_mark_clearing(&self) -> Option<Command> {

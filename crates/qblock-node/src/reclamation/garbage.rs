@@ -3,14 +3,12 @@
 //! Both walk one volume's index. The work that remains follows from durable state, so it resumes
 //! after a restart.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use qblock_protocol::{BlockKey, StripeIndex, VolumeId};
 use qblock_store::{DropEvidence, Scope};
 
 use super::collector::{Collector, CollectorAction, SweepResult};
-use super::deletions::confirm_deletions;
 use super::{BatchPacer, DROP_BATCH_SIZE};
 use crate::entries::count_merged_layers;
 use crate::journal::Change;
@@ -25,11 +23,8 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
     };
     loop {
         replica.events.is_collecting.set(true);
-        let volume_ids = replica.store.list_volume_ids();
-        let mut deleted_ids = BTreeSet::from_iter(volume_ids.iter().copied());
-        deleted_ids.retain(|&volume_id| replica.cluster.state().is_volume_deleted(volume_id));
-        let confirmed_ids = confirm_deletions(&replica, &deleted_ids).await;
-        let mut collector = Collector::new(volume_ids, |id| confirmed_ids.contains(&id));
+        let is_deleted = |volume_id| replica.cluster.state().is_volume_deleted(volume_id);
+        let mut collector = Collector::new(replica.store.list_volume_ids(), is_deleted);
         while let Some(action) = collector.poll_action(find_unswept_count) {
             match action {
                 CollectorAction::DropCopies(volume_id) => {
@@ -46,10 +41,8 @@ pub(crate) async fn run_garbage_collection(replica: Rc<Replica>) {
             }
             pacer.pause().await;
         }
-        if confirmed_ids == deleted_ids {
-            replica.events.is_collecting.set(false);
-            replica.events.collection_needed.notified().await;
-        }
+        replica.events.is_collecting.set(false);
+        replica.events.collection_needed.notified().await;
     }
 }
 

@@ -1,7 +1,6 @@
 //! Frees space through the store's guarded drop (R11, R12), in small batches.
 
 mod collector;
-mod deletions;
 mod demotion;
 mod discarded_copies;
 mod garbage;

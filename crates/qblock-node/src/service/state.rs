@@ -1,10 +1,11 @@
 //! Exchange of cluster state with other processes, and how far each role's entries are trusted.
 
 use qblock_protocol::message::session::{FetchEntries, FetchState, PushSignedState, PushState};
-use qblock_protocol::{ClusterState, Revision, Role, SignedUpdate, StateUpdate};
+use qblock_protocol::{ClusterState, Revision, Role, SignedUpdate, StateUpdate, guard};
 use qblock_rpc::PeerIdentity;
 use tokio::task::yield_now;
 
+use crate::entries::count_merged_layers;
 use crate::membership::request_incarnation;
 use crate::replica::Replica;
 
@@ -82,12 +83,15 @@ fn merge_pushed_update(replica: &Replica, role: Role, mut update: StateUpdate) {
     replica.cluster.merge_state(update);
 }
 
-/// Removes the unknown volumes that precede a rebuild of the controllers. That rebuild may have
-/// read `state` already, so its catalog can lack them.
+/// Removes the entries from before a rebuild of the controllers that add a volume or free a layer. That
+/// rebuild may have read `state` already, so its catalog can lack the volume or list the layer (D6).
 fn remove_superseded_volumes(update: &mut StateUpdate, state: &ClusterState) {
     update.volumes.retain(|volume| {
         volume.revision.count_rebuilds() >= state.highest_revision().count_rebuilds()
-            || state.get_volume(volume.volume_id).is_some()
+            || state.get_volume(volume.volume_id).is_some_and(|known| {
+                !guard!("D6.free-nothing-during-rebuild")
+                    || count_merged_layers(volume) <= count_merged_layers(known)
+            })
     });
 }
 

@@ -15,6 +15,9 @@ pub struct GatewayTable {
     pub stopped_names: BTreeSet<String>,
     /// The gateways' claims on each name that no volume has now. All are `Displaced` (W4).
     pub former_claims: BTreeMap<String, Vec<Claim>>,
+    /// Set from a restore of the whole cluster until all volumes are unlocked. A guest of a volume that
+    /// the backup lacks has no claim, so no gateway may write to a new volume by bare name (D7).
+    pub locks_new_volumes: bool,
     /// Maps each deleted or renamed volume and a session that had it open to the name under which
     /// that session's guest reconnects.
     pub former_names: BTreeMap<(VolumeId, Holder), String>,

@@ -8,6 +8,7 @@
 
 mod claims;
 mod deleted;
+mod deletion;
 mod entry;
 mod failure_domain;
 mod gateways;
@@ -37,6 +38,7 @@ pub use self::claims::{
     Transfer, WriterId,
 };
 pub use self::deleted::DeletedVolumes;
+pub use self::deletion::DeletionIntent;
 pub use self::entry::{EntryId, EntryVersion};
 pub use self::failure_domain::FailureDomains;
 pub use self::gateways::GatewayTable;

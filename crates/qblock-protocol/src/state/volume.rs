@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Attachment, Claim, Transfer};
+use super::deletion::DeletionIntent;
 use super::takeovers::Takeovers;
 use crate::{AttachEpoch, Ballot, LayerId, Loss, Revision, VolumeId};
 
@@ -71,6 +72,7 @@ pub struct VolumeEntry {
     pub branches: BTreeMap<LayerId, LayerId>,
     /// In ascending order of their layers, which are below the head.
     pub snapshots: Vec<Snapshot>,
+    pub deletion_intents: Vec<DeletionIntent>,
     pub parent: Option<Parent>,
     /// Whether the volume had a parent, whose blocks were copied into layer 0 after its seal.
     pub is_flattened: bool,
@@ -149,8 +151,9 @@ impl VolumeEntry {
         }
     }
 
+    /// Skips a snapshot that has a deletion intent.
     pub fn find_snapshot(&self, name: &str) -> Option<&Snapshot> {
-        self.snapshots.iter().find(|snapshot| snapshot.name == name)
+        self.iter_live_snapshots().find(|snapshot| snapshot.name == name)
     }
 
     /// Returns whether a read that starts at `top_layer_id` can reach an unresolved write (R5).

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use qblock_protocol::message::control::NodeCommand;
+use qblock_protocol::message::control::{AdminCommand, NodeCommand};
 
 use super::GlobalOptions;
 use super::fsck::create_progress_display;
@@ -33,11 +33,11 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         node: String,
     },
-    /// Remove a drained or failed node for good, and revoke its certificate
+    /// Remove drained or failed nodes for good, and revoke their certificates
     Remove {
-        #[arg(value_parser = parse_name)]
-        node: String,
-        /// Remove it even if that leaves blocks with fewer than two reachable copies
+        #[arg(required = true, value_name = "NODE", value_parser = parse_name)]
+        nodes: Vec<String>,
+        /// Remove them even if that leaves blocks with fewer than two reachable copies
         #[arg(long)]
         force: bool,
     },
@@ -64,19 +64,30 @@ impl Command {
             Self::CancelDrain { node } => {
                 (NodeCommand::CancelDrain, format!("Returned {node:?} to service."), node)
             }
-            Self::Remove { node, force } => (
-                NodeCommand::Remove { is_forced: force },
-                format!("Removed {node:?} and revoked its certificate."),
-                node,
-            ),
+            Self::Remove { nodes, force } => return remove_nodes(options, nodes, force).await,
         };
-        let admin = options.connect_admin()?;
-        if matches!(command, NodeCommand::Remove { is_forced: false }) {
-            admin.check_copies_before_removal(&node, create_progress_display()).await?;
-        }
-        admin.change_node(&node, command).await?;
+        options.connect_admin()?.change_node(&node, command).await?;
         options.output.print_confirmation(confirmation)
     }
+}
+
+async fn remove_nodes(options: &GlobalOptions, names: Vec<String>, is_forced: bool) -> Result<()> {
+    let confirmation = match &names[..] {
+        [name] => format!("Removed {name:?} and revoked its certificate."),
+        names => format!("Removed {names:?} and revoked their certificates."),
+    };
+    ensure!(
+        is_forced || names.len() == 1,
+        "without --force, remove one node at a time, because each removal checks the remaining copies"
+    );
+    let admin = options.connect_admin()?;
+    if is_forced {
+        admin.run_command(AdminCommand::RemoveNodes { names }).await?;
+    } else {
+        admin.check_copies_before_removal(&names[0], create_progress_display()).await?;
+        admin.change_node(&names[0], NodeCommand::Remove { is_forced }).await?;
+    }
+    options.output.print_confirmation(confirmation)
 }
 
 async fn check_min_quota(options: &GlobalOptions, name: &str, quota_bytes: u64) -> Result<()> {

@@ -12,7 +12,8 @@ use crate::{AttachEpoch, Holder, NodeEntry, Role, StateUpdate, VolumeId};
 ///
 /// A gateway may only transfer a volume that it holds.
 ///
-/// A command that needs a volume's holder waits for it like `Attach`.
+/// A command that needs a volume's holder waits for it like `Attach`. One that records a deletion
+/// intent waits briefly for its completion; the reply's entry shows whether an intent remains.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Administer {
     /// Random value, new for each command and the same in each repetition.
@@ -81,6 +82,11 @@ pub enum AdminCommand {
         name: String,
         command: NodeCommand,
     },
+    /// Removes all of the nodes by force, or none. It has no effect on a node that is already removed.
+    /// Restarted controllers run it if they await no other node.
+    RemoveNodes {
+        names: Vec<String>,
+    },
     ChangeSetting(Setting),
     /// Forbids replacing the silent nodes in `scope` for `duration`. Replaces the scope's hold.
     CreateHold {
@@ -100,6 +106,31 @@ pub enum AdminCommand {
         name: String,
         command: PoolCommand,
     },
+}
+
+impl AdminCommand {
+    /// Returns the names of the nodes that the command removes, with or without force.
+    pub fn get_removed_node_names(&self) -> &[String] {
+        match self {
+            Self::Node { name, command: NodeCommand::Remove { .. } } => std::slice::from_ref(name),
+            Self::RemoveNodes { names } => names,
+            _ => &[],
+        }
+    }
+
+    /// Returns whether the command records a deletion intent in its volume's entry (D6).
+    pub fn records_deletion_intent(&self) -> bool {
+        matches!(
+            self,
+            Self::AbortImport { .. }
+                | Self::Volume {
+                    command: VolumeCommand::Delete { .. }
+                        | VolumeCommand::DeleteSnapshot { .. }
+                        | VolumeCommand::Revert { .. },
+                    ..
+                }
+        )
+    }
 }
 
 /// A `quota_bytes` of zero means no quota.

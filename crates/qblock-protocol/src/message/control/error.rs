@@ -37,6 +37,11 @@ pub enum ControlError {
     VolumeNotFound { name: String },
     #[error("the volume with volume_id={volume_id} was deleted")]
     VolumeDeleted { volume_id: VolumeId },
+    #[error(
+        "{name:?} is being deleted, which completes once two members of one group have stored the \
+         deletion; start or reconnect the nodes"
+    )]
+    BeingDeleted { name: String },
     #[error("volume {name:?} already exists")]
     VolumeExists { name: String },
     #[error("the import of volume {name:?} is unfinished; wait for it, or delete the volume")]
