@@ -115,6 +115,9 @@ impl StateMachine {
             VolumeCommand::FinishFlatten { volume_id } => {
                 return self.finish_flatten(volume_id, &context);
             }
+            VolumeCommand::AcceptLosses { loss_change_count } => {
+                self.accept_losses(&mut volume, loss_change_count)?
+            }
             VolumeCommand::Resize { size_bytes } => resize_volume(&mut volume, size_bytes)?,
             VolumeCommand::Set { max_iops, max_bandwidth, pool } => {
                 set_limits(&mut volume.limits, max_iops, max_bandwidth)?;

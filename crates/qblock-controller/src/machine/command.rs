@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use qblock_protocol::message::control::{
-    Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange, Detach, Hold,
-    HolderAction, NodeDescription, Reattach, ReportEndedSessions, ReportOpenVolumes,
+    AddBlockLoss, Administer, Attach, ChangeRefusal, ChangeRequest, ControlError, DecidedChange,
+    Detach, Hold, HolderAction, NodeDescription, Reattach, ReportEndedSessions, ReportOpenVolumes,
 };
 use qblock_protocol::message::session::Witness;
 use qblock_protocol::{
@@ -154,6 +154,10 @@ pub(crate) enum Command {
     AdoptVolumes(Vec<VolumeEntry>),
     /// Makes the writer a reader if it has released this attachment, and no other has followed.
     DemoteWriter(VolumeId, AttachEpoch),
+    AddBlockLoss {
+        sender_id: NodeId,
+        request: AddBlockLoss,
+    },
 }
 
 /// The fields of `RegisterNode` on which its effect depends.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use qblock_protocol::message::control::{ChangeRefusal, ChangeRequest, DecidedChange};
 use qblock_protocol::{
     FailureDomains, GroupEntry, GroupEpoch, GroupId, Liveness, Member, NodeId, NodeMode,
-    QUORUM_SIZE, REPLICA_COUNT, ReplicaSetChange, Revision, VolumeEntry,
+    REPLICA_COUNT, ReplicaSetChange, Revision, guard,
 };
 
 use super::StateMachine;
@@ -58,37 +58,13 @@ impl StateMachine {
                 Ok(())
             });
         let results = results.collect();
-        let needs_mark = |group| self.is_rebuild(sender, group) && !self.is_loss_marked(group);
-        if self.is_version_3 && changed.values().any(needs_mark) {
-            self.mark_rebuilt_layers();
+        let rebuilt_groups = changed.iter().filter(|(_, group)| self.is_rebuild(sender, group));
+        let rebuilt_ids: Vec<GroupId> = rebuilt_groups.map(|(&group_id, _)| group_id).collect();
+        if guard!("D5.rebuild-adds-loss") {
+            self.add_group_losses(rebuilt_ids.into_iter());
         }
         self.state.publish_groups(changed);
         results
-    }
-
-    /// Returns whether `group` had lost its majority at the latest mark, so that no operation has
-    /// read or written its blocks since.
-    fn is_loss_marked(&self, group: &GroupEntry) -> bool {
-        let state = self.cluster();
-        let lost_members = group.members.into_iter().filter(|&member| {
-            let node = state.get_node(member.node_id);
-            state.is_member_lost(member)
-                && node.is_some_and(|node| node.revision <= self.rebuild_mark_revision)
-        });
-        lost_members.count() >= QUORUM_SIZE
-    }
-
-    /// Records that a backup of any existing volume or snapshot can differ from its later content.
-    fn mark_rebuilt_layers(&mut self) {
-        self.rebuild_mark_revision = self.cluster().revision();
-        let volumes: Vec<_> = (self.cluster().iter_volumes())
-            .map(|volume| VolumeEntry {
-                rebuilt_layer_id: volume.head_layer_id,
-                group_rebuild_count: volume.group_rebuild_count.wrapping_add(1),
-                ..(**volume).clone()
-            })
-            .collect();
-        self.state.publish_volumes(volumes);
     }
 
     pub(super) fn record_outcomes(&mut self, sender: Option<NodeId>, changes: Vec<DecidedChange>) {
@@ -99,6 +75,7 @@ impl StateMachine {
             Some((change.group_id, group.apply_outcome(change.outcome)?))
         });
         self.state.publish_groups(groups.collect());
+        self.end_finished_rebuilds();
     }
 
     pub(super) fn raise_epochs(

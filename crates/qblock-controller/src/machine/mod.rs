@@ -14,6 +14,7 @@ mod history;
 mod indexed_state;
 mod invariants;
 mod labels;
+mod losses;
 mod node;
 mod open_volumes;
 mod pool;
@@ -33,7 +34,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use qblock_protocol::message::control::{ControlError, HoldScope};
 use qblock_protocol::{
-    ClusterState, Holder, Incarnation, LayerId, NodeId, Revision, StateUpdate, VolumeId,
+    ClusterState, GroupId, Holder, Incarnation, LayerId, NodeId, Revision, StateUpdate, VolumeId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -91,8 +92,8 @@ pub(crate) struct StateMachine {
     /// Gateways that were shut down. They can start again without reaching the controllers.
     stopped_gateway_names: BTreeSet<String>,
     upgrade: UpgradeState,
-    /// The revision at which a group rebuild last marked the volumes.
-    rebuild_mark_revision: Revision,
+    /// The groups that have had no majority since the volumes received a loss for them.
+    rebuilding_group_ids: BTreeSet<GroupId>,
     /// Whether the running command is wrapped in `Command::Version3`. Every effect that version 2
     /// did not have must depend on it, or replaying an old log would change the state.
     #[serde(skip)]
@@ -144,6 +145,9 @@ impl StateMachine {
             Command::Attach(request) => self.attach_volume(request)?,
             Command::Detach(request) => self.detach_volume(&request),
             Command::FenceWithoutRevision(request) => self.fence_without_revision(&request),
+            Command::AddBlockLoss { sender_id, request } => {
+                self.add_block_loss(sender_id, request)?
+            }
             Command::PublishFences => self.publish_fences(),
             Command::DemoteWriter(volume_id, epoch) => self.demote_writer(volume_id, epoch),
             Command::AdoptVolumes(volumes) => {

@@ -11,6 +11,7 @@ mod holds;
 mod leader;
 mod links;
 mod liveness;
+mod losses;
 mod margin;
 mod node;
 mod node_processes;
@@ -161,6 +162,8 @@ impl Service {
             .add_leader_route(Leader::handle_renew_session)
             .add_leader_route(Leader::handle_decline_release)
             .add_leader_route(Leader::handle_fence_holder)
+            .add_leader_route(Leader::handle_add_block_loss)
+            .add_leader_route(Leader::handle_list_outdated_clients)
             .add_leader_route(Leader::handle_fence_silent_holder);
         join3(router.serve(listener), self.run_ticks(), self.run_majority_checks()).await;
     }

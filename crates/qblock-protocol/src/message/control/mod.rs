@@ -8,12 +8,14 @@ mod attachment;
 mod claims;
 mod error;
 mod group;
+mod losses;
 mod node;
 mod pool;
 mod process;
 mod recovery;
 mod status;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,7 @@ pub use self::group::{
     BeginChanges, BeginChangesReply, Candidate, ChangeRequest, DecidedChange, ListCandidates,
     RaiseEpochs, RaiseEpochsReply, RecordOutcomes, ReportResolved,
 };
+pub use self::losses::{AddBlockLoss, ListOutdatedClients};
 pub use self::node::{
     FetchWitnesses, FilesystemReport, Heartbeat, HeartbeatReply, NodeDescription, NodeReport,
     RegisterNode, RegisterNodeReply, SpaceReport, SpaceSummary,
@@ -69,6 +72,8 @@ define_methods! {
     112: FetchWitnesses => Vec<Witness>, [Node];
 
     119: FenceHolder => ControlReply<()>, [Admin];
+    117: AddBlockLoss => ControlReply<StateUpdate>, [Node];
+    118: ListOutdatedClients => ControlReply<BTreeSet<String>>, [Admin];
     120: ListCandidates => ControlReply<Vec<Candidate>>, [Admin, Node];
     121: BeginChanges => ControlReply<BeginChangesReply>, [Admin, Node];
     122: RecordOutcomes => ControlReply<StateUpdate>, [Admin, Node];

@@ -1,0 +1,57 @@
+//! Handlers for the losses of volumes (D5), and for the confirmations that precede them (W9).
+
+use std::collections::BTreeSet;
+
+use qblock_protocol::message::control::{AddBlockLoss, ListOutdatedClients, MAX_CONTROL_WAIT};
+use qblock_protocol::{StateUpdate, guard};
+use qblock_rpc::ServerConnection;
+use tokio::time::{Instant, timeout_at};
+
+use super::HandlerResult;
+use super::admin::log_change;
+use super::leader::Leader;
+use crate::machine::Command;
+
+impl Leader {
+    pub async fn handle_add_block_loss(
+        &self,
+        connection: &ServerConnection,
+        request: AddBlockLoss,
+    ) -> HandlerResult<StateUpdate> {
+        self.wait_for_revision_check().await?;
+        let sender_id = self.borrow_machine().find_current_node(&connection.peer().name)?.node_id;
+        self.commit(Command::AddBlockLoss { sender_id, request }).await?;
+        log_change(connection.peer(), format_args!("{request:?}"));
+        Ok(self.borrow_machine().cluster().select_entries([], [request.key.volume_id]))
+    }
+
+    pub async fn handle_list_outdated_clients(
+        &self,
+        _: &ServerConnection,
+        request: ListOutdatedClients,
+    ) -> HandlerResult<BTreeSet<String>> {
+        self.borrow_machine().check_not_lost()?;
+        let deadline = Instant::now() + MAX_CONTROL_WAIT;
+        let confirmed = self.sessions.borrow().check_confirmed.clone();
+        loop {
+            let names = self.list_outdated_clients(&request);
+            if names.is_empty() || timeout_at(deadline, confirmed.notified()).await.is_err() {
+                return Ok(names);
+            }
+        }
+    }
+
+    fn list_outdated_clients(&self, request: &ListOutdatedClients) -> BTreeSet<String> {
+        let (machine, sessions) = (self.borrow_machine(), self.sessions.borrow());
+        let (state, revision) = (machine.cluster(), request.revision);
+        let gateway_names = (machine.iter_gateway_names()).filter(|name| {
+            guard!("W9.rebuild-gateways") && !sessions.has_gateway_revision(name, revision)
+        });
+        // A gateway's claim outlives its process, so the gateway's running sessions answer for it.
+        let volumes = request.volume_ids.iter().filter_map(|&id| state.get_volume(id));
+        let claimant_names = (volumes.flat_map(|volume| &volume.claims))
+            .filter(|claim| !claim.is_gateway && !sessions.has_revision(&claim.owner, revision))
+            .map(|claim| &claim.owner.name);
+        gateway_names.chain(claimant_names).cloned().collect()
+    }
+}
